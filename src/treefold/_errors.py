@@ -1,0 +1,53 @@
+"""The errors that treefold raises itself. An exception from user code keeps its own type."""
+
+
+class JobError(Exception):
+    """A job could not give its result."""
+
+
+class ClusterUnreachable(JobError, ConnectionError):
+    """No node answered at the cluster's addresses, or fewer than `min_nodes` did."""
+
+
+class AuthenticationFailed(ClusterUnreachable):
+    """The cluster key is missing, too short, or not the one that the nodes hold."""
+
+
+class EnvironmentMismatch(JobError):
+    """Nodes run other versions of Python or of a library than the caller does."""
+
+
+class NotSerializable(JobError, TypeError):
+    """`fn`, `op`, an item or a result cannot travel between processes."""
+
+
+class ImpureFunction(JobError):
+    """`fn` or `op` changed a shared input, so the answer would depend on the schedule."""
+
+
+class InputChanged(JobError):
+    """An input was modified while a blocking call was sending it."""
+
+
+class InputTooLarge(JobError):
+    """The job's inputs fit in no node's memory."""
+
+
+class OutOfMemory(JobError):
+    """One item or one merge needs more memory than any node has beside the inputs."""
+
+
+class WorkerCrashed(JobError):
+    """One item or one merge killed three workers."""
+
+
+class NoNodesLeft(JobError):
+    """Every node has refused connections for a minute."""
+
+
+class JobTimeout(JobError, TimeoutError):
+    """The job did not finish within `timeout`."""
+
+
+class RemoteError(JobError):
+    """User code raised an exception that cannot be rebuilt in the caller's process."""

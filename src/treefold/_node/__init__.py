@@ -1,0 +1,1 @@
+"""The I/O of the daemon on each machine. It runs no user code."""

@@ -1,0 +1,1 @@
+"""What the caller sees of a job: progress, output and the report."""
