@@ -1,0 +1,5 @@
+import sys
+
+from treefold._cli import main
+
+sys.exit(main())

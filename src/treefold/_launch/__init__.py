@@ -1,0 +1,1 @@
+"""Starting nodes: on this machine, over ssh, or in a Slurm allocation."""

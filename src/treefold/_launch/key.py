@@ -1,0 +1,58 @@
+"""Where the cluster key comes from."""
+
+import contextlib
+import os
+import secrets
+import shlex
+import tempfile
+from pathlib import Path
+
+from treefold._errors import AuthenticationFailed
+
+MIN_KEY_CHARACTERS = 32
+
+
+def find_key() -> str:
+    """`$TREEFOLD_KEY`, else the key file. White space around a key is not part of it."""
+    if "TREEFOLD_KEY" in os.environ:
+        return _long_enough(os.environ["TREEFOLD_KEY"].strip(), "$TREEFOLD_KEY")
+    path = key_file()
+    try:
+        if path.stat().st_mode & 0o077:
+            raise AuthenticationFailed(f"other users can open the key file: run chmod 600 {shlex.quote(str(path))}")
+        return _long_enough(path.read_text().strip(), f"the key in {path}")
+    except FileNotFoundError:
+        raise AuthenticationFailed(
+            f"no cluster key: $TREEFOLD_KEY is not set and {path} does not exist. Set $TREEFOLD_KEY to the key that "
+            "the nodes hold. For a new cluster, `treefold up` creates the file, or `openssl rand -hex 32` makes a key"
+        ) from None
+    except (OSError, UnicodeDecodeError) as error:
+        raise AuthenticationFailed(f"cannot read the key file {path}: {error}") from None
+
+
+def find_or_create_key() -> str:
+    path = key_file()
+    if "TREEFOLD_KEY" not in os.environ and not path.exists():
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        # Linking a finished private file lets two `up` commands race and still agree on one key.
+        with tempfile.NamedTemporaryFile("w", dir=path.parent) as draft, contextlib.suppress(FileExistsError):
+            print(new_key(), file=draft, flush=True)
+            os.link(draft.name, path)
+    return find_key()
+
+
+def new_key() -> str:
+    return secrets.token_hex(32)
+
+
+def key_file() -> Path:
+    return Path(os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config")) / "treefold" / "key"
+
+
+def _long_enough(key: str, source: str) -> str:
+    if len(key) < MIN_KEY_CHARACTERS:
+        raise AuthenticationFailed(
+            f"{source} has {len(key)} characters, and a cluster key needs {MIN_KEY_CHARACTERS} or more: "
+            "`openssl rand -hex 32` makes one"
+        )
+    return key

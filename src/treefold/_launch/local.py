@@ -1,0 +1,41 @@
+"""Nodes on this machine's loopback interface."""
+
+import operator
+import sys
+
+from treefold._errors import ClusterUnreachable
+from treefold._launch.group import Launch, NodeGroup
+from treefold._launch.resources import available_cores, available_memory
+from treefold._launch.supervised import node_command
+from treefold._sizes import parse_size
+
+
+class LocalNodes(NodeGroup):
+    """All of `nodes` nodes, or an error. `workers` and `memory` are for each node; None shares out the machine."""
+
+    def __init__(self, nodes: int, workers: int | None, memory: int | str | None, key: str) -> None:
+        super().__init__(local_launches(nodes, workers, memory), key)
+        if self.failures:
+            self.close()
+            raise ClusterUnreachable(self.failures[0])
+
+
+def local_launches(nodes: int, workers: int | None, memory: int | str | None) -> list[Launch]:
+    nodes = _positive("nodes", nodes)
+    workers = max(1, available_cores() // nodes) if workers is None else _positive("workers", workers)
+    if memory is None:
+        memory_bytes = available_memory() // nodes
+    else:
+        memory_bytes = parse_size(memory) if isinstance(memory, str) else _positive("memory", memory)
+    command = node_command(sys.executable, "127.0.0.1:0", workers, memory_bytes)
+    return [Launch(f"local node {index}", command) for index in range(nodes)]
+
+
+def _positive(name: str, value: int) -> int:
+    try:
+        count = operator.index(value)
+    except TypeError:
+        raise TypeError(f"{name} must be a whole number, not {value!r}") from None
+    if count < 1:
+        raise ValueError(f"{name} must be at least 1, not {count}")
+    return count

@@ -1,0 +1,59 @@
+"""The cores and memory that this process may use, which in a container or a batch job is less than the host has."""
+
+import math
+import os
+from collections.abc import Iterator
+from pathlib import Path, PurePosixPath
+
+_OWN_PROC = Path("/proc/self")
+
+
+def available_cores(proc: Path = _OWN_PROC) -> int:
+    """The least of the affinity mask and every cgroup CPU quota above this process."""
+    limits = [len(os.sched_getaffinity(0))]
+    for group in _groups("cpu", proc):
+        match _words(group / "cpu.max") or _words(group / "cpu.cfs_quota_us") + _words(group / "cpu.cfs_period_us"):
+            case [quota, period] if quota.isdigit():  # no limit reads "max" in version 2 and "-1" in version 1
+                limits.append(math.ceil(int(quota) / int(period)))
+    return min(limits)
+
+
+def available_memory(proc: Path = _OWN_PROC) -> int:
+    """The least of the host's memory and every cgroup limit above this process, in bytes."""
+    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    for group in _groups("memory", proc):
+        for name in ("memory.max", "memory.high", "memory.limit_in_bytes"):
+            limits += [int(word) for word in _words(group / name) if word.isdigit()]
+    return min(limits)
+
+
+def _groups(controller: str, proc: Path) -> Iterator[Path]:
+    """The folders of this process's cgroup and of its visible ancestors, in both cgroup versions."""
+    own_group = {}
+    for line in _read(proc / "cgroup").splitlines():
+        _, controllers, path = line.split(":", 2)
+        if not controllers:
+            own_group["cgroup2"] = PurePosixPath(path)
+        elif controller in controllers.split(","):
+            own_group["cgroup"] = PurePosixPath(path)
+
+    for line in _read(proc / "mountinfo").splitlines():
+        fields = line.split(" ")
+        mounted_group, mount_point, kind, options = fields[3], Path(fields[4]), fields[-3], fields[-1]
+        if kind not in own_group or (kind == "cgroup" and controller not in options.split(",")):
+            continue
+        # A container sees only its own part of the hierarchy, mounted as if it were the top.
+        if own_group[kind].is_relative_to(mounted_group):
+            below = own_group[kind].relative_to(mounted_group)
+            yield from (mount_point / group for group in (below, *below.parents))
+
+
+def _words(path: Path) -> list[str]:
+    return _read(path).split()
+
+
+def _read(path: Path) -> str:
+    try:
+        return path.read_text(errors="surrogateescape")
+    except OSError:  # a group has no file for a controller that is not enabled in it
+        return ""

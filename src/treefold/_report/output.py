@@ -1,0 +1,139 @@
+"""Workers' prints and log records, brought to the caller, tagged by node, with repeats folded."""
+
+import contextlib
+import functools
+import json
+import logging
+import sys
+import threading
+import time
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass, field
+from typing import Any
+
+from treefold._report.progress import bars_hidden
+
+_FOLD_WINDOW_S = 10.0
+_MAX_REMEMBERED_LINES = 1000
+_DISABLED_UP_TO = "logging.disable()"  # carried among the loggers' levels, under a name that no logger has
+
+_Emit = Callable[[str, str], None]
+"""Shows one message, given its origin and a suffix."""
+
+
+@dataclass
+class _Shown:
+    emit: _Emit
+    at_s: float
+    repeats: int = 0
+    nodes: set[str] = field(default_factory=set)
+
+
+class OutputPrinter:
+    """Shows a message at once the first time. Its repeats are counted, and the count is shown later."""
+
+    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+        self._clock = clock
+        self._lock = threading.RLock()
+        self._shown: dict[Hashable, _Shown] = {}  # oldest first
+
+    def write(self, node: str, stream: int, text: str) -> None:
+        with self._lock, bars_hidden():
+            for line in text.removesuffix("\n").split("\n"):
+                self._fold(node, (stream, line), functools.partial(_print_line, stream, line.removesuffix("\r")))
+
+    def log(self, node: str, record: bytes) -> None:
+        fields = json.loads(record)
+        if logging.getLogger(fields["name"]).isEnabledFor(fields["levelno"]):
+            identity = (fields["name"], fields["levelno"], fields["msg"], fields["exc_text"])
+            with self._lock, bars_hidden():
+                self._fold(node, identity, functools.partial(_handle_record, fields))
+
+    def flush(self) -> None:
+        with self._lock, bars_hidden():
+            while self._shown:
+                self._forget_oldest()
+
+    def _fold(self, node: str, identity: Hashable, emit: _Emit) -> None:
+        now_s = self._clock()
+        while self._shown and now_s - next(iter(self._shown.values())).at_s > _FOLD_WINDOW_S:
+            self._forget_oldest()
+        if shown := self._shown.get(identity):
+            shown.repeats += 1
+            shown.nodes.add(node)
+            return
+        if len(self._shown) == _MAX_REMEMBERED_LINES:
+            self._forget_oldest()
+        self._shown[identity] = _Shown(emit, now_s)
+        emit(node, "")
+
+    def _forget_oldest(self) -> None:
+        shown = self._shown.pop(next(iter(self._shown)))
+        if shown.repeats:
+            origin = shown.nodes.pop() if len(shown.nodes) == 1 else f"{len(shown.nodes)} nodes"
+            shown.emit(origin, f" [{shown.repeats:,} more times]" if shown.repeats > 1 else "")
+
+
+def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:
+    file = sys.stdout if stream == 1 else sys.stderr
+    if file is None:
+        return
+    encoding = getattr(file, "encoding", None) or "utf-8"
+    with contextlib.suppress(OSError, ValueError):  # a closed output, as under `| head`, must not fail the job
+        file.write(f"[{origin}] {line}{suffix}\n".encode(encoding, "backslashreplace").decode(encoding))
+        file.flush()
+
+
+def _handle_record(fields: dict[str, Any], origin: str, suffix: str) -> None:
+    record = logging.makeLogRecord({**fields, "msg": f"[{origin}] {fields['msg']}{suffix}", "node": origin})
+    logging.getLogger(record.name).handle(record)
+
+
+class _Forwarder(logging.Handler):
+    def __init__(self, send: Callable[[bytes], None]) -> None:
+        super().__init__()
+        self._send = send
+
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            fields = {name: _plain(value) for name, value in vars(record).items()}
+            fields.update(msg=record.getMessage(), args=None, exc_info=None)
+            del fields["relativeCreated"]  # it counts from the start of this process, not the caller's
+            if record.exc_info:
+                fields["exc_text"] = logging.Formatter().formatException(record.exc_info)
+            self._send(json.dumps(fields).encode())
+        except Exception:
+            self.handleError(record)
+
+
+def _plain(value: object) -> object:
+    return value if isinstance(value, str | int | float | None) else str(value)
+
+
+def forward_logging(send: Callable[[bytes], None]) -> None:
+    """In a worker: hand every record to `send`, as plain data for `OutputPrinter.log`."""
+    logging.root.addHandler(_Forwarder(send))
+
+
+def logging_levels() -> dict[str, int]:
+    """The levels that this process has set, by logger name. The root's name is ""."""
+    levels = {"": logging.root.level, _DISABLED_UP_TO: logging.root.manager.disable}
+    for name, logger in logging.root.manager.loggerDict.copy().items():
+        if isinstance(logger, logging.Logger) and logger.level != logging.NOTSET:
+            levels[name] = logger.level
+    return levels
+
+
+_applied_levels: dict[str, int] = {}
+
+
+def apply_logging_levels(levels: dict[str, int]) -> None:
+    """In a worker: take on the caller's `logging_levels()`, and undo any that the caller has since unset."""
+    for name, level in (dict.fromkeys(_applied_levels, logging.NOTSET) | levels).items():
+        if name == _DISABLED_UP_TO:
+            if logging.root.manager.disable != level:
+                logging.disable(level)
+        elif (logger := logging.getLogger(name)).level != level:  # each change clears every logger's cache
+            logger.setLevel(level)
+    _applied_levels.clear()
+    _applied_levels.update(levels)
