@@ -1,0 +1,281 @@
+"""Hosts as network namespaces, joined by throttled links, with faults.
+
+    with Testbed(hosts=5, mbit=1000) as bed:        # host 0 is the driver's
+        bed.popen(1, ["python3", "server.py", bed.address(1)])
+        bed.popen(0, ["python3", "client.py", bed.address(1)]).wait()
+        received, sent = bed.bytes(0)
+
+Each host has one interface, ``eth0``, whose other end is in a router's namespace. (A bridge would
+need ARP, and a few hundred hosts overflow the kernel's one neighbour table.) There is no default
+route and no name server, so nothing can leave the test bed. Each host has its own hostname
+(``host0``, ``host1``, ..., which all hosts resolve), mounts and ``/dev/shm``, so software can't
+mistake two hosts for one. Files, CPUs and the clock are shared. Loopback is neither throttled nor counted.
+
+Needs iproute2, util-linux and nftables, and either root or leave to make a user namespace.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from testbed import keeper
+
+MAX_HOSTS = 1001
+BURST_SECONDS = 0.002  # what an idle link may send at once ...
+MIN_BURST_BYTES = 72 * 1024  # ... but at least one offloaded TCP segment with its headers
+QUEUE_SECONDS = 0.02  # what a link buffers before it drops ...
+MIN_QUEUE_BYTES = 256 * 1024  # ... but at least a few such segments
+ROUTER_ADDRESS = "10.99.255.254"
+ROUTER_MAC = "02:00:00:01:00:00"
+
+
+class Unavailable(RuntimeError):
+    """This machine, or this user, cannot do what the test bed needs."""
+
+
+def _tool(name: str) -> str:
+    path = shutil.which(name, path=f"{os.environ.get('PATH', os.defpath)}:/usr/sbin:/sbin")
+    if path is None:
+        raise Unavailable(f"the test bed needs `{name}`: install iproute2, nftables and util-linux")
+    return path
+
+
+def _mac(i: int) -> str:
+    return "02:00:00:00:{:02x}:{:02x}".format(*divmod(i, 256))
+
+
+def _throttle(device: str, mbit: int | None) -> str:
+    """A line for `tc` that limits what `device` sends."""
+    if mbit is None:
+        return f"qdisc replace dev {device} root noqueue"
+    rate = mbit * 125_000
+    burst = max(int(rate * BURST_SECONDS), MIN_BURST_BYTES)
+    limit = max(int(rate * QUEUE_SECONDS), MIN_QUEUE_BYTES)
+    return f"qdisc replace dev {device} root tbf rate {mbit}mbit burst {burst} limit {limit}"
+
+
+class Testbed:
+    """`hosts` hosts, each with a link of `mbit` Mbit/s each way (None: not throttled)."""
+
+    __test__ = False  # not a pytest test class
+
+    def __init__(self, hosts: int, mbit: int | None = None) -> None:
+        if not 1 <= hosts <= MAX_HOSTS:
+            raise ValueError(f"hosts must be between 1 and {MAX_HOSTS}, not {hosts}")
+        self.hosts = hosts
+        self.mbit = mbit
+        self._as_root = os.geteuid() == 0
+        self._tools = {name: _tool(name) for name in ("ip", "tc", "nft", "nsenter", "unshare")}
+        self._keeper: subprocess.Popen[str] | None = None
+        self._holders: list[int] = []
+        self._children: list[subprocess.Popen[Any]] = []
+
+    def __enter__(self) -> Testbed:
+        try:
+            self._make_namespaces()
+            self._connect_hosts()
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Kill every process in the test bed and remove it. Safe to call twice."""
+        if self._keeper is not None:
+            self._keeper.communicate("\n")
+        self._keeper, self._holders = None, []
+        while self._children:
+            self._children.pop().wait()
+
+    # Hosts
+
+    def address(self, i: int) -> str:
+        """The IPv4 address of host i."""
+        return keeper.address(self._checked(i))
+
+    def hostname(self, i: int) -> str:
+        return keeper.hostname(self._checked(i))
+
+    def command(self, i: int, argv: Sequence[Any], *, from_inside: bool = False) -> list[str]:
+        """A command line that runs `argv` on host i. `from_inside`: it will be run on another host.
+
+        Every step execs, so the process's id is that of `argv`.
+        """
+        enter = [*self._enter(self._holder(i), from_inside), "--uts", "--mount"]
+        # Entering a mount namespace resets the working directory.
+        return ["sh", "-c", f'exec {" ".join(enter)} env -C "$PWD" "$@"', "sh", *map(str, argv)]
+
+    def popen(self, i: int, argv: Sequence[Any], **kw: Any) -> subprocess.Popen[Any]:
+        """Start `argv` on host i, in a process group of its own. `kw` goes to Popen."""
+        child = subprocess.Popen(self.command(i, argv), **{"start_new_session": True, **kw})
+        self._children.append(child)
+        # Wait until it is inside, so that kill(i) or pause(i) straight afterwards finds it.
+        while keeper.network_of(child.pid) != keeper.network_of(self._holder(i)) and child.poll() is None:
+            time.sleep(0.001)
+        return child
+
+    def pids(self, i: int) -> list[int]:
+        """Every live process on host i, however it was started."""
+        return sorted(keeper.processes_beside([self._holder(i)]))
+
+    def bytes(self, i: int) -> tuple[int, int]:
+        """(received, sent) on host i's link so far, from the kernel's interface counters."""
+        counters = Path(f"/proc/{self._holder(i)}/net/dev").read_text().partition("eth0:")[2].split()
+        return int(counters[0]), int(counters[8])
+
+    # Faults
+
+    def kill(self, i: int) -> None:
+        """SIGKILL everything on host i. Its kernel still resets their connections, so for a
+        loss of power call isolate(i) first."""
+        keeper.kill_beside([self._holder(i)])
+
+    def pause(self, i: int) -> None:
+        """SIGSTOP everything on host i. Its kernel still accepts connections and fills buffers."""
+        keeper.signal_beside([self._holder(i)], signal.SIGSTOP)
+
+    def resume(self, i: int) -> None:
+        keeper.signal_beside([self._holder(i)], signal.SIGCONT)
+
+    def cut(self, i: int, j: int) -> None:
+        """Silently drop everything between hosts i and j, both ways, until heal()."""
+        self._add_rules(f"{self._match(i, j)} drop", f"{self._match(j, i)} drop")
+
+    def isolate(self, i: int) -> None:
+        """Silently drop everything to and from host i until heal()."""
+        self._add_rules(f"{self._match(i, None)} drop", f"{self._match(None, i)} drop")
+
+    def lose(self, source: int | None, target: int | None, rate: float = 1.0) -> None:
+        """Drop this share of the packets from `source` to `target` (None: any host) until heal()."""
+        self._add_rules(f"{self._match(source, target, rate)} drop")
+
+    def corrupt(self, source: int | None, target: int | None, rate: float = 1.0, *, min_bytes: int = 128) -> None:
+        """Invert one payload byte in this share of the TCP packets from `source` to `target`
+        (None: any host), unnoticed by TCP, until heal().
+
+        Packets under `min_bytes` are spared. One packet carries up to 64 KiB, as links offload segmentation.
+        """
+        if not self._as_root:
+            raise Unavailable("corrupting packets needs root: Linux forbids it in a user namespace")
+        byte = "@th,800,8"  # past the longest TCP header, and inside a packet of 128 bytes
+        packets = f"ip protocol tcp ip length >= {max(min_bytes, 128)} {self._match(source, target, rate)}"
+        self._add_rules(f"{packets} {byte} set {byte} ^ 0xff counter name corrupted")
+
+    def corrupted(self) -> int:
+        """How many packets corrupt() has changed so far."""
+        self._add_rules()
+        listing = json.loads(self._in_router("nft", "--json", "list", "counter", "ip", "faults", "corrupted"))
+        return listing["nftables"][-1]["counter"]["packets"]
+
+    def heal(self) -> None:
+        """Undo every cut(), isolate(), lose() and corrupt(). Rates stay as they are."""
+        self._change_faults("flush chain ip faults forward")
+
+    def set_rate(self, i: int, mbit: int | None) -> None:
+        """Throttle host i's link to `mbit` Mbit/s each way (None: not throttled)."""
+        self._run(self._holder(i), "tc", "-batch", "-", lines=[_throttle("eth0", mbit)])
+        self._in_router("tc", "-batch", "-", lines=[_throttle(f"port{i}", mbit)])
+
+    # Internals
+
+    def _checked(self, i: int) -> int:
+        if not 0 <= i < self.hosts:
+            raise IndexError(f"no host {i} in a test bed of {self.hosts}")
+        return i
+
+    def _running_keeper(self) -> subprocess.Popen[str]:
+        if self._keeper is None:
+            raise RuntimeError("the test bed is not running; use it in a `with` block")
+        return self._keeper
+
+    def _holder(self, i: int) -> int:
+        self._running_keeper()
+        return self._holders[self._checked(i)]
+
+    def _enter(self, pid: int, from_inside: bool = False) -> list[str]:
+        user = [] if self._as_root or from_inside else ["--user", "--preserve-credentials"]
+        return [self._tools["nsenter"], "--target", str(pid), *user, "--net"]
+
+    def _run(self, pid: int, tool: str, *arguments: str, lines: Iterable[str] = ()) -> str:
+        """Run a tool in the network namespace of `pid`, with `lines` as its input."""
+        argv = [*self._enter(pid), self._tools[tool], *arguments]
+        done = subprocess.run(argv, input="".join(f"{line}\n" for line in lines), capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(f"{tool} failed: {done.stderr.strip()}")
+        return done.stdout
+
+    def _in_router(self, tool: str, *arguments: str, lines: Iterable[str] = ()) -> str:
+        return self._run(self._running_keeper().pid, tool, *arguments, lines=lines)
+
+    def _make_namespaces(self) -> None:
+        user = [] if self._as_root else ["--user", "--map-root-user"]
+        argv = [self._tools["unshare"], *user, "--net", "--mount", sys.executable, "-I", keeper.__file__]
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        self._keeper = subprocess.Popen([*argv, str(self.hosts)], text=True, start_new_session=True, **pipes)
+        self._holders = [int(pid) for pid in self._keeper.stdout.readline().split()]
+        if not self._holders:
+            reason, self._keeper = self._keeper.communicate()[1].strip(), None
+            raise Unavailable(f"the test bed needs root or a user namespace: {reason}")
+
+    def _connect_hosts(self) -> None:
+        hosts = range(self.hosts)
+        self._in_router("ip", "-batch", "-", lines=(line for i in hosts for line in self._link(i)))
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(self._configure_host, hosts))
+
+    def _link(self, i: int) -> list[str]:
+        return [
+            f"link add port{i} address {ROUTER_MAC} type veth peer name eth0 address {_mac(i)} netns {self._holder(i)}",
+            f"link set port{i} addrgenmode none",  # no IPv6 chatter in the counters
+            f"link set port{i} up",
+            f"neighbour add {self.address(i)} lladdr {_mac(i)} dev port{i} nud permanent",
+            f"route add {self.address(i)} dev port{i}",
+        ]
+
+    def _configure_host(self, i: int) -> None:
+        lines = [
+            "link set lo up",
+            "link set eth0 addrgenmode none",
+            f"address add {self.address(i)}/16 dev eth0 noprefixroute",
+            "link set eth0 up",
+            f"neighbour add {ROUTER_ADDRESS} lladdr {ROUTER_MAC} dev eth0 nud permanent",
+            # Linux's default congestion control, whatever this machine is set to.
+            f"route add 10.99.0.0/16 via {ROUTER_ADDRESS} dev eth0 onlink congctl cubic",
+        ]
+        self._run(self._holder(i), "ip", "-batch", "-", lines=lines)
+        if self.mbit is not None:
+            self.set_rate(i, self.mbit)
+
+    def _match(self, source: int | None, target: int | None, rate: float = 1.0) -> str:
+        if not 0 <= rate <= 1:
+            raise ValueError(f"rate must be between 0 and 1, not {rate}")
+        ends = (("saddr", source), ("daddr", target))
+        terms = [f"ip {end} {self.address(i)}" for end, i in ends if i is not None]
+        if rate < 1:
+            terms.append(f"numgen random mod 1000000 < {round(rate * 1_000_000)}")
+        return " ".join(terms)
+
+    def _add_rules(self, *rules: str) -> None:
+        self._change_faults(*(f"add rule ip faults forward {rule}" for rule in rules))
+
+    def _change_faults(self, *changes: str) -> None:
+        # Made on first use, so that a healthy test bed's packets pass no filter.
+        table = [
+            "add table ip faults",
+            "add counter ip faults corrupted",
+            "add chain ip faults forward { type filter hook forward priority 0; }",
+        ]
+        self._in_router("nft", "-f", "-", lines=[*table, *changes])

@@ -1,0 +1,94 @@
+"""treefold on a test bed: a node on each of hosts 1..N, and a driver process on host 0.
+
+    with Testbed(hosts=5, mbit=1000) as bed:
+        nodes = BedCluster(bed, logs=directory, workers=2)
+        total = nodes.run(lambda cluster: cluster.map_reduce(abs, operator.add, range(100)))
+        future = nodes.submit(long_job, 1000)       # long_job(cluster, 1000), without waiting
+        bed.kill(3)
+        nodes.start_node(3)
+
+Everything ends with the test bed.
+"""
+
+from __future__ import annotations
+
+import secrets
+import subprocess
+import sys
+from collections.abc import Callable, Iterable, Mapping
+from concurrent.futures import Future
+from pathlib import Path
+from typing import Any
+
+import treefold
+from testbed.bed import Testbed
+from testbed.driver import Driver, kept, start_logged
+
+PORT = 7420
+
+
+class BedCluster:
+    """Starts a node on each of `hosts` (default: all but host 0), and returns once all have joined.
+
+    The first of them is the one that the others join.
+    """
+
+    def __init__(
+        self,
+        bed: Testbed,
+        logs: Path,
+        *,
+        workers: int = 1,
+        memory: str = "2GB",
+        hosts: Iterable[int] | None = None,
+        env: Mapping[str, str] | None = None,
+    ) -> None:
+        self.bed = bed
+        self.logs = logs
+        self.workers = workers
+        self.memory = memory
+        self.hosts = list(range(1, bed.hosts) if hosts is None else hosts)
+        self.env = {"TREEFOLD_KEY": secrets.token_hex(32), **(env or {})}
+        self.processes: dict[int, subprocess.Popen[Any]] = {}
+        for host in self.hosts:
+            self.start_node(host)
+        self.driver = self.start_driver()
+
+    def address(self, host: int) -> str:
+        """What the node on `host` is called in reports and errors."""
+        return f"{self.bed.address(host)}:{PORT}"
+
+    def log(self, host: int) -> Path:
+        return self.logs / f"node{host}.log"
+
+    def start_node(self, host: int, *, workers: int | None = None, memory: str | None = None) -> None:
+        """Start a node on `host`: a new one, or an empty one in place of one that was killed."""
+        argv = [sys.executable, "-m", "treefold", "node", "--listen", self.address(host)]
+        argv += ["--workers", workers or self.workers, "--memory", memory or self.memory]
+        if host != self.hosts[0]:
+            argv += ["--join", self.address(self.hosts[0])]
+        self.processes[host] = start_logged(self.bed, host, argv, self.log(host), self.env)
+
+    def start_driver(self, host: int = 0, *, min_nodes: int | None = None) -> Driver:
+        """Start a driver and connect it to `min_nodes` nodes (default: all). In it, `connection()` is the Cluster."""
+        driver = Driver(self.bed, self.logs / f"driver{host}.log", self.env, host)
+        driver.run(_connect, self.address(self.hosts[0]), min_nodes or len(self.hosts))
+        return driver
+
+    def submit(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Future[Any]:
+        """Start `function(cluster, *args, **kwargs)` in the driver, where `cluster` is its `treefold.Cluster`."""
+        return self.driver.submit(lambda: function(connection(), *args, **kwargs))
+
+    def run(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        """As `submit`, but wait for the result."""
+        return self.submit(function, *args, **kwargs).result()
+
+
+def connection() -> treefold.Cluster:
+    """In a driver that `BedCluster` started: its connection to the nodes."""
+    return kept()[_connect]
+
+
+def _connect(address: str, nodes: int) -> None:
+    # Hundreds of interpreters that start at once on a few cores take a while.
+    kept()[_connect] = treefold.Cluster(address, min_nodes=nodes, connect_timeout=60 + nodes)

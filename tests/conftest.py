@@ -1,0 +1,36 @@
+import contextlib
+import os
+
+import pytest
+
+from testbed import Testbed, Unavailable
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_setup():
+    with skip_if_unavailable():
+        return (yield)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call():
+    with skip_if_unavailable():
+        return (yield)
+
+
+@contextlib.contextmanager
+def skip_if_unavailable():
+    """Skip a test whose test bed this machine does not allow. In CI, let it fail."""
+    try:
+        yield
+    except Unavailable as reason:
+        if os.environ.get("CI") == "true":
+            raise
+        pytest.skip(str(reason))
+
+
+@pytest.fixture
+def testbed():
+    """`testbed(hosts, mbit=None)` gives a running Testbed, which is removed after the test."""
+    with contextlib.ExitStack() as beds:
+        yield lambda hosts, mbit=None: beds.enter_context(Testbed(hosts, mbit))
