@@ -1,9 +1,13 @@
 """The `treefold` command. Each subcommand imports what it needs when it runs, so that a node starts quickly."""
 
 import argparse
+import json
 import os
+import shlex
+import signal
 import sys
 from collections.abc import Sequence
+from pathlib import Path
 
 from treefold._errors import JobError
 from treefold._launch import supervised
@@ -11,31 +15,97 @@ from treefold._launch.key import find_key
 from treefold._launch.resources import available_cores, available_memory
 from treefold._sizes import parse_size
 
+_STATUS_TIMEOUT_S = 5
+
 
 def main(argv: Sequence[str] | None = None) -> int:
-    parser = argparse.ArgumentParser(prog="treefold")
-    commands = parser.add_subparsers(dest="command", required=True)
-    node = commands.add_parser("node")
-    node.add_argument("--listen", default="127.0.0.1:7420")
-    node.add_argument("--join", default="")
-    node.add_argument("--advertise")
-    node.add_argument("--workers", type=int)
-    node.add_argument("--memory", type=parse_size)
-    node.add_argument("--supervised", action="store_true")
-    node.set_defaults(run=_node)
-    demo = commands.add_parser("demo")
-    argv = sys.argv[1:] if argv is None else argv
-    if argv[:1] == ["demo"]:
-        from treefold._demo import command
-
-        command.add_arguments(demo)
-        demo.set_defaults(run=command.run)
-    args = parser.parse_args(argv)
+    argv = sys.argv[1:] if argv is None else list(argv)
+    args = _parser(with_demo_options=argv[:1] == ["demo"]).parse_args(argv)
     try:
         return int(args.run(args))
     except (JobError, OSError, ValueError) as error:
         print(f"treefold {args.command}: {error}", file=sys.stderr)
         return 1
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+
+
+def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="treefold", description="Start and watch treefold clusters.")
+    commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
+
+    def command(name: str, summary: str) -> argparse.ArgumentParser:
+        return commands.add_parser(name, help=summary, description=summary, allow_abbrev=False)
+
+    run = command("run", "start a cluster, run a script on it, and stop the cluster")
+    _add_cluster_options(run)
+    run.add_argument("script", nargs=argparse.REMAINDER, metavar="SCRIPT ...", help="the script and its own arguments")
+    run.set_defaults(run=_run)
+
+    up = command("up", "start a cluster and keep it until Ctrl-C")
+    _add_cluster_options(up)
+    up.set_defaults(run=_up)
+
+    node = command("node", "run one node in the foreground")
+    node.add_argument("--listen", default="127.0.0.1:7420", metavar="HOST:PORT", help="default: %(default)s")
+    node.add_argument("--join", default="", metavar="HOST:PORT,...", help="nodes whose cluster this one joins")
+    node.add_argument("--advertise", metavar="HOST[:PORT]", help="the address at which others reach this node")
+    node.add_argument("--supervised", action="store_true", help=argparse.SUPPRESS)
+    _add_size_options(node)
+    node.set_defaults(run=_node)
+
+    status = command("status", "show a cluster's nodes and jobs")
+    status.add_argument("address", nargs="?", metavar="HOST:PORT,...", help="default: $TREEFOLD_CLUSTER")
+    status.add_argument("--json", action="store_true", help="print a JSON list with one object for each node")
+    status.set_defaults(run=_status)
+
+    demo = command("demo", "migrate a small seismic survey on a local cluster")
+    if with_demo_options:
+        from treefold._demo import command as demo_command
+
+        demo_command.add_arguments(demo)
+        demo.set_defaults(run=demo_command.run)
+    return parser
+
+
+def _add_cluster_options(parser: argparse.ArgumentParser) -> None:
+    parser.epilog = "With neither --nodes nor --hosts: a node on each machine of the Slurm allocation, else one here."
+    where = parser.add_mutually_exclusive_group()
+    where.add_argument("--nodes", type=_count, metavar="N", help="start N nodes on this machine, which share it")
+    where.add_argument("--hosts", type=Path, metavar="FILE", help="start a node on each host in FILE, over ssh")
+    _add_size_options(parser)
+    parser.add_argument("--ssh", type=shlex.split, metavar="COMMAND", help='such as "ssh -i key"; default: ssh')
+    parser.add_argument("--python", metavar="PATH", help="Python on the other machines; default: this one's path")
+
+
+def _add_size_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--workers", type=_count, metavar="N", help="for each node; default: one for each core")
+    parser.add_argument("--memory", type=_size, metavar="SIZE", help="for each node, such as 8GB; default: all it has")
+
+
+def _count(text: str) -> int:
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a whole number above 0")
+    return int(text)
+
+
+def _size(text: str) -> int:
+    try:
+        return parse_size(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
+
+
+def _run(args: argparse.Namespace) -> int:
+    from treefold._launch.commands import run
+
+    return run(args)
+
+
+def _up(args: argparse.Namespace) -> int:
+    from treefold._launch.commands import up
+
+    return up(args)
 
 
 def _node(args: argparse.Namespace) -> int:
@@ -46,11 +116,24 @@ def _node(args: argparse.Namespace) -> int:
     run_node(
         key=key,
         listen=args.listen,
-        join=[address for address in args.join.split(",") if address],
+        join=[address.strip() for address in args.join.split(",") if address.strip()],
         workers=args.workers or available_cores(),
         memory=args.memory or available_memory(),
         advertise=args.advertise,
         on_ready=supervised.announce,
         stop_fd=0 if args.supervised else None,
     )
+    return 0
+
+
+def _status(args: argparse.Namespace) -> int:
+    from treefold import Cluster
+    from treefold._report.status import format_status
+
+    address = args.address or os.environ.get("TREEFOLD_CLUSTER")
+    if not address:
+        raise ValueError("name a cluster: give HOST:PORT, or set $TREEFOLD_CLUSTER as `treefold up` prints it")
+    with Cluster(address, connect_timeout=_STATUS_TIMEOUT_S) as cluster:
+        nodes = cluster.status()
+    print(json.dumps(nodes, indent=2) if args.json else format_status(nodes))
     return 0

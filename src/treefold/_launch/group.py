@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 from treefold._launch import supervised
 
-START_TIMEOUT_S = 60.0
+_START_TIMEOUT_S = 60.0
 _STOP_TIMEOUT_S = 10.0
 _LAST_WORDS_LINES = 10
 
@@ -28,13 +28,19 @@ class Launch:
 
 
 class NodeProcess:
-    """One command, and the thread that reads what it prints."""
+    """One command, and the thread that reads what it prints. It has settled once its node listens or it has ended."""
 
-    def __init__(self, launch: Launch, key: str, environment: Mapping[str, str], on_exit: Callable[[str], None]):
+    def __init__(
+        self,
+        launch: Launch,
+        key: str,
+        environment: Mapping[str, str],
+        on_settled: Callable[[], None],
+        on_exit: Callable[[str], None],
+    ) -> None:
         self.name = launch.name
         self.address: str | None = None
-        self.settled = threading.Event()
-        """Set once the node listens or the command has ended."""
+        self._on_settled = on_settled
         self.ended = threading.Event()
         self._stopping = False
         self._on_exit = on_exit
@@ -86,15 +92,16 @@ class NodeProcess:
                 if self.address is None:
                     self.address = supervised.announced_address(line)
                     if self.address is not None:
-                        self.settled.set()
+                        self._on_settled()
                     elif line:
                         self._last_words.append(line)
                 elif not self._stopping:
                     _log.warning("[%s] %s", self.address, line)
         status = self._process.wait()
-        if self.address is not None and not self._stopping:
+        if self.address is None:
+            self._on_settled()
+        elif not self._stopping:
             self._on_exit(f"{self.name} at {self.address} has stopped ({_describe_exit(status)})")
-        self.settled.set()
         self.ended.set()
 
 
@@ -106,22 +113,20 @@ class NodeGroup:
         launches: Sequence[Launch],
         key: str,
         *,
-        environment: Mapping[str, str] | None = None,
         on_exit: Callable[[str], None] = _log.info,
-        start_timeout_s: float = START_TIMEOUT_S,
+        start_timeout_s: float = _START_TIMEOUT_S,
     ) -> None:
         self._owner_pid = os.getpid()
         self._processes: list[NodeProcess] = []
+        self._settled = threading.Semaphore(0)
         self.started: list[NodeProcess] = []
         self.failures: list[str] = []
-        environment = {**os.environ, **supervised.SINGLE_THREADED, **(environment or {})}
+        environment = {**os.environ, **supervised.SINGLE_THREADED}
         environment.pop("TREEFOLD_KEY", None)
         try:
             for launch in launches:
-                self._processes.append(NodeProcess(launch, key, environment, on_exit))
-            deadline = time.monotonic() + start_timeout_s
-            for process in self._processes:
-                process.settled.wait(max(0.0, deadline - time.monotonic()))
+                self._processes.append(NodeProcess(launch, key, environment, self._settled.release, on_exit))
+            self._wait_until_settled(start_timeout_s)
         except BaseException:
             self.close()
             raise
@@ -154,6 +159,20 @@ class NodeGroup:
         deadline = time.monotonic() + _STOP_TIMEOUT_S
         for process in self._processes:
             process.wait_or_kill(deadline)
+
+    def _wait_until_settled(self, timeout_s: float) -> None:
+        """Waits for as long as nodes keep arriving: hundreds of Pythons on one shared file system start slowly."""
+        for _ in self._processes:
+            if not self._settled.acquire(timeout=timeout_s):
+                return
+
+
+def tool_output(command: Sequence[str]) -> str:
+    """What ssh or scontrol prints, or an error in its own words."""
+    done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace")
+    if done.returncode:
+        raise OSError(f"{command[0]} failed: {done.stderr.strip() or done.stdout.strip()}")
+    return done.stdout
 
 
 def _describe_exit(status: int) -> str:

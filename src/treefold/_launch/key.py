@@ -41,6 +41,10 @@ def find_or_create_key() -> str:
     return find_key()
 
 
+def key_source() -> str:
+    return "$TREEFOLD_KEY" if "TREEFOLD_KEY" in os.environ else str(key_file())
+
+
 def new_key() -> str:
     return secrets.token_hex(32)
 

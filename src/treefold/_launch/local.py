@@ -27,7 +27,7 @@ def local_launches(nodes: int, workers: int | None, memory: int | str | None) ->
         memory_bytes = available_memory() // nodes
     else:
         memory_bytes = parse_size(memory) if isinstance(memory, str) else _positive("memory", memory)
-    command = node_command(sys.executable, "127.0.0.1:0", workers, memory_bytes)
+    command = node_command(sys.executable, "127.0.0.1", workers, memory_bytes)
     return [Launch(f"local node {index}", command) for index in range(nodes)]
 
 

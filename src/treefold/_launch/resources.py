@@ -9,8 +9,10 @@ _OWN_PROC = Path("/proc/self")
 
 
 def available_cores(proc: Path = _OWN_PROC) -> int:
-    """The least of the affinity mask and every cgroup CPU quota above this process."""
+    """The least of the affinity mask, the Slurm allocation and every cgroup CPU quota above this process."""
     limits = [len(os.sched_getaffinity(0))]
+    if allocated := _slurm("CPUS_ON_NODE"):
+        limits.append(allocated)
     for group in _groups("cpu", proc):
         match _words(group / "cpu.max") or _words(group / "cpu.cfs_quota_us") + _words(group / "cpu.cfs_period_us"):
             case [quota, period] if quota.isdigit():  # no limit reads "max" in version 2 and "-1" in version 1
@@ -19,12 +21,20 @@ def available_cores(proc: Path = _OWN_PROC) -> int:
 
 
 def available_memory(proc: Path = _OWN_PROC) -> int:
-    """The least of the host's memory and every cgroup limit above this process, in bytes."""
+    """The least of the host's memory, the Slurm allocation and every cgroup limit above this process, in bytes."""
     limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    if allocated_mib := _slurm("MEM_PER_NODE") or _slurm("MEM_PER_CPU") * _slurm("CPUS_ON_NODE"):
+        limits.append(allocated_mib * 2**20)
     for group in _groups("memory", proc):
         for name in ("memory.max", "memory.high", "memory.limit_in_bytes"):
             limits += [int(word) for word in _words(group / name) if word.isdigit()]
     return min(limits)
+
+
+def _slurm(name: str) -> int:
+    """Slurm confines a job only where the site has set that up, but it always says what it gave. 0 is no limit."""
+    value = os.environ.get(f"SLURM_{name}", "")
+    return int(value) if value.isdecimal() else 0
 
 
 def _groups(controller: str, proc: Path) -> Iterator[Path]:

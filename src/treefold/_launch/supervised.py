@@ -14,9 +14,16 @@ SINGLE_THREADED = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "MKL_NUM
 _ANNOUNCEMENT = "treefold node listening on "
 
 
-def node_command(python: str, listen: str, workers: int | None, memory_bytes: int | None) -> list[str]:
+def node_command(python: str, host: str, workers: int | None, memory_bytes: int | None) -> list[str]:
+    """Starts a node that others reach at `host`, on a free port, so that two clusters on one machine don't collide."""
     # -P: a file such as random.py in the working directory must not shadow a module that the node needs.
-    command = [python, "-P", "-m", "treefold", "node", "--supervised", "--listen", listen]
+    command = [python, "-P", "-m", "treefold", "node", "--supervised"]
+    if host in ("127.0.0.1", "localhost"):
+        command += ["--listen", "127.0.0.1:0"]
+    elif ":" in host:
+        command += ["--listen", "[::]:0", "--advertise", f"[{host}]"]
+    else:  # not `host` itself, which on that machine often resolves to loopback
+        command += ["--listen", "0.0.0.0:0", "--advertise", host]
     if workers is not None:
         command += ["--workers", str(workers)]
     if memory_bytes is not None:

@@ -6,6 +6,7 @@ from contextlib import AbstractContextManager
 from tqdm import tqdm
 
 from treefold._report.model import Progress
+from treefold._report.words import count
 
 _FORMAT = "{desc:<9} {percentage:3.0f}%|{bar}| {n:,}/{total:,}{postfix}"
 
@@ -37,7 +38,7 @@ def _details(progress: Progress) -> str:
     parts = [tqdm.format_interval(progress.elapsed_s)]
     if progress.remaining_s is not None and progress.phase != "done":
         parts.append(f"{tqdm.format_interval(progress.remaining_s)} left")
-    parts.append(f"{progress.nodes} node{'' if progress.nodes == 1 else 's'}")
+    parts.append(count(progress.nodes, "node"))
     if progress.nodes_lost:
         parts.append(f"{progress.nodes_lost} lost")
     if progress.waiting_for:

@@ -1,6 +1,9 @@
 """What a job did, as plain data. Times are seconds from the call."""
 
-from dataclasses import dataclass
+import json
+import os
+from dataclasses import asdict, dataclass
+from pathlib import Path
 from typing import Literal
 
 Phase = Literal["waiting", "broadcast", "map", "reduce", "done"]
@@ -67,3 +70,22 @@ class Report:
     reduction_reason: str
     rounds: int
     nodes: tuple[NodeReport, ...]
+
+    def __str__(self) -> str:
+        from treefold._report.summary import summarize  # it imports this module
+
+        return str(summarize(self))
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Write every field to a `.json` file, or a page with a timeline for each node to an `.html` file."""
+        from treefold._report.page import render_page
+
+        file = Path(path)
+        match file.suffix.lower():
+            case ".json":
+                text = json.dumps(asdict(self), indent=2) + "\n"
+            case ".html" | ".htm":
+                text = render_page(self)
+            case _:
+                raise ValueError(f"a report is saved as .json or .html, not as {file.name!r}")
+        file.write_text(text, encoding="utf-8", errors="backslashreplace")

@@ -1,0 +1,102 @@
+"""A report in a few lines."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+from treefold._report.diagnosis import diagnose, worker_count, working_nodes
+from treefold._report.model import Report
+from treefold._report.words import count, duration, first_few
+from treefold._sizes import format_size
+
+
+@dataclass(frozen=True)
+class Summary:
+    headline: str
+    phases: list[tuple[str, str, str]]
+    """Each phase's name, duration and details."""
+    notes: list[str]
+    advice: str
+
+    def __str__(self) -> str:
+        phases = [f"  {name:<9} {time:>8}  {details}".rstrip() for name, time, details in self.phases]
+        return "\n".join([self.headline, *phases, *self.notes, f"What to change: {self.advice}"])
+
+
+def summarize(report: Report) -> Summary:
+    diagnosis = diagnose(report)
+    total_s = sum(diagnosis.costs_s.values())
+    shares = [f"{time_s / total_s:.0%} {cost}" for cost, time_s in diagnosis.costs_s.items() if time_s > total_s / 100]
+    headline = (
+        f"{count(report.items, 'item')} in {duration(report.wall_s)} on {count(len(working_nodes(report)), 'node')} "
+        f"({count(worker_count(report), 'worker')}){': ' if shares else ''}{', '.join(shares)}."
+    )
+    details = {
+        "prepare": ["pickling and hashing"],
+        "broadcast": _broadcast(report),
+        "map": _map(report, diagnosis.busy_fraction),
+        "reduce": _reduce(report),
+    }
+    phases = [(phase, duration(report.phases_s[phase]), "; ".join(parts)) for phase, parts in details.items()]
+    return Summary(headline, phases, _notes(report), diagnosis.advice)
+
+
+def _broadcast(report: Report) -> list[str]:
+    parts = [f"{format_size(report.model_bytes)} of inputs"]
+    if received := [node.model_bytes_received for node in report.nodes if node.model_bytes_received]:
+        parts.append(f"{count(len(received), 'node')} received {_range(received)}")
+    if cached := [node.model_bytes_cached for node in report.nodes if node.model_bytes_cached]:
+        parts.append(f"{count(len(cached), 'node')} had {_range(cached)} cached")
+    else:
+        parts.append("no cache hits")
+    return parts
+
+
+def _range(sizes: list[int]) -> str:
+    least, most = format_size(min(sizes)), format_size(max(sizes))
+    return most if least == most else f"{least} to {most}"
+
+
+def _map(report: Report, busy_fraction: float) -> list[str]:
+    parts = [f"workers {busy_fraction:.0%} busy", f"longest item {duration(report.longest_item_s)}"]
+    if (again := sum(node.items_mapped for node in report.nodes) - report.items) > 0:
+        parts.append(f"{count(again, 'item')} mapped again")
+    return parts
+
+
+def _reduce(report: Report) -> list[str]:
+    parts = [f"{format_size(report.result_bytes)} result"]
+    if partials := [node.partials for node in report.nodes if node.partials]:
+        if min(partials) == max(partials):
+            parts.append(f"{count(partials[0], 'partial')} a node")
+        else:
+            parts.append(f"{sum(partials) / len(partials):.2f} partials a node, at most {max(partials)}")
+    if report.rounds > 1:
+        parts.append(count(report.rounds, "round"))
+    kind = "no merge across nodes" if report.reduction == "none" else report.reduction
+    parts.append(f"{kind} ({report.reduction_reason})" if report.reduction_reason else kind)
+    return parts
+
+
+def _notes(report: Report) -> list[str]:
+    notes = []
+    for outcome, label in (("lost", "Lost"), ("sat out", "Sat out"), ("ok", "Note")):
+        nodes = [node for node in report.nodes if node.outcome == outcome and (node.note or outcome != "ok")]
+        if nodes:
+            named = [f"{node.address} ({node.note})" if node.note else node.address for node in nodes]
+            notes.append(f"{label}: {first_few(named)}.")
+    if crashes := sum(node.worker_crashes for node in report.nodes):
+        where = first_few([node.address for node in report.nodes if node.worker_crashes])
+        notes.append(f"{count(crashes, 'worker')} crashed, on {where}.")
+    if report.driver_bytes_relayed:
+        notes.append(
+            f"The caller relayed {format_size(report.driver_bytes_relayed)} between nodes that could not meet."
+        )
+
+    addresses_by_processor = defaultdict(list)
+    for node in report.nodes:
+        if node.items_mapped:
+            addresses_by_processor[node.processor].append(node.address)
+    if len(addresses_by_processor) > 1:
+        kinds = "; ".join(f"{kind} on {first_few(addresses)}" for kind, addresses in addresses_by_processor.items())
+        notes.append(f"Processors differ, so fn's last bits can depend on where an item ran: {kinds}.")
+    return notes
