@@ -1,0 +1,63 @@
+"""Which arrays count as plain numbers, and how an array is laid over raw bytes."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+Index = tuple[int, ...]
+
+PLAIN_CODES = "?bBhHiIlLqQefdFD"
+"""Booleans, integers, floats and complex numbers. Long doubles are left out: their padding bytes are arbitrary."""
+
+
+def is_plain(dtype: np.dtype[Any]) -> bool:
+    return dtype.char in PLAIN_CODES and dtype.isnative and dtype.metadata is None
+
+
+def can_hold_result(left: Any, right: Any) -> bool:
+    """Whether a ufunc that writes into `left` gives the same array as one that allocates its result."""
+    return (
+        type(left) is np.ndarray
+        and type(right) is np.ndarray
+        and left.size > 1  # numpy adds one element in place with another loop, which keeps the other of two NaNs
+        and left.shape == right.shape
+        and left.strides == right.strides
+        and left.dtype is right.dtype
+        and is_plain(left.dtype)
+        and left.flags.forc
+        and left.flags.behaved
+    )
+
+
+def memory_order(array: Array) -> Index:
+    """The axes from slowest to fastest, as a copy would have them. Empty for C order."""
+    if array.flags.c_contiguous:
+        return ()
+    packed = np.empty_like(array)  # its pages are never touched
+    if packed.flags.c_contiguous:
+        return ()
+    if packed.flags.f_contiguous:
+        return tuple(reversed(range(array.ndim)))
+    return tuple(sorted(range(array.ndim), key=lambda axis: -packed.strides[axis]))
+
+
+def array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index = ()) -> Array:
+    if not order:
+        return np.ndarray(shape, dtype, buffer)
+    return np.ndarray([shape[axis] for axis in order], dtype, buffer).transpose(np.argsort(order))
+
+
+def usable_array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index = ()) -> Array:
+    """As `array_over`, but aligned and writable. Only a buffer that is neither costs a copy."""
+    array = array_over(buffer, dtype, shape, order)
+    return array if array.flags.behaved else array.copy(order="K")
+
+
+def write_array(out: memoryview, array: Array, order: Index = ()) -> None:
+    if not array.nbytes:
+        return
+    if array.dtype.names:  # copying field by field would leave old bytes between the fields
+        array = array.view(f"V{array.itemsize}")
+    array_over(out, array.dtype, array.shape, order)[...] = array

@@ -1,0 +1,116 @@
+"""An array that is zero outside some boxes, and the sum of two such arrays.
+
+The boxes of one array never overlap. It is either one box of any size, or is cut along a grid that depends on the
+array's shape alone, with at most one box in each cell. Two arrays on the grid meet only in the cells they share, so a
+sum costs what the smaller one holds, however far apart the boxes are.
+"""
+
+import itertools
+from collections.abc import Iterable
+from functools import lru_cache
+from math import prod
+from operator import floordiv, sub
+
+import numpy as np
+
+from treefold._values.arrays import Array, Index
+
+Box = tuple[Index, Index, Array]
+"""The low corner, the high corner (exclusive), and the values between them."""
+Boxes = dict[Index | None, Box]
+"""Boxes by their grid cell, or a single uncut box under None."""
+
+CELL_ELEMENTS = 16384
+
+
+@lru_cache(maxsize=64)
+def cell_shape(shape: Index) -> Index:
+    edges = list(shape)
+    while prod(edges) > CELL_ELEMENTS:
+        longest = edges.index(max(edges))
+        edges[longest] = (edges[longest] + 1) // 2
+    return tuple(edges)
+
+
+def region(low: Iterable[int], high: Iterable[int], origin: Iterable[int]) -> tuple[slice, ...]:
+    """The index of a box inside an array whose first element is at `origin`."""
+    return tuple([slice(start - zero, stop - zero) for start, stop, zero in zip(low, high, origin)])  # noqa: B905
+
+
+def paint(image: Array, boxes: Iterable[Box]) -> None:
+    for low, high, data in boxes:
+        image[tuple(map(slice, low, high))] = data
+
+
+def index_boxes(boxes: list[Box], shape: Index) -> Boxes:
+    """Rebuild `Boxes` from its values."""
+    if len(boxes) == 1:
+        return {None: boxes[0]}
+    cell = cell_shape(shape)
+    return {tuple(map(floordiv, box[0], cell)): box for box in boxes}
+
+
+def add_boxes(left: Boxes, right: Boxes, shape: Index, *, own_left: bool, own_right: bool) -> Boxes:
+    """The sum. It may reuse and overwrite an owned operand, and shares no memory with any other.
+
+    If neither is owned, each addition has the left operand's element first.
+    """
+    if not right or not left:
+        boxes, owned = (left, own_left) if left else (right, own_right)
+        return boxes if owned else _copy(boxes)
+    if None in left and None in right:
+        first, second = left[None], right[None]
+        low, high = _hull(first, second)
+        if prod(map(sub, high, low)) <= first[2].size + second[2].size:
+            return {None: _add_pair(first, second, own_left, own_right)}
+    cell = cell_shape(shape)
+    if None in left:
+        left = _cut(left[None], cell, own_left)
+    if None in right:
+        right = _cut(right[None], cell, own_right)
+    shared = left.keys() & right.keys()
+    sums = {key: _add_pair(left[key], right[key], own_left, own_right) for key in shared}
+    total = left if own_left else _copy(left, skip=shared)
+    total.update(right if own_right else _copy(right, skip=shared))
+    total.update(sums)
+    return total
+
+
+def _copy(boxes: Boxes, skip: Iterable[Index | None] = ()) -> Boxes:
+    return {key: (low, high, data.copy()) for key, (low, high, data) in boxes.items() if key not in skip}
+
+
+def _hull(first: Box, second: Box) -> tuple[Index, Index]:
+    return tuple(map(min, first[0], second[0])), tuple(map(max, first[1], second[1]))
+
+
+def _add_pair(left: Box, right: Box, own_left: bool, own_right: bool) -> Box:
+    low, high = _hull(left, right)
+    if own_left and left[0] == low and left[1] == high:
+        total, rest = left[2], right
+    elif own_right and right[0] == low and right[1] == high:
+        total, rest = right[2], left
+    else:
+        total, rest = np.zeros(tuple(map(sub, high, low)), left[2].dtype), right
+        total[region(left[0], left[1], low)] = left[2]
+    part = total[region(rest[0], rest[1], low)]
+    part += rest[2]
+    return low, high, total
+
+
+def _cut(box: Box, cell: Index, owned: bool) -> Boxes:
+    """The box along the grid, in copies if it is owned: a view would keep the whole box alive for one cell."""
+    low, high, data = box
+    first = tuple(map(floordiv, low, cell))
+    if first == tuple([(stop - 1) // edge for stop, edge in zip(high, cell)]):  # noqa: B905
+        return {first: box}
+    cells, starts, stops, slices = [], [], [], []
+    for start, stop, edge in zip(low, high, cell, strict=True):
+        cuts = [start, *range(start - start % edge + edge, stop, edge), stop]
+        cells.append(range(start // edge, (stop - 1) // edge + 1))
+        starts.append(cuts[:-1])
+        stops.append(cuts[1:])
+        slices.append([slice(a - start, b - start) for a, b in itertools.pairwise(cuts)])
+    parts = [data[index].copy() if owned else data[index] for index in itertools.product(*slices)]
+    boxes = zip(itertools.product(*starts), itertools.product(*stops), parts, strict=True)
+    return dict(zip(itertools.product(*cells), boxes, strict=True))

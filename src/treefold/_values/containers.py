@@ -1,0 +1,59 @@
+"""The containers that `treefold.add` looks into: how to take one apart and build another like it."""
+
+import dataclasses
+from collections import Counter
+from collections.abc import Iterable
+from functools import lru_cache
+from typing import Any, Literal
+
+Kind = Literal["sequence", "mapping", "dataclass"]
+
+ATOMS = frozenset({int, float, complex, bool, str, bytes})
+"""Immutable types that hold nothing else."""
+
+_STANDARD_ADDS = (None, tuple.__add__, list.__add__, Counter.__add__)
+
+
+@lru_cache(maxsize=256)
+def container_kind(cls: type) -> Kind | None:
+    if dataclasses.is_dataclass(cls):
+        return "dataclass"
+    if issubclass(cls, tuple | list):
+        return "sequence"
+    return "mapping" if issubclass(cls, dict) else None
+
+
+@lru_cache(maxsize=256)
+def summed_kind(cls: type) -> Kind | None:
+    """As `container_kind`, but a class that defines its own `+` is a leaf."""
+    return container_kind(cls) if getattr(cls, "__add__", None) in _STANDARD_ADDS else None
+
+
+def take_apart(value: Any, kind: Kind) -> tuple[list[Any], list[Any]]:
+    """The container's keys (positions, or field names) and what it holds under each."""
+    if kind == "sequence":
+        return list(range(len(value))), list(value)
+    if kind == "mapping":
+        return list(value), list(value.values())
+    names = [field.name for field in dataclasses.fields(value) if hasattr(value, field.name)]
+    return names, [getattr(value, name) for name in names]
+
+
+def build(cls: Any, keys: Iterable[Any], children: Iterable[Any]) -> Any:
+    """The inverse of `take_apart`. It calls no constructor of the user's, which might rescale or reject a sum."""
+    if issubclass(cls, tuple):
+        return tuple.__new__(cls, children)
+    value = cls.__new__(cls) if issubclass(cls, list | dict) else object.__new__(cls)
+    if container_kind(cls) == "sequence":
+        value.extend(children)
+    else:
+        for key, child in zip(keys, children, strict=True):
+            put(value, key, child)
+    return value
+
+
+def put(container: Any, key: Any, child: Any) -> None:
+    if container_kind(container.__class__) == "dataclass":
+        object.__setattr__(container, key, child)  # works on frozen ones too
+    else:
+        container[key] = child

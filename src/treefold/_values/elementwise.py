@@ -1,0 +1,77 @@
+"""The operators that are known to work element by element, and how to apply one without allocating."""
+
+import operator
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._values.add import add, add_owned
+from treefold._values.arrays import can_hold_result
+from treefold._values.containers import summed_kind
+from treefold._values.window import Window, absorb
+
+
+class Elementwise(NamedTuple):
+    op: Callable[[Any, Any], Any]
+    ufunc: np.ufunc
+    """What `op` does to two plain arrays."""
+
+
+LEAFWISE_ADD = "treefold.add"
+IN_PLACE_ADD = "operator.iadd"
+
+# Only operators whose bits are tested not to change when arrays are cut. np.fmax and complex np.multiply fail that.
+ELEMENTWISE = {
+    "operator.add": Elementwise(operator.add, np.add),
+    IN_PLACE_ADD: Elementwise(operator.iadd, np.add),
+    LEAFWISE_ADD: Elementwise(add, np.add),
+    "np.add": Elementwise(np.add, np.add),
+    "np.maximum": Elementwise(np.maximum, np.maximum),
+    "np.minimum": Elementwise(np.minimum, np.minimum),
+}
+
+
+def _plus(a: Any, b: Any) -> Any:
+    return a + b
+
+
+def _plus_in_place(a: Any, b: Any) -> Any:
+    a += b
+    return a
+
+
+# These bodies use no constant, global or closure, so their bytecode says all that they do.
+_NAMES_BY_BYTECODE = {_plus.__code__.co_code: "operator.add", _plus_in_place.__code__.co_code: IN_PLACE_ADD}
+
+
+def elementwise_name(op: object) -> str | None:
+    for name, known in ELEMENTWISE.items():
+        if op is known.op:
+            return name
+    if type(op) is FunctionType and op.__code__.co_argcount == 2 and not op.__code__.co_kwonlyargcount:
+        return _NAMES_BY_BYTECODE.get(op.__code__.co_code)
+    return None
+
+
+def combine_owned(name: str, left: Any, right: Any) -> Any:
+    """The value of `op(left, right)`, for operands that nothing else uses. It may overwrite and refer to both."""
+    op, ufunc = ELEMENTWISE[name]
+    cls = type(left)
+    if cls is float or cls is int:
+        return op(left, right)
+    if cls is Window and type(right) is Window and ufunc is np.add and left.dtype == right.dtype:
+        absorb(left, right)
+        return left
+    if cls is np.ndarray:
+        if type(right) is Window:
+            right = np.asarray(right)
+        if can_hold_result(left, right):
+            return ufunc(left, right, out=left)
+    elif op is add and summed_kind(cls):
+        return add_owned(left, right)
+    elif op is operator.add and cls is list and type(right) is list:
+        left += right
+        return left
+    return op(left, right)

@@ -1,0 +1,36 @@
+"""A partial result as bytes, and back."""
+
+from typing import Any, Protocol
+
+from treefold._core.form import Form
+from treefold._values.flat import FlatValue, NotFlat, unflatten
+from treefold._values.layout import Pickled, read_index
+from treefold._values.pickled import PickledValue, unpickle
+
+
+class Encoded(Protocol):
+    """A value that is ready to be written. It refers to the value's arrays, which must not change until then."""
+
+    form: Form
+
+    def write_into(self, out: memoryview) -> None:
+        """Fill `form.nbytes` bytes, which the value itself must not be using."""
+
+
+def encode(value: Any, op_name: str | None) -> Encoded:
+    """`op_name` is the job's `elementwise_name(op)`."""
+    if op_name is None:
+        return PickledValue(value, "op is not one of the operators known to be elementwise, such as operator.add")
+    try:
+        return FlatValue(value, op_name)
+    except NotFlat as reason:
+        why_whole = str(reason)
+    except RecursionError:
+        why_whole = "a partial result contains itself, or is nested too deeply"
+    return PickledValue(value, why_whole)
+
+
+def decode(data: memoryview) -> Any:
+    """The value, with its arrays over `data`. A Window that filled most of its shape may come back dense."""
+    index, body_start = read_index(data)
+    return unpickle(index, data[body_start:]) if isinstance(index, Pickled) else unflatten(index, data)

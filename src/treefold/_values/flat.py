@@ -1,0 +1,186 @@
+"""Plain arrays, Windows and containers of them, stored as raw numbers that a node can combine."""
+
+import pickle
+from collections import Counter, OrderedDict
+from collections.abc import Iterator
+from math import prod
+from operator import sub
+from typing import Any
+
+import cloudpickle
+import numpy as np
+from blake3 import blake3
+
+from treefold._core.form import Form
+from treefold._values.arrays import Array, array_over, is_plain, memory_order, usable_array_over, write_array
+from treefold._values.boxes import index_boxes, paint
+from treefold._values.containers import ATOMS, build, summed_kind, take_apart
+from treefold._values.elementwise import LEAFWISE_ADD
+from treefold._values.layout import (
+    SCALAR_CODES,
+    ArrayLeaf,
+    Layout,
+    Sparse,
+    aligned,
+    dense_layout,
+    places_of,
+    read_scalar,
+    sparse_parts,
+    write_scalar,
+)
+from treefold._values.window import Window, window_of
+
+MAX_PARTS = 10_000
+"""A node walks the leaves in Python, and workers do that better."""
+
+_STANDARD_CONTAINERS = (tuple, list, dict, OrderedDict, Counter)
+_CLASS_BYTES = 32 * 1024
+_ARRAY, _SCALAR = "array", "scalar"
+
+
+class NotFlat(Exception):
+    """Says why a value cannot be stored flat."""
+
+
+class FlatValue:
+    def __init__(self, value: Any, op_name: str) -> None:
+        self._arrays: list[Array | Window] = []
+        self._scalars: list[Any] = []
+        self._skeleton, description, skeleton_bytes = b"", b"", 0
+        if op_name == LEAFWISE_ADD and summed_kind(value.__class__):
+            self._classes: set[type] = set()
+            self._parts = 0
+            skeleton = self._flatten(value)
+            if not self._arrays:
+                raise NotFlat("the partial results hold no array")
+            self._skeleton, description = _pickle_skeleton(skeleton), repr(skeleton).encode()
+            # A pickle's length can differ between processes, and the layout must not. So it gets ample room.
+            skeleton_bytes = aligned(2 * len(description)) + _CLASS_BYTES * len(self._classes)
+            while skeleton_bytes < len(self._skeleton):
+                skeleton_bytes *= 4
+        else:
+            self._take_array(value)
+        codes = tuple([SCALAR_CODES[type(scalar)] for scalar in self._scalars])
+        self._layout = Layout(op_name, skeleton_bytes, codes, tuple(map(_describe, self._arrays)))
+        self._places = places_of(self._layout)
+        sparse = any(leaf.sparse for leaf in self._layout.arrays)
+        dense = places_of(dense_layout(self._layout)) if sparse else self._places
+        self.form = Form(self._places.nbytes, blake3(dense.prefix + description).digest(16), dense.nbytes, sparse)
+
+    def write_into(self, out: memoryview) -> None:
+        places = self._places
+        out[: places.scalars.start] = places.prefix + self._skeleton.ljust(self._layout.skeleton_bytes, b"\0")
+        for start, scalar in zip(places.scalars, self._scalars, strict=True):
+            write_scalar(out, start, scalar)
+        for start, leaf, array in zip(places.arrays, self._layout.arrays, self._arrays, strict=True):
+            if isinstance(array, Window):
+                _write_window(out[start:], leaf, array)
+            else:
+                write_array(out[start:], array, leaf.order)
+
+    def _flatten(self, value: Any) -> Any:
+        """Collect the leaves. Returns the skeleton: None, a leaf's sort, or a container's (class, keys, children)."""
+        self._parts += 1
+        if self._parts > MAX_PARTS:
+            raise NotFlat(f"a partial result has more than {MAX_PARTS:,} parts")
+        if value is None:
+            return None
+        cls = value.__class__
+        if cls in SCALAR_CODES:
+            if cls is int and value.bit_length() > 64:  # the other 63 bits of its slot are room for the sum
+                raise NotFlat("a partial result holds an integer of more than 64 bits")
+            self._scalars.append(value)
+            return _SCALAR
+        kind = summed_kind(cls)
+        if kind is None:
+            self._take_array(value)
+            return _ARRAY
+        keys, children = take_apart(value, kind)
+        if cls not in _STANDARD_CONTAINERS:
+            is_record = kind == "dataclass" or hasattr(cls, "_fields")
+            if not is_record or not set(getattr(value, "__dict__", ())) <= set(keys):
+                raise NotFlat(f"a partial result holds a {cls.__name__} that may have more state than its items")
+            self._classes.add(cls)
+        skeletons = [self._flatten(child) for child in children]
+        if kind == "mapping" and not all(map(_is_literal, keys)):
+            raise NotFlat("a partial result has dict keys other than strings, numbers and tuples of them")
+        return cls, () if kind == "sequence" else keys, skeletons
+
+    def _take_array(self, value: Any) -> None:
+        if type(value) is np.ndarray:
+            if not is_plain(value.dtype):
+                raise NotFlat(f"a partial result holds an array of dtype {value.dtype}, not of plain numbers")
+            if not value.ndim:
+                raise NotFlat("a partial result holds an array with no axes")
+        elif type(value) is not Window:
+            hint = "; treefold.add sums containers of arrays" if summed_kind(value.__class__) else ""
+            raise NotFlat(f"a partial result holds a {type(value).__name__}, not a plain numpy array{hint}")
+        self._arrays.append(value)
+
+
+def unflatten(layout: Layout, partial: memoryview) -> Any:
+    places = places_of(layout)
+    arrays = (_read_array(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True))
+    if not layout.skeleton_bytes:
+        return next(arrays)
+    scalars = (read_scalar(partial, start, code) for start, code in zip(places.scalars, layout.scalars, strict=True))
+    return _fill(pickle.loads(partial[places.skeleton]), {_ARRAY: arrays, _SCALAR: scalars})
+
+
+def _fill(skeleton: Any, leaves: dict[str, Iterator[Any]]) -> Any:
+    if skeleton is None:
+        return None
+    if isinstance(skeleton, str):
+        return next(leaves[skeleton])
+    cls, keys, children = skeleton
+    return build(cls, keys, [_fill(child, leaves) for child in children])
+
+
+def _pickle_skeleton(skeleton: Any) -> bytes:
+    try:
+        return bytes(cloudpickle.dumps(skeleton))
+    except Exception as error:
+        raise NotFlat(f"a partial result's class cannot be pickled: {error}") from error
+
+
+def _is_literal(key: Any) -> bool:
+    """Whether two such keys with the same `repr` are equal."""
+    if type(key) is tuple:
+        return all(map(_is_literal, key))
+    return key is None or ((type(key) in ATOMS or isinstance(key, np.integer | np.str_)) and key == key)
+
+
+def _describe(array: Array | Window) -> ArrayLeaf:
+    if not isinstance(array, Window):
+        return ArrayLeaf(array.dtype.char, array.shape, memory_order(array))
+    elements = array.nbytes // array.dtype.itemsize
+    if 2 * elements > prod(array.shape):  # dense is at most twice the size, and is read and combined with no copy
+        return ArrayLeaf(array.dtype.char, array.shape)
+    return ArrayLeaf(array.dtype.char, array.shape, sparse=Sparse(len(array._boxes), elements, array._has_nan))
+
+
+def _write_window(out: memoryview, leaf: ArrayLeaf, window: Window) -> None:
+    boxes = window._boxes.values()
+    if leaf.sparse is None:
+        image = array_over(out, leaf.code, leaf.shape)
+        if window.nbytes < image.nbytes:
+            image[...] = 0
+        paint(image, boxes)
+    elif boxes:
+        corners, elements = sparse_parts(out, leaf)
+        corners[...] = [box[:2] for box in boxes]
+        np.concatenate([box[2].reshape(-1) for box in boxes], out=elements)
+
+
+def _read_array(stored: memoryview, leaf: ArrayLeaf) -> Array | Window:
+    if leaf.sparse is None:
+        return usable_array_over(stored, leaf.code, leaf.shape, leaf.order)
+    corners, elements = sparse_parts(stored, leaf)
+    elements = np.require(elements, requirements="AW")
+    boxes, start = [], 0
+    for low, high in corners.tolist():
+        shape = tuple(map(sub, high, low))
+        stop = start + prod(shape)
+        boxes.append((tuple(low), tuple(high), elements[start:stop].reshape(shape)))
+        start = stop
+    return window_of(index_boxes(boxes, leaf.shape), leaf.shape, elements.dtype, leaf.sparse.has_nan)

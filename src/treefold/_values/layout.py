@@ -1,0 +1,140 @@
+"""The stored format of a partial. Reading it needs no pickle, so a node can combine partials without user code.
+
+A partial is an 8-byte length, an index of that length, padding, and a body. The index is `Pickled` or `Layout`.
+A `Layout`'s body holds the containers' skeleton (a pickle, opaque here), the scalars, and then the arrays. Its
+*header* is everything before the arrays.
+"""
+
+import struct
+from functools import lru_cache
+from math import prod
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from treefold._values.arrays import PLAIN_CODES, Array, Index, array_over
+
+ALIGNMENT = 64
+SCALAR_BYTES = 16
+
+SCALAR_CODES: dict[type, str] = {int: "int", float: "float", complex: "complex"}
+SCALAR_CODES.update({np.dtype(code).type: code for code in PLAIN_CODES})
+
+_LENGTH = struct.Struct("<Q")
+
+
+class Pickled(Struct, frozen=True, array_like=True, tag=0):
+    pickle_bytes: int
+    buffers: list[tuple[int, int]]
+    """Where each out-of-band buffer starts and stops in the body."""
+
+
+class Sparse(Struct, frozen=True, array_like=True):
+    """An array stored as a table of its boxes' low and high corners, followed by the boxes' elements."""
+
+    boxes: int
+    elements: int
+    has_nan: bool
+
+
+class ArrayLeaf(Struct, frozen=True, array_like=True):
+    code: str
+    shape: Index
+    order: Index = ()
+    sparse: Sparse | None = None
+
+    @property
+    def itemsize(self) -> int:
+        return np.dtype(self.code).itemsize
+
+    @property
+    def table_bytes(self) -> int:
+        return aligned(self.sparse.boxes * 2 * len(self.shape) * 8) if self.sparse else 0
+
+    @property
+    def nbytes(self) -> int:
+        return self.table_bytes + (self.sparse.elements if self.sparse else prod(self.shape)) * self.itemsize
+
+
+class Layout(Struct, frozen=True, array_like=True, tag=1):
+    op_name: str
+    skeleton_bytes: int
+    scalars: tuple[str, ...]
+    arrays: tuple[ArrayLeaf, ...]
+
+
+class Places(NamedTuple):
+    """Where the parts of a `Layout` are, counted from the start of the partial."""
+
+    prefix: bytes
+    scalars: range
+    arrays: tuple[int, ...]
+    nbytes: int
+
+    @property
+    def skeleton(self) -> slice:
+        return slice(len(self.prefix), self.scalars.start)
+
+
+_INDEX_DECODER = msgspec.msgpack.Decoder(Pickled | Layout)
+
+
+def aligned(size: int) -> int:
+    return size + -size % ALIGNMENT
+
+
+def prefix_of(index: Pickled | Layout) -> bytes:
+    """All that comes before the body."""
+    packed = msgspec.msgpack.encode(index)
+    return (_LENGTH.pack(len(packed)) + packed).ljust(aligned(_LENGTH.size + len(packed)), b"\0")
+
+
+def read_index(partial: memoryview) -> tuple[Pickled | Layout, int]:
+    """The index, and where the body starts."""
+    stop = _LENGTH.size + _LENGTH.unpack_from(partial)[0]
+    return _INDEX_DECODER.decode(partial[_LENGTH.size : stop]), aligned(stop)
+
+
+@lru_cache(maxsize=64)
+def places_of(layout: Layout) -> Places:
+    prefix = prefix_of(layout)
+    start = len(prefix) + layout.skeleton_bytes
+    scalars = range(start, start + SCALAR_BYTES * len(layout.scalars), SCALAR_BYTES)
+    starts, stop = [], scalars.stop
+    for leaf in layout.arrays:
+        starts.append(aligned(stop))
+        stop = starts[-1] + leaf.nbytes
+    return Places(prefix, scalars, tuple(starts), stop)
+
+
+@lru_cache(maxsize=64)
+def dense_layout(layout: Layout) -> Layout:
+    arrays = tuple(ArrayLeaf(leaf.code, leaf.shape, leaf.order) for leaf in layout.arrays)
+    return msgspec.structs.replace(layout, arrays=arrays)
+
+
+def sparse_parts(stored: memoryview, leaf: ArrayLeaf) -> tuple[Array, Array]:
+    """A sparse array's corners, of shape (boxes, 2, axes), and its boxes' elements end to end."""
+    assert leaf.sparse is not None
+    corners = array_over(stored, np.int64, (leaf.sparse.boxes, 2, len(leaf.shape)))
+    return corners, array_over(stored[leaf.table_bytes :], leaf.code, (leaf.sparse.elements,))
+
+
+def read_scalar(partial: memoryview, start: int, code: str) -> Any:
+    if code == "int":
+        return int.from_bytes(partial[start : start + SCALAR_BYTES], "little", signed=True)
+    if code == "float":
+        return struct.unpack_from("d", partial, start)[0]
+    if code == "complex":
+        return complex(*struct.unpack_from("dd", partial, start))
+    return np.frombuffer(partial, code, 1, start)[0]
+
+
+def write_scalar(partial: memoryview, start: int, value: Any) -> None:
+    if type(value) is int:
+        raw = value.to_bytes(SCALAR_BYTES, "little", signed=True)
+    else:
+        raw = np.asarray(value).tobytes().ljust(SCALAR_BYTES, b"\0")
+    partial[start : start + SCALAR_BYTES] = raw

@@ -1,0 +1,190 @@
+"""Combining stored partials chunk by chunk. This runs in the node, so it unpickles nothing and calls no user code."""
+
+import operator
+from collections.abc import Iterator
+from functools import lru_cache
+from math import prod
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._values.arrays import Array, Index
+from treefold._values.boxes import region
+from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD
+from treefold._values.layout import (
+    ArrayLeaf,
+    Layout,
+    dense_layout,
+    places_of,
+    read_index,
+    read_scalar,
+    sparse_parts,
+    write_scalar,
+)
+
+CUT_ELEMENTS = 4096
+"""Which of two NaNs survives depends on their place in numpy's vector loop. Cutting an array only at multiples of
+this, into runs at least this long, keeps each element's place."""
+
+
+class _Run(NamedTuple):
+    """Consecutive elements of one array, inside one chunk."""
+
+    array: int
+    first: int
+    length: int
+    dtype: np.dtype[Any]
+    offset: int
+    """In bytes, from the start of the chunk."""
+
+    def over(self, chunk: memoryview) -> Array:
+        return np.frombuffer(chunk, self.dtype, self.length, self.offset)
+
+
+class Stripes:
+    """The dense form of a stored partial that has a signature, in chunks. Chunk 0 is the header. Thread-safe."""
+
+    def __init__(self, partial: memoryview, chunk_bytes: int) -> None:
+        layout, _ = read_index(partial)
+        if not isinstance(layout, Layout):
+            raise ValueError("only a partial with a signature can be cut into stripes")
+        self._partial, self._layout, self._places = partial, layout, places_of(layout)
+        self._ufunc = ELEMENTWISE[layout.op_name].ufunc
+        dense = dense_layout(layout)
+        self._dense_places = places_of(dense)
+        bounds, self._runs = _cut(dense, chunk_bytes)
+        self.bounds = list(bounds)
+        """Each chunk's start and stop in the dense form. Only padding lies between chunks."""
+        self._sparse = {
+            number: _SparseArray(partial[self._places.arrays[number] :], leaf)
+            for number, leaf in enumerate(layout.arrays)
+            if leaf.sparse
+        }
+
+    def read(self, i: int) -> memoryview | None:
+        """Chunk `i` of this partial, or None if it is all zeros because no window touches it."""
+        start, stop = self.bounds[i]
+        if not self._sparse:
+            return self._partial[start:stop]
+        if i == 0:
+            rest = self._partial[len(self._places.prefix) : self._places.scalars.stop]
+            return memoryview(bytearray(self._dense_places.prefix) + rest)
+        runs = self._runs[i]
+        if len(runs) == 1 and runs[0].array not in self._sparse:
+            return self._stored(runs[0])
+        chunk = np.zeros(stop - start, np.uint8).data
+        touched = False
+        for run in runs:
+            if run.array in self._sparse:
+                touched |= self._sparse[run.array].render(run.first, run.over(chunk))
+            else:
+                stored = self._stored(run)
+                chunk[run.offset : run.offset + len(stored)] = stored
+                touched = True
+        return chunk if touched else None
+
+    def combine(self, i: int, left: memoryview | None, right: memoryview | None, out: memoryview) -> memoryview | None:
+        """Chunk `i` of `op(left, right)`, where None is all zeros. `out` may be an operand, or longer than a chunk."""
+        if left is None and right is None:
+            return None
+        start, stop = self.bounds[i]
+        out = out[: stop - start]
+        with np.errstate(all="ignore"):
+            if i == 0:
+                assert left is not None and right is not None, "a header is never all zeros"
+                self._combine_headers(left, right, out)
+            for run in self._runs[i]:
+                # Zeros are really added: the other operand may come from a dense array, and -0.0 + 0.0 is +0.0.
+                first = _zeros(run.length, run.dtype) if left is None else run.over(left)
+                second = _zeros(run.length, run.dtype) if right is None else run.over(right)
+                if run.length > 1:
+                    self._ufunc(first, second, out=run.over(out))
+                else:  # numpy has another loop for one element in place, so do just what `op` does
+                    first = first.copy()
+                    in_place = self._layout.op_name == IN_PLACE_ADD
+                    run.over(out)[...] = self._ufunc(first, second, out=first if in_place else None)
+        return out
+
+    def _combine_headers(self, left: memoryview, right: memoryview, out: memoryview) -> None:
+        starts = self._dense_places.scalars
+        out[: starts.start] = left[: starts.start]
+        for start, code in zip(starts, self._layout.scalars, strict=True):
+            write_scalar(out, start, operator.add(read_scalar(left, start, code), read_scalar(right, start, code)))
+
+    def _stored(self, run: _Run) -> memoryview:
+        start = self._places.arrays[run.array] + run.first * run.dtype.itemsize
+        return self._partial[start : start + run.length * run.dtype.itemsize]
+
+
+def combine_in_place(left: memoryview, right: memoryview) -> None:
+    """Make `left` hold `op(left, right)`. Both are stored densely and have one signature."""
+    stripes = Stripes(left, len(left))
+    if stripes._sparse or read_index(right)[0] != stripes._layout:
+        raise ValueError("only dense partials of one signature can be combined in place")
+    for i, (start, stop) in enumerate(stripes.bounds):
+        stripes.combine(i, left[start:stop], right[start:stop], left[start:stop])
+
+
+@lru_cache(maxsize=4)
+def _zeros(length: int, dtype: np.dtype[Any]) -> Array:
+    return np.zeros(length, dtype)
+
+
+@lru_cache(maxsize=16)
+def _cut(layout: Layout, chunk_bytes: int) -> tuple[list[tuple[int, int]], list[list[_Run]]]:
+    """Each chunk's bounds and runs. A large array is cut, and small ones share a chunk."""
+    places = places_of(layout)
+    bounds = [(0, places.scalars.stop)]
+    runs: list[list[_Run]] = [[]]
+    for number, (leaf, array_start) in enumerate(zip(layout.arrays, places.arrays, strict=True)):
+        dtype, size = np.dtype(leaf.code), prod(leaf.shape)
+        if not size:
+            continue
+        step = max(1, chunk_bytes // dtype.itemsize // CUT_ELEMENTS) * CUT_ELEMENTS
+        firsts = range(0, max(1, size - CUT_ELEMENTS + 1), step)
+        for first, last in zip(firsts, [*firsts[1:], size], strict=True):
+            start, stop = array_start + first * dtype.itemsize, array_start + last * dtype.itemsize
+            if len(bounds) > 1 and stop - bounds[-1][0] <= chunk_bytes:
+                bounds[-1] = bounds[-1][0], stop
+            else:
+                bounds.append((start, stop))
+                runs.append([])
+            runs[-1].append(_Run(number, first, last - first, dtype, start - bounds[-1][0]))
+    return bounds, runs
+
+
+class _SparseArray:
+    def __init__(self, stored: memoryview, leaf: ArrayLeaf) -> None:
+        corners, self._elements = sparse_parts(stored, leaf)
+        self._shape = leaf.shape
+        self._corners = corners
+        self._lows, self._highs = corners[:, 0].T.copy(), corners[:, 1].T.copy()
+        self._starts = [0, *np.cumsum((self._highs - self._lows).prod(axis=0)).tolist()]
+
+    def render(self, first: int, out: Array) -> bool:
+        """Copy the elements from `first` on into `out`, which is zero. Returns whether any box reaches them."""
+        touched, done = False, 0
+        for low, high in _blocks(self._shape, first, first + len(out)):
+            shape = tuple(map(operator.sub, high, low))
+            block = out[done : done + prod(shape)].reshape(shape)
+            done += block.size
+            overlaps = (self._lows < np.array(high)[:, None]) & (self._highs > np.array(low)[:, None])
+            hits = np.flatnonzero(overlaps.all(axis=0))
+            for box, (box_low, box_high) in zip(hits.tolist(), self._corners[hits].tolist(), strict=True):
+                data = self._elements[self._starts[box] : self._starts[box + 1]]
+                data = data.reshape(tuple(map(operator.sub, box_high, box_low)))
+                start, stop = tuple(map(max, low, box_low)), tuple(map(min, high, box_high))
+                block[region(start, stop, low)] = data[region(start, stop, box_low)]
+                touched = True
+        return touched
+
+
+def _blocks(shape: Index, first: int, stop: int) -> Iterator[tuple[Index, Index]]:
+    """The low and high corners of a few boxes that, in order, make up a range of a C-ordered array's elements."""
+    strides = [prod(shape[axis + 1 :]) for axis in range(len(shape))]
+    while first < stop:
+        axis = next(axis for axis, stride in enumerate(strides) if first % stride == 0 and first + stride <= stop)
+        low = tuple(first // stride % size for stride, size in zip(strides, shape, strict=True))
+        count = min((stop - first) // strides[axis], shape[axis] - low[axis])
+        yield low, (*(index + 1 for index in low[:axis]), low[axis] + count, *shape[axis + 1 :])
+        first += count * strides[axis]

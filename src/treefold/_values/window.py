@@ -1,0 +1,209 @@
+"""A partial result that is zero outside a box."""
+
+import copy
+import operator
+from collections.abc import Sequence
+from typing import Any, Self, SupportsIndex
+
+import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
+from numpy.typing import ArrayLike, DTypeLike
+
+from treefold._values.arrays import PLAIN_CODES, Array, Index
+from treefold._values.boxes import Boxes, add_boxes, paint
+from treefold._values.containers import ATOMS, build, container_kind, put, take_apart
+
+_FLOAT_PARTS = {"e": ("e", "i2"), "f": ("f", "i4"), "d": ("d", "i8"), "F": ("f", "i4"), "D": ("d", "i8")}
+
+
+class Window(NDArrayOperatorsMixin):
+    """An array of `shape` that holds `data` at `offset` and zeros elsewhere.
+
+    Adding windows costs time and memory in proportion to their data, and gives the bits of the dense sum. Any other
+    arithmetic, and `np.asarray`, gives a dense array. `data` is copied, and -0.0 becomes +0.0.
+    """
+
+    __slots__ = ("_boxes", "_has_nan", "dtype", "shape")
+
+    shape: Index
+    dtype: np.dtype[Any]
+    _boxes: Boxes
+    _has_nan: bool
+
+    def __init__(
+        self,
+        data: ArrayLike,
+        offset: Sequence[SupportsIndex] | SupportsIndex,
+        shape: Sequence[SupportsIndex] | SupportsIndex,
+    ) -> None:
+        values = _copy_numbers(data)
+        low, self.shape = _indices("offset", offset), _indices("shape", shape)
+        if not 0 < values.ndim == len(low) == len(self.shape):
+            raise ValueError(
+                f"a Window's data (shape {values.shape}), offset {low} and shape {self.shape} "
+                "need the same number of axes, at least one"
+            )
+        high = tuple(map(operator.add, low, values.shape))
+        if min(low) < 0 or any(map(operator.gt, high, self.shape)):
+            raise ValueError(f"data of shape {values.shape} at offset {low} does not fit in shape {self.shape}")
+        self.dtype = values.dtype
+        self._has_nan = _normalize(values)
+        self._boxes = {None: (low, high, values)} if values.size else {}
+
+    @property
+    def nbytes(self) -> int:
+        """The bytes of data held, not those of the dense array."""
+        return sum([box[2].nbytes for box in self._boxes.values()])
+
+    def __repr__(self) -> str:
+        return f"<Window of shape {self.shape}, {self.dtype}, holding {self.nbytes} bytes>"
+
+    def __copy__(self) -> Self:
+        return copy.deepcopy(self)
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> Array:
+        if copy is False:
+            raise ValueError("a Window cannot become an array without a copy")
+        image = np.zeros(self.shape, self.dtype if dtype is None else dtype)
+        paint(image, self._boxes.values())
+        return image
+
+    def __add__(self, other: Any) -> Any:
+        if not isinstance(other, Window):
+            return np.asarray(self) + other
+        total = window_of(self._boxes, self.shape, self.dtype, self._has_nan)
+        absorb(total, other, own_left=False, own_right=False)
+        return total
+
+    def __iadd__(self, other: Any) -> Self:
+        if isinstance(other, Window) and other.dtype == self.dtype:
+            absorb(self, other, own_left=other is not self, own_right=False)
+        else:
+            image = np.asarray(self)
+            image += other
+            self._has_nan = _normalize(image)
+            self._boxes = _whole(image)
+        return self
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+        out = options.get("out", ())
+        if ufunc is np.add and method == "__call__" and isinstance(inputs[0], Window):
+            if not options and isinstance(inputs[1], Window):
+                return inputs[0] + inputs[1]
+            if len(options) == len(out) == 1 and out[0] is inputs[0]:
+                return operator.iadd(*inputs)
+        if any(isinstance(target, Window) for target in (inputs[:1] if method == "at" else out)):
+            raise TypeError(f"np.{ufunc.__name__} cannot write into a Window; make it dense with np.asarray(window)")
+        options = {name: _dense(value) for name, value in options.items()}
+        return getattr(ufunc, method)(*map(_dense, inputs), **options)
+
+
+def window_of(boxes: Boxes, shape: Index, dtype: np.dtype[Any], has_nan: bool) -> Window:
+    """A Window over boxes that came from one, with no copy and no check."""
+    window = Window.__new__(Window)
+    window._boxes, window.shape, window.dtype, window._has_nan = boxes, shape, dtype, has_nan
+    return window
+
+
+def absorb(left: Window, right: Window, *, own_left: bool = True, own_right: bool = True) -> None:
+    """Make `left` the sum. The boxes of an owned operand may be reused and overwritten."""
+    if left.shape != right.shape:
+        raise ValueError(f"cannot add Windows of different shapes, {left.shape} and {right.shape}")
+    if left.dtype != right.dtype:
+        dtype = np.result_type(left.dtype, right.dtype)
+        left._boxes, left.dtype, right = _cast(left, dtype)._boxes, dtype, _cast(right, dtype)
+    if left._has_nan or right._has_nan:
+        left._boxes, left._has_nan = _add_with_nans(left, right), True
+    else:
+        left._boxes = add_boxes(left._boxes, right._boxes, left.shape, own_left=own_left, own_right=own_right)
+
+
+def densify(value: Any) -> Any:
+    """`value` with each Window in it replaced by its dense array. What holds no Window is returned as it is."""
+    return _densify(value, {})
+
+
+def _densify(value: Any, seen: dict[int, Any]) -> Any:
+    kind = container_kind(value.__class__)
+    if kind is None:
+        return _dense(value)
+    if id(value) in seen:
+        return seen[id(value)]
+    seen[id(value)] = value
+    if kind != "dataclass" and ATOMS.issuperset(map(type, value.values() if kind == "mapping" else value)):
+        return value
+    keys, children = take_apart(value, kind)
+    dense = [_densify(child, seen) for child in children]
+    if all(map(operator.is_, dense, children)):
+        return value
+    if isinstance(value, tuple):
+        result = build(type(value), keys, dense)
+    else:
+        result = copy.copy(value)
+        for key, child in zip(keys, dense, strict=True):
+            put(result, key, child)
+    seen[id(value)] = result
+    return result
+
+
+def _dense(value: Any) -> Any:
+    return np.asarray(value) if isinstance(value, Window) else value
+
+
+def _whole(image: Array) -> Boxes:
+    return {None: ((0,) * image.ndim, image.shape, image)} if image.size else {}
+
+
+def _cast(window: Window, dtype: np.dtype[Any]) -> Window:
+    boxes = {key: (low, high, data.astype(dtype)) for key, (low, high, data) in window._boxes.items()}
+    return window_of(boxes, window.shape, dtype, window._has_nan)
+
+
+def _add_with_nans(left: Window, right: Window) -> Boxes:
+    """Which of two different NaNs survives depends on their place in numpy's loop, so only a dense sum can tell.
+
+    They have met if swapping the operands changes a bit.
+    """
+    total = add_boxes(left._boxes, right._boxes, left.shape, own_left=False, own_right=False)
+    swapped = add_boxes(right._boxes, left._boxes, left.shape, own_left=False, own_right=False)
+    if all(box[2].tobytes() == swapped[key][2].tobytes() for key, box in total.items()):
+        return total
+    first, second = np.asarray(left), np.asarray(right)
+    return _whole(np.add(first, second))
+
+
+def _copy_numbers(data: ArrayLike) -> Array:
+    if type(data) is not np.ndarray and isinstance(data, np.ma.MaskedArray):
+        raise TypeError("a Window cannot hold a mask; pass data.filled(0)")
+    values = np.array(data, order="C")
+    if values.dtype.char not in PLAIN_CODES:
+        raise TypeError(f"a Window holds booleans, integers, floats or complex numbers, not {values.dtype}")
+    return values.astype(values.dtype.char, copy=False)  # native byte order
+
+
+def _indices(name: str, value: Any) -> Index:
+    try:
+        return tuple(map(operator.index, value)) if np.iterable(value) else (operator.index(value),)
+    except TypeError:
+        raise TypeError(f"a Window's {name} must be integers, not {value!r}") from None
+
+
+def _normalize(values: Array) -> bool:
+    """Change what adding +0.0 would change, so that later zeros change nothing. Returns whether there is a NaN.
+
+    Really adding it would flush tiny values in a process where native code has left flush-to-zero on.
+    """
+    if values.dtype.char not in _FLOAT_PARTS or not values.size:
+        return False
+    float_code, integer_code = _FLOAT_PARTS[values.dtype.char]
+    bits = values.view(integer_code)
+    negative_zero = -(1 << (8 * bits.itemsize - 1))
+    if bits.item(bits.argmin()) == negative_zero:
+        bits[bits == negative_zero] = 0
+    floats = values.view(float_code)
+    largest = floats.item(floats.argmax())  # argmax stops at a NaN
+    if largest == largest:
+        return False
+    with np.errstate(invalid="ignore"):
+        floats[np.isnan(floats)] += 0  # quiets signalling NaNs
+    return True
