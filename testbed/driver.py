@@ -5,12 +5,14 @@ from __future__ import annotations
 import itertools
 import os
 import pickle
+import socket
 import subprocess
 import sys
+import tempfile
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
-from multiprocessing.connection import Connection, Pipe
+from multiprocessing.connection import Client, Connection, wait
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +21,7 @@ import tblib.pickling_support
 
 from testbed.bed import Testbed
 
+_SERVE = (sys.executable, "-u", "-c", "import sys, testbed.driver; testbed.driver.serve(sys.argv[1])")
 _kept: dict[Any, Any] = {}
 
 
@@ -27,11 +30,11 @@ def kept() -> dict[Any, Any]:
     return _kept
 
 
-def start_logged(bed: Testbed, host: int, argv: list[Any], log: Path, env: Mapping[str, str], **kw: Any):
+def start_logged(bed: Testbed, host: int, argv: list[Any], log: Path, env: Mapping[str, str]) -> subprocess.Popen[Any]:
     """Start `argv` on a host, with its output appended to `log`. It can import what this process can."""
     env = {**os.environ, "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)), **env}
     with open(log, "a") as file:
-        return bed.popen(host, argv, env=env, stdin=subprocess.DEVNULL, stdout=file, stderr=file, **kw)
+        return bed.popen(host, argv, env=env, stdin=subprocess.DEVNULL, stdout=file, stderr=file)
 
 
 class DriverExited(RuntimeError):
@@ -41,15 +44,22 @@ class DriverExited(RuntimeError):
 class Driver:
     """Calls travel over a Unix socket, so they add nothing to the links' counters and pass every fault.
 
-    The process ends with the test bed.
+    The process ends with the test bed. `program` replaces its command line: it is given the
+    socket's path as its last argument, and must pass that to `serve`.
     """
 
-    def __init__(self, bed: Testbed, log: Path, env: Mapping[str, str], host: int = 0) -> None:
+    def __init__(
+        self, bed: Testbed, log: Path, env: Mapping[str, str], host: int = 0, program: Sequence[Any] = _SERVE
+    ) -> None:
         self.log = log
-        self._link, theirs = Pipe()
-        with theirs:
-            argv = [sys.executable, "-u", "-c", f"import testbed.driver; testbed.driver.serve({theirs.fileno()})"]
-            self.process = start_logged(bed, host, argv, log, env, pass_fds=[theirs.fileno()])
+        with tempfile.TemporaryDirectory() as private, socket.socket(socket.AF_UNIX) as listener:
+            listener.bind(f"{private}/calls")
+            listener.listen()
+            self.process = start_logged(bed, host, [*program, listener.getsockname()], log, env)
+            while not wait([listener], timeout=0.1):
+                if self.process.poll() is not None:
+                    raise DriverExited(f"the driver did not start:\n{log.read_text()[-3000:]}")
+            self._link = Connection(listener.accept()[0].detach())
         self._numbers = itertools.count()
         self._calls: dict[int, Future[Any]] = {}
         self._sending = threading.Lock()
@@ -87,9 +97,8 @@ class Driver:
                 future.set_exception(DriverExited(f"the driver exited during the call; see {self.log}"))
 
 
-def serve(descriptor: int) -> None:
-    os.set_inheritable(descriptor, False)
-    link, sending = Connection(descriptor), threading.Lock()
+def serve(path: str) -> None:
+    link, sending = Client(path), threading.Lock()
 
     def answer(number: int, call: bytes) -> None:
         try:

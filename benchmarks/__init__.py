@@ -1,0 +1,1 @@
+"""treefold and its peers on the same jobs. See README.md."""

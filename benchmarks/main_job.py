@@ -1,0 +1,164 @@
+"""The main job on a test bed: send a model to every node, map, and sum arrays into the driver.
+
+The last line is treefold's median overhead: the wall time less the ideal math time.
+"""
+
+from __future__ import annotations
+
+import argparse
+import contextlib
+import importlib
+import itertools
+import math
+import statistics
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from benchmarks.faults import FAULTS, faulty_runs
+from benchmarks.figures import floor_seconds, overhead_line, positive, report_lines, save, spread
+from benchmarks.job import MB, Job
+from benchmarks.measure import Bench, Row
+from benchmarks.systems import Setup, fresh_site, on_treefold
+from testbed import Unavailable
+
+PEERS = {name: importlib.import_module(f"benchmarks.systems.on_{name}") for name in ("mpi", "dask", "ray", "spark")}
+HEALTHY_RUNS = 3  # before faults, to compare with
+SAVED_OPTIONS = ("mbit", "model_mb", "result_mb", "items", "seconds", "skewed", "model")
+
+
+def layout(text: str) -> tuple[int, int]:
+    nodes, workers = map(positive, text.split("x"))
+    return nodes, workers
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.main_job", description=__doc__)
+    option = parser.add_argument
+    option("--layout", type=layout, default="16x2", help="nodes x workers a node (16x2)")
+    option("--mbit", type=positive, default=1000, help="each link's rate (1000)")
+    option("--model-mb", type=positive, default=200, help="(200)")
+    option("--result-mb", type=positive, default=40, help="(40)")
+    option("--items", type=positive, default=256, help="(256)")
+    option("--seconds", type=float, default=0.25, help="an item's mean sleep (0.25)")
+    option("--runs", type=positive, default=3, help="timed runs; with --fault, runs with a fault (3)")
+    option("--model", choices=["new", "unchanged", "edited"], default="new", help="from run to run; an edit is 1%%")
+    option("--skewed", action="store_true", help="clustered, heavy-tailed item costs")
+    option("--user-op", action="store_true", help="give treefold an op that it cannot stripe")
+    option("--fault", choices=FAULTS, help="hit a different node of treefold's in each run")
+    option("--when", choices=["random", "round"], default="random", help="the time of a kill or pause")
+    option("--memory", help="each treefold node's --memory (what the job needs, within this machine's)")
+    variants = [f"{name}:{variant}" for name, peer in PEERS.items() for variant in peer.VARIANTS]
+    option(
+        "--peers",
+        nargs="*",
+        choices=[*PEERS, *variants],
+        metavar="PEER",
+        help=f"also run all, or: {' '.join(variants)}",
+    )
+    option("--peers-only", action="store_true", help="leave treefold out")
+    option("--save", type=Path, help="append each run to this file, as a line of JSON")
+    args = parser.parse_args()
+
+    if args.peers == [] or (args.peers is None and args.peers_only):
+        args.peers = list(PEERS)
+    nodes, workers = args.layout
+    if args.result_mb > args.model_mb:
+        parser.error("a partial is a slice of the model, so --result-mb cannot exceed --model-mb")
+    if not 0 <= args.seconds < math.inf:
+        parser.error("--seconds must be zero or more")
+    if args.peers and (args.items < nodes * workers or nodes < 2):
+        parser.error("the peers' programs need two nodes, and an item for every worker")
+    if args.fault and (args.peers or nodes < 2 or args.model != "new"):
+        parser.error("--fault needs two nodes, a new model in each run, and no --peers")
+    return args
+
+
+@contextlib.contextmanager
+def fresh_setup(args: argparse.Namespace, variant: str) -> Iterator[Setup]:
+    nodes, workers = args.layout
+    with fresh_site(nodes + 1, args.mbit) as site:
+        sizes = args.model_mb * MB, args.result_mb * MB
+        job = Job(*sizes, args.items, args.seconds, args.skewed, log=str(site.scratch / "maps"))
+        yield Setup(site, variant, nodes, workers, job)
+
+
+def healthy_runs(bench: Bench, args: argparse.Namespace, count: int) -> Iterator[Row]:
+    bench.warm_up()
+    if args.model != "new":
+        bench.run()
+    for _ in range(count):
+        yield bench.run(args.model)
+
+
+def record(name: str, bench: Bench, args: argparse.Namespace, runs: Iterable[Row]) -> list[Row]:
+    """Print and save each run as it ends."""
+    rows = []
+    for row in runs:
+        rows.append(row)
+        lines = [
+            f"{name} run {len(rows)}: wall {row['wall_s']:.2f} s, overhead {row['overhead_s']:.2f} s "
+            f"({row['times_floor']:.2f} floors), workers {row['busy']:.0%} busy, digest {row['digest']}",
+            "MB on links: driver sent {driver_sent_mb:.1f}, received {driver_received_mb:.1f}; "
+            "a node sent at most {node_most_sent_mb:.1f}, received {node_most_received_mb:.1f}".format(**row),
+            *(report_lines(row) if "phases_s" in row else []),
+        ]
+        if "fault" in row:
+            time = f" at {row['fault_at_s']:.2f} s" if "fault_at_s" in row else ""
+            lines.append(f"{row['fault']} of host {row['victim']}{time}: added {row['added_s']:.2f} s")
+            lines[-1] += f", {row['mapped_again']} items mapped again"
+        print("\n    ".join(lines), flush=True)
+        labels = {"system": name, "layout": "{}x{}".format(*args.layout)}
+        options = {key: getattr(args, key) for key in SAVED_OPTIONS}
+        save(args.save, {**labels, **options, **row, "unroutable": bench.unroutable()})
+    return rows
+
+
+def run_peer(choice: str, args: argparse.Namespace) -> tuple[str, list[Row]]:
+    peer, _, variant = choice.partition(":")
+    variant = variant or PEERS[peer].VARIANTS[0]
+    with fresh_setup(args, variant) as setup:
+        bench, name = Bench(setup, PEERS[peer].start(setup)), f"{peer}:{variant}"
+        return name, record(name, bench, args, healthy_runs(bench, args, args.runs))
+
+
+def run_treefold(args: argparse.Namespace) -> list[Row]:
+    with fresh_setup(args, "user-op" if args.user_op else "add") as setup:
+        nodes = on_treefold.start_nodes(setup, args.memory)
+        bench, name = Bench(setup, nodes.driver), f"treefold:{setup.variant}"
+        rows = record(name, bench, args, healthy_runs(bench, args, HEALTHY_RUNS if args.fault else args.runs))
+        if args.user_op:
+            transfers = [
+                row["phases_s"]["reduce"] / floor_seconds(0, setup.job.result_bytes, args.mbit) for row in rows
+            ]
+            print(f"reduce: {spread(transfers)} transfers of a partial, for {(setup.nodes - 1).bit_length()} levels")
+        if args.fault:
+            healthy_s = statistics.median(row["wall_s"] for row in rows)
+            runs = faulty_runs(bench, nodes, args.model, args.fault, args.when, healthy_s)
+            rows = record(name, bench, args, itertools.islice(runs, args.runs))
+            print(f"{args.fault}, median (best to worst) of {len(rows)}, against a healthy {healthy_s:.2f} s:")
+            print(f"    added {spread(row['added_s'] for row in rows)} s")
+            print(f"    {spread(row['wall_s'] / healthy_s for row in rows)} times the healthy time")
+            print(f"    {spread((row['mapped_again'] for row in rows), 0)} items mapped again")
+        return rows
+
+
+def main() -> None:
+    args = parse_arguments()
+    results = dict(run_peer(choice, args) for choice in args.peers or [])
+    if not args.peers_only:
+        results["treefold"] = run_treefold(args)
+    if args.peers and args.model != "new":
+        print("The peers' programs send the whole model in every run.")
+    for name, rows in results.items():
+        wall, overhead, floors = (spread(row[key] for row in rows) for key in ("wall_s", "overhead_s", "times_floor"))
+        busy = statistics.median(row["busy"] for row in rows)
+        print(f"{name}: wall {wall} s, of which overhead {overhead} s, or {floors} floors; {busy:.0%} busy")
+    if rows := results.get("treefold"):
+        print(overhead_line(*(statistics.median(row[key] for row in rows) for key in ("overhead_s", "times_floor"))))
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except Unavailable as reason:
+        raise SystemExit(str(reason)) from None

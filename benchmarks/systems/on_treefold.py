@@ -1,0 +1,35 @@
+"""treefold, with nothing tuned.
+
+add      `operator.add`, which treefold knows to be elementwise.
+user-op  A function that it knows nothing about.
+"""
+
+import functools
+import operator
+
+import psutil
+
+from benchmarks.job import MB, add
+from benchmarks.systems import Setup, set_runner
+from testbed.cluster import BedCluster
+from testbed.driver import kept
+
+
+def start_nodes(setup: Setup, memory: str | None) -> BedCluster:
+    """Start the nodes, by default with room for a few models but within a share of this machine's memory."""
+    job, site = setup.job, setup.site
+    ample = 4 * job.model_bytes + (3 * setup.workers + 16) * job.result_bytes + setup.workers * 200 * MB
+    share = int(0.75 * psutil.virtual_memory().total / setup.nodes)
+    memory = memory or f"{min(ample, share) // MB}MB"
+    nodes = BedCluster(site.bed, site.scratch, workers=setup.workers, memory=memory, env=site.env)
+    nodes.run(connect, add if setup.variant == "user-op" else operator.add)
+    return nodes
+
+
+def connect(cluster, op):
+    def run(job, model):
+        result = cluster.map_reduce(functools.partial(job.map, model), op, range(job.items))
+        kept()["report"] = cluster.last_report
+        return result
+
+    set_runner(run)
