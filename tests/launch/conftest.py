@@ -1,0 +1,12 @@
+import os
+
+import pytest
+
+
+@pytest.fixture(autouse=True)
+def fresh_user(monkeypatch, tmp_path):
+    """No key, cluster or allocation from the shell that runs the tests."""
+    for name in list(os.environ):
+        if name.startswith(("TREEFOLD_", "SLURM_")):
+            monkeypatch.delenv(name)
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "config"))

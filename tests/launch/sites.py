@@ -1,0 +1,104 @@
+"""A real sshd and a real Slurm on a test bed's hosts. They end with the test bed."""
+
+import os
+import shutil
+import subprocess
+import sys
+import time
+
+from testbed import Unavailable
+
+TREEFOLD = [sys.executable, "-m", "treefold"]
+
+
+def wait_until(condition):
+    """The test's own timeout bounds the wait."""
+    while not (value := condition()):
+        time.sleep(0.02)
+    return value
+
+
+def output(bed, host, argv):
+    done = subprocess.run(bed.command(host, argv), stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def _daemon(name, package):
+    path = shutil.which(name, path=f"{os.environ['PATH']}:/usr/sbin")
+    if path is None or os.geteuid() != 0:
+        raise Unavailable(f"this test needs root and Debian's {package}")
+    return path
+
+
+def _give_own_run_folder(bed, host):
+    output(bed, host, ["sh", "-c", "mount -n -t tmpfs -o mode=755 run /run && mkdir /run/sshd /run/munge /run/slurmd"])
+
+
+def _wait_for_port(bed, host, port, daemon):
+    def listens():
+        assert daemon.poll() is None, f"{daemon.args} has exited"
+        return output(bed, host, ["ss", "-Hltn", f"sport = :{port}"])
+
+    wait_until(listens)
+
+
+def start_sshd(bed, hosts, folder, port=22):
+    """Returns the path of an ssh configuration that logs in to `hosts`."""
+    sshd = _daemon("sshd", "openssh-server")
+    key = folder / "ssh_key"
+    if not key.exists():
+        subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key], check=True)
+    (folder / "known_hosts").write_text(f"* {key.with_suffix('.pub').read_text()}")
+    (folder / "ssh_config").write_text(
+        f"IdentityFile {key}\nIdentitiesOnly yes\nIdentityAgent none\nUserKnownHostsFile {folder}/known_hosts\n"
+    )
+    settings = [f"AuthorizedKeysFile={key}.pub", "StrictModes=no", "PidFile=none", f"SetEnv=HOME={folder}"]
+    for host in hosts:
+        _give_own_run_folder(bed, host)
+        argv = [sshd, "-D", "-e", "-f", os.devnull, "-h", key, "-p", port, *(f"-o{setting}" for setting in settings)]
+        _wait_for_port(bed, host, port, bed.popen(host, argv))
+    return folder / "ssh_config"
+
+
+def start_slurm(bed, cpus, folder):
+    """Host 0 is the controller and login machine. Host i is the Slurm node `n{i}`, with `cpus[i - 1]` CPUs.
+
+    Returns the words to put before a Slurm command.
+    """
+    munged = _daemon("munged", "munge")
+    slurmd, slurmctld = _daemon("slurmd", "slurm-wlm"), _daemon("slurmctld", "slurm-wlm")
+    (folder / "munge.key").write_bytes(os.urandom(64))
+    (folder / "munge.key").chmod(0o600)
+    settings = f"""
+        ClusterName=testbed
+        SlurmctldHost=host0
+        SlurmUser=root
+        StateSaveLocation={folder}/state
+        SlurmdSpoolDir=/run/slurmd
+        SlurmctldPidFile=/run/slurmctld.pid
+        SlurmdPidFile=/run/slurmd.pid
+        MailProg=/bin/true
+        ProctrackType=proctrack/linuxproc
+        TaskPlugin=task/none
+        SelectType=select/cons_tres
+        SelectTypeParameters=CR_CPU_Memory
+        SlurmdParameters=config_overrides
+        SchedulerParameters=batch_sched_delay=0
+        KillOnBadExit=1
+        PartitionName=all Nodes=ALL Default=YES
+    """.splitlines()
+    machines = range(1, len(cpus) + 1)
+    nodes = [f"NodeName=n{i} NodeHostname=host{i} CPUs={cpus[i - 1]} RealMemory=8000" for i in machines]
+    (folder / "slurm.conf").write_text("".join(f"{line.strip()}\n" for line in nodes + settings))
+    slurm = ["env", f"SLURM_CONF={folder}/slurm.conf"]
+
+    for host in [0, *machines]:
+        _give_own_run_folder(bed, host)
+        bed.popen(host, [munged, "--foreground", "--force", f"--key-file={folder}/munge.key", "--seed-file=/run/seed"])
+        output(bed, host, ["sh", "-c", "until [ -S /run/munge/munge.socket.2 ]; do sleep 0.02; done"])
+    _wait_for_port(bed, 0, 6817, bed.popen(0, [*slurm, slurmctld, "-D"]))
+    for host in machines:
+        bed.popen(host, [*slurm, slurmd, "-D"])
+    wait_until(lambda: output(bed, 0, [*slurm, "sinfo", "-hN", "-o%t"]).split() == ["idle"] * len(cpus))
+    return slurm

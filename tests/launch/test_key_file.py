@@ -1,0 +1,39 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from treefold._errors import AuthenticationFailed
+from treefold._launch.key import find_key, find_or_create_key, key_file
+
+
+def test_a_missing_key_says_what_to_do():
+    with pytest.raises(AuthenticationFailed, match=r"TREEFOLD_KEY.*treefold up"):
+        find_key()
+
+
+def test_racing_creators_agree_on_one_private_key():
+    with ThreadPoolExecutor(8) as pool:
+        keys = set(pool.map(lambda _: find_or_create_key(), range(8)))
+    assert keys == {find_key()}
+    assert key_file().stat().st_mode & 0o777 == 0o600
+    assert list(key_file().parent.iterdir()) == [key_file()]
+
+
+def test_the_variable_wins_over_the_file(monkeypatch):
+    find_or_create_key()
+    monkeypatch.setenv("TREEFOLD_KEY", "k" * 32 + "\n")
+    assert find_key() == "k" * 32
+
+
+def test_a_short_key_is_refused_and_not_shown(monkeypatch):
+    monkeypatch.setenv("TREEFOLD_KEY", "hunter2")
+    with pytest.raises(AuthenticationFailed, match="has 7 characters") as refusal:
+        find_or_create_key()
+    assert "hunter2" not in str(refusal.value)
+
+
+def test_a_key_file_that_others_can_read_is_refused():
+    find_or_create_key()
+    key_file().chmod(0o644)
+    with pytest.raises(AuthenticationFailed, match="chmod 600"):
+        find_key()

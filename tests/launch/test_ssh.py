@@ -1,0 +1,75 @@
+import json
+import signal
+
+import pytest
+from sites import TREEFOLD, output, start_sshd, wait_until
+from users import PIPES, by_host, command_lines, finish, first_report, treefold_runs_on, write_script
+
+
+@pytest.fixture
+def bed(testbed, tmp_path):
+    """Hosts 1 and 2 run sshd, and host 3 does not."""
+    bed = testbed(4)
+    start_sshd(bed, [1, 2], tmp_path)
+    return bed
+
+
+def over_ssh(command, folder, hosts):
+    (folder / "hosts").write_bytes(hosts.encode())
+    return [*TREEFOLD, command, "--hosts", folder / "hosts", "--ssh", f"ssh -F {folder}/ssh_config"]
+
+
+def test_run_uses_the_hosts_that_answer_and_keeps_the_key_private(bed, tmp_path):
+    with (tmp_path / "ssh_config").open("a") as config:
+        config.write("Host alias\nHostName host2\nRequestTTY force\n")
+    hosts = "# the lab\r\nroot@host1 slots=2\r\n\r\nalias:1\r\nhost3\r\nmisspelt\r\n"
+    launcher = bed.popen(0, [*over_ssh("run", tmp_path, hosts), write_script(tmp_path)], **PIPES)
+    seen = first_report(launcher)
+    assert by_host(seen["nodes"], "workers") == {"host1": 2, "host2": 1}
+    assert seen["key"] not in "".join(command_lines(bed, range(4)))
+
+    messages = finish(launcher, tmp_path)
+    assert "host3 did not start" in messages and "Connection refused" in messages
+    assert "misspelt did not start" in messages and "started 2 of 4 nodes" in messages
+    assert seen["key"] not in messages
+    wait_until(lambda: not treefold_runs_on(bed, [1, 2]))
+
+
+def test_run_survives_the_first_host(bed, tmp_path):
+    launcher = bed.popen(0, [*over_ssh("run", tmp_path, "host1:1\nhost2:1"), write_script(tmp_path)], **PIPES)
+    first_report(launcher)
+    wait_until((tmp_path / "mapping-on-host1").exists)
+    bed.isolate(1)
+    bed.kill(1)
+    finish(launcher, tmp_path)
+    wait_until(lambda: not treefold_runs_on(bed, [0, 2]))
+
+
+def test_killing_the_launcher_stops_the_script_and_every_node(bed, tmp_path):
+    launcher = bed.popen(0, [*over_ssh("run", tmp_path, "host1:1\nhost2:1"), write_script(tmp_path)], **PIPES)
+    first_report(launcher)
+    wait_until((tmp_path / "mapping-on-host2").exists)
+    assert treefold_runs_on(bed, [2])
+    launcher.kill()
+    wait_until(lambda: not bed.pids(0) and not treefold_runs_on(bed, [1, 2]))
+
+
+def test_two_users_clusters_share_the_hosts(bed, tmp_path):
+    users = [["env", f"TREEFOLD_KEY={letter * 32}"] for letter in "ab"]
+    command = over_ssh("up", tmp_path, "host1:1\nhost2:1")
+    launchers = [bed.popen(0, [*user, *command], **PIPES) for user in users]
+    addresses = [launcher.stdout.readline().strip().partition("=")[2] for launcher in launchers]
+    for user, launcher, address in zip(users, launchers, addresses, strict=True):
+        nodes = json.loads(output(bed, 3, [*user, *TREEFOLD, "status", "--json", address]))
+        assert {node["address"] for node in nodes if "error" not in node} == set(address.split(","))
+        launcher.send_signal(signal.SIGINT)
+        assert launcher.wait() == 0
+    wait_until(lambda: not treefold_runs_on(bed, [1, 2]))
+
+
+def test_when_no_node_starts_the_script_does_not_run(bed, tmp_path):
+    command = [*over_ssh("run", tmp_path, "host1"), "--python", "/no such/python; echo", write_script(tmp_path)]
+    launcher = bed.popen(0, command, **PIPES)
+    printed, messages = launcher.communicate()
+    assert (printed, launcher.returncode) == ("", 1)
+    assert "/no such/python; echo" in messages and "no node started" in messages

@@ -1,0 +1,73 @@
+import io
+import sys
+from dataclasses import replace
+
+import pytest
+
+from treefold._report.model import Progress
+from treefold._report.output import OutputPrinter
+from treefold._report.progress import progress_sink
+
+HALFWAY = Progress("map", items_done=1500, items=3000, elapsed_s=65, remaining_s=70, nodes=15, nodes_lost=1)
+
+
+class Terminal(io.StringIO):
+    def isatty(self):
+        return True
+
+    def visible_lines(self):
+        return [line.rpartition("\r")[2] for line in self.getvalue().split("\n")]
+
+
+class Notebook(io.StringIO):
+    __module__ = "ipykernel.iostream"
+
+
+def stderr_is(kind, monkeypatch):
+    monkeypatch.setattr(sys, "stderr", kind())
+    return sys.stderr
+
+
+@pytest.mark.parametrize(("kind", "progress"), [(Terminal, None), (Notebook, None), (io.StringIO, True)])
+def test_the_bar_shows_phase_items_time_left_and_losses(monkeypatch, kind, progress):
+    screen = stderr_is(kind, monkeypatch)
+    with progress_sink(progress) as sink:
+        sink(HALFWAY)
+    last = screen.getvalue().rpartition("\r")[2]
+    assert last.startswith("map ") and last.endswith("1,500/3,000, 01:05, 01:10 left, 15 nodes, 1 lost\n")
+
+
+@pytest.mark.parametrize(("kind", "progress"), [(io.StringIO, None), (Terminal, False), (type(None), None)])
+def test_nothing_is_shown_when_piped_or_turned_off(monkeypatch, kind, progress):
+    stderr_is(kind, monkeypatch)
+    with progress_sink(progress) as sink:
+        assert sink is None
+
+
+def test_a_short_job_shows_no_bar(monkeypatch):
+    screen = stderr_is(Terminal, monkeypatch)
+    with progress_sink(None) as sink:
+        sink(replace(HALFWAY, elapsed_s=0.9))
+        sink(replace(HALFWAY, phase="done", elapsed_s=1.0))
+    assert screen.getvalue() == ""
+
+
+def test_a_line_from_a_worker_goes_above_the_bar(monkeypatch):
+    screen = stderr_is(Terminal, monkeypatch)
+    with progress_sink(None) as sink:
+        sink(replace(HALFWAY, phase="waiting", waiting_for="memory"))
+        OutputPrinter().write("n1", 2, "careful\n")
+        line, bar = screen.visible_lines()
+    assert line == "[n1] careful" and bar.endswith("waiting for memory")
+
+
+def test_a_callback_gets_the_progress():
+    seen = []
+    with progress_sink(seen.append) as sink:
+        sink(HALFWAY)
+    assert seen == [HALFWAY]
+
+
+def test_another_value_is_refused():
+    with pytest.raises(TypeError, match="progress must be"):
+        progress_sink("bar")

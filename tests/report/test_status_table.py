@@ -1,0 +1,33 @@
+from treefold._report.status import format_status
+
+
+def node(address, *jobs):
+    sizes = {"memory_bytes": 8 * 10**9, "memory_used_bytes": 3 * 10**9, "cache_bytes": 2 * 10**9}
+    return {"address": address, "workers": 4, "processor": "x86_64", "jobs": list(jobs), **sizes}
+
+
+def share(items_done, running, state):
+    return {"id": "7f", "owner": "a@b", "items": 5000, "items_done": items_done, "running": running, "state": state}
+
+
+def test_nodes_are_totalled_and_a_job_is_one_row():
+    nodes = [
+        node("n10:1", share(700, 4, "running")),
+        {"address": "n3:1", "error": "timed out"},
+        node("n2:1", share(500, 0, "waiting")),
+    ]
+    assert format_status(nodes).splitlines() == [
+        "NODE     WORKERS BUSY  MEMORY USED    CACHE  PROCESSOR",
+        "n2:1     0 of 4        3 GB of 8 GB   2 GB   x86_64",
+        "n10:1    4 of 4        3 GB of 8 GB   2 GB   x86_64",
+        "2 nodes  4 of 8        6 GB of 16 GB  4 GB",
+        "",
+        "n3:1 does not answer: timed out",
+        "",
+        "JOB  OWNER  ITEMS DONE      WORKERS  STATE",
+        "7f   a@b    1,200 of 5,000  4        waiting on 1 node, running on 1 node",
+    ]
+
+
+def test_an_idle_cluster_says_so():
+    assert format_status([node("n1:1")]).endswith("x86_64\n\nNo jobs.")
