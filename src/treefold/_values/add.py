@@ -64,7 +64,8 @@ _Path = tuple["_Path", Any] | None
 
 
 def _sum(left: Any, right: Any, path: _Path, writes: _Writes | None) -> Any:
-    cls, other = type(left), type(right)
+    cls: type = type(left)
+    other: type = type(right)
     if cls in ATOMS and cls is other:
         return operator.add(left, right)
     if left is None or right is None:

@@ -24,8 +24,9 @@ def can_hold_result(left: Any, right: Any) -> bool:
         and left.size > 1  # numpy adds one element in place with another loop, which keeps the other of two NaNs
         and left.shape == right.shape
         and left.strides == right.strides
-        and left.dtype is right.dtype
+        and left.dtype.char == right.dtype.char
         and is_plain(left.dtype)
+        and is_plain(right.dtype)
         and left.flags.forc
         and left.flags.behaved
     )

@@ -6,10 +6,10 @@ sum costs what the smaller one holds, however far apart the boxes are.
 """
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from math import prod
-from operator import floordiv, sub
+from operator import floordiv, lt, sub
 
 import numpy as np
 
@@ -51,10 +51,7 @@ def index_boxes(boxes: list[Box], shape: Index) -> Boxes:
 
 
 def add_boxes(left: Boxes, right: Boxes, shape: Index, *, own_left: bool, own_right: bool) -> Boxes:
-    """The sum. It may reuse and overwrite an owned operand, and shares no memory with any other.
-
-    If neither is owned, each addition has the left operand's element first.
-    """
+    """The sum. It may reuse and overwrite an owned operand, and shares no memory with any other."""
     if not right or not left:
         boxes, owned = (left, own_left) if left else (right, own_right)
         return boxes if owned else _copy(boxes)
@@ -63,17 +60,23 @@ def add_boxes(left: Boxes, right: Boxes, shape: Index, *, own_left: bool, own_ri
         low, high = _hull(first, second)
         if prod(map(sub, high, low)) <= first[2].size + second[2].size:
             return {None: _add_pair(first, second, own_left, own_right)}
-    cell = cell_shape(shape)
-    if None in left:
-        left = _cut(left[None], cell, own_left)
-    if None in right:
-        right = _cut(right[None], cell, own_right)
+    left, right = _on_grid(left, shape, own_left), _on_grid(right, shape, own_right)
     shared = left.keys() & right.keys()
     sums = {key: _add_pair(left[key], right[key], own_left, own_right) for key in shared}
     total = left if own_left else _copy(left, skip=shared)
     total.update(right if own_right else _copy(right, skip=shared))
     total.update(sums)
     return total
+
+
+def overlaps(left: Boxes, right: Boxes, shape: Index) -> Iterator[tuple[Array, Array]]:
+    """Each side's values in the places where both have a box."""
+    left, right = _on_grid(left, shape, False), _on_grid(right, shape, False)
+    for key in left.keys() & right.keys():
+        first, second = left[key], right[key]
+        low, high = tuple(map(max, first[0], second[0])), tuple(map(min, first[1], second[1]))
+        if all(map(lt, low, high)):
+            yield first[2][region(low, high, first[0])], second[2][region(low, high, second[0])]
 
 
 def _copy(boxes: Boxes, skip: Iterable[Index | None] = ()) -> Boxes:
@@ -98,9 +101,12 @@ def _add_pair(left: Box, right: Box, own_left: bool, own_right: bool) -> Box:
     return low, high, total
 
 
-def _cut(box: Box, cell: Index, owned: bool) -> Boxes:
-    """The box along the grid, in copies if it is owned: a view would keep the whole box alive for one cell."""
-    low, high, data = box
+def _on_grid(boxes: Boxes, shape: Index, owned: bool) -> Boxes:
+    """The boxes cut along the grid. Owned ones are cut into copies: a view would keep the whole box alive for one cell."""
+    if None not in boxes:
+        return boxes
+    low, high, data = box = boxes[None]
+    cell = cell_shape(shape)
     first = tuple(map(floordiv, low, cell))
     if first == tuple([(stop - 1) // edge for stop, edge in zip(high, cell)]):  # noqa: B905
         return {first: box}
@@ -112,5 +118,5 @@ def _cut(box: Box, cell: Index, owned: bool) -> Boxes:
         stops.append(cuts[1:])
         slices.append([slice(a - start, b - start) for a, b in itertools.pairwise(cuts)])
     parts = [data[index].copy() if owned else data[index] for index in itertools.product(*slices)]
-    boxes = zip(itertools.product(*starts), itertools.product(*stops), parts, strict=True)
-    return dict(zip(itertools.product(*cells), boxes, strict=True))
+    cut = zip(itertools.product(*starts), itertools.product(*stops), parts, strict=True)
+    return dict(zip(itertools.product(*cells), cut, strict=True))

@@ -58,7 +58,7 @@ def elementwise_name(op: object) -> str | None:
 def combine_owned(name: str, left: Any, right: Any) -> Any:
     """The value of `op(left, right)`, for operands that nothing else uses. It may overwrite and refer to both."""
     op, ufunc = ELEMENTWISE[name]
-    cls = type(left)
+    cls: type = type(left)
     if cls is float or cls is int:
         return op(left, right)
     if cls is Window and type(right) is Window and ufunc is np.add and left.dtype == right.dtype:

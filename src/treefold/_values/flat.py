@@ -1,5 +1,6 @@
 """Plain arrays, Windows and containers of them, stored as raw numbers that a node can combine."""
 
+import io
 import pickle
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
@@ -7,13 +8,13 @@ from math import prod
 from operator import sub
 from typing import Any
 
-import cloudpickle
 import numpy as np
 from blake3 import blake3
 
 from treefold._core.form import Form
 from treefold._values.arrays import Array, array_over, is_plain, memory_order, usable_array_over, write_array
 from treefold._values.boxes import index_boxes, paint
+from treefold._values.classes import ResultPickler
 from treefold._values.containers import ATOMS, build, summed_kind, take_apart
 from treefold._values.elementwise import LEAFWISE_ADD
 from treefold._values.layout import (
@@ -137,10 +138,12 @@ def _fill(skeleton: Any, leaves: dict[str, Iterator[Any]]) -> Any:
 
 
 def _pickle_skeleton(skeleton: Any) -> bytes:
+    stream = io.BytesIO()
     try:
-        return bytes(cloudpickle.dumps(skeleton))
+        ResultPickler(stream, protocol=5).dump(skeleton)
     except Exception as error:
         raise NotFlat(f"a partial result's class cannot be pickled: {error}") from error
+    return stream.getvalue()
 
 
 def _is_literal(key: Any) -> bool:
@@ -176,7 +179,7 @@ def _read_array(stored: memoryview, leaf: ArrayLeaf) -> Array | Window:
     if leaf.sparse is None:
         return usable_array_over(stored, leaf.code, leaf.shape, leaf.order)
     corners, elements = sparse_parts(stored, leaf)
-    elements = np.require(elements, requirements="AW")
+    elements = np.require(elements, requirements=("ALIGNED", "WRITEABLE"))
     boxes, start = [], 0
     for low, high in corners.tolist():
         shape = tuple(map(sub, high, low))

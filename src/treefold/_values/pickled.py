@@ -4,12 +4,12 @@ import pickle
 from types import SimpleNamespace
 from typing import Any
 
-import cloudpickle
 import numpy as np
 
 from treefold._core.form import Form
 from treefold._errors import NotSerializable
 from treefold._values.arrays import Array, Index, memory_order, usable_array_over, write_array
+from treefold._values.classes import ResultPickler
 from treefold._values.layout import Pickled, aligned, prefix_of
 
 _LONG_COPY_BYTES = 1 << 16
@@ -50,14 +50,15 @@ def unpickle(index: Pickled, body: memoryview) -> Any:
     return pickle.loads(body[: index.pickle_bytes], buffers=[body[start:stop] for start, stop in index.buffers])
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+class _Pickler(ResultPickler):
     """numpy's own pickling copies strided and date arrays into the stream, and keeps read-only arrays read-only."""
 
     def __init__(self, frames: list[Any], arrays: list[tuple[Array, Index]]) -> None:
         stand_ins: dict[int, tuple[Array, Index]] = {}
 
         def collect(buffer: pickle.PickleBuffer) -> None:  # not a method: a cycle would keep the arrays alive
-            arrays.append(stand_ins.pop(id(buffer), None) or (np.frombuffer(buffer.raw(), np.uint8), ()))
+            ours = id(buffer) in stand_ins
+            arrays.append(stand_ins.pop(id(buffer)) if ours else (np.frombuffer(buffer.raw(), np.uint8), ()))
 
         self._stand_ins = stand_ins
         super().__init__(SimpleNamespace(write=frames.append), protocol=5, buffer_callback=collect)

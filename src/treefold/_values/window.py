@@ -10,7 +10,7 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import ArrayLike, DTypeLike
 
 from treefold._values.arrays import PLAIN_CODES, Array, Index
-from treefold._values.boxes import Boxes, add_boxes, paint
+from treefold._values.boxes import Boxes, add_boxes, overlaps, paint
 from treefold._values.containers import ATOMS, build, container_kind, put, take_apart
 
 _FLOAT_PARTS = {"e": ("e", "i2"), "f": ("f", "i4"), "d": ("d", "i8"), "F": ("f", "i4"), "D": ("d", "i8")}
@@ -29,6 +29,7 @@ class Window(NDArrayOperatorsMixin):
     dtype: np.dtype[Any]
     _boxes: Boxes
     _has_nan: bool
+    """Whether any data held a NaN. Those that sums make, as in inf - inf, are all alike and do not count."""
 
     def __init__(
         self,
@@ -91,7 +92,7 @@ class Window(NDArrayOperatorsMixin):
             if not options and isinstance(inputs[1], Window):
                 return inputs[0] + inputs[1]
             if len(options) == len(out) == 1 and out[0] is inputs[0]:
-                return operator.iadd(*inputs)
+                return inputs[0].__iadd__(inputs[1])
         if any(isinstance(target, Window) for target in (inputs[:1] if method == "at" else out)):
             raise TypeError(f"np.{ufunc.__name__} cannot write into a Window; make it dense with np.asarray(window)")
         options = {name: _dense(value) for name, value in options.items()}
@@ -112,8 +113,10 @@ def absorb(left: Window, right: Window, *, own_left: bool = True, own_right: boo
     if left.dtype != right.dtype:
         dtype = np.result_type(left.dtype, right.dtype)
         left._boxes, left.dtype, right = _cast(left, dtype)._boxes, dtype, _cast(right, dtype)
-    if left._has_nan or right._has_nan:
-        left._boxes, left._has_nan = _add_with_nans(left, right), True
+    left._has_nan |= right._has_nan
+    if left._has_nan and any(_nans_differ(*pair) for pair in overlaps(left._boxes, right._boxes, left.shape)):
+        # Which of the two survives depends on their place in numpy's vector loop, so only a dense sum can tell.
+        left._boxes = _whole(np.add(np.asarray(left), np.asarray(right)))
     else:
         left._boxes = add_boxes(left._boxes, right._boxes, left.shape, own_left=own_left, own_right=own_right)
 
@@ -159,17 +162,12 @@ def _cast(window: Window, dtype: np.dtype[Any]) -> Window:
     return window_of(boxes, window.shape, dtype, window._has_nan)
 
 
-def _add_with_nans(left: Window, right: Window) -> Boxes:
-    """Which of two different NaNs survives depends on their place in numpy's loop, so only a dense sum can tell.
-
-    They have met if swapping the operands changes a bit.
-    """
-    total = add_boxes(left._boxes, right._boxes, left.shape, own_left=False, own_right=False)
-    swapped = add_boxes(right._boxes, left._boxes, left.shape, own_left=False, own_right=False)
-    if all(box[2].tobytes() == swapped[key][2].tobytes() for key, box in total.items()):
-        return total
-    first, second = np.asarray(left), np.asarray(right)
-    return _whole(np.add(first, second))
+def _nans_differ(left: Array, right: Array) -> bool:
+    for first, second in (left.real, right.real), (left.imag, right.imag):
+        both = np.isnan(first) & np.isnan(second)
+        if first[both].tobytes() != second[both].tobytes():
+            return True
+    return False
 
 
 def _copy_numbers(data: ArrayLike) -> Array:
