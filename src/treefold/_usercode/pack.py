@@ -1,0 +1,143 @@
+"""The driver's side: turns a call's arguments into bytes, and the root's bytes into the result."""
+
+import os
+import pickle
+import sys
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import numpy as np
+
+from treefold._usercode import sources
+from treefold._usercode.arrays import LARGE_BYTES, Block
+from treefold._usercode.diagnose import unpicklable_function
+from treefold._usercode.failure import place_of
+from treefold._usercode.initial import NO_INITIAL, empty_result, final_result, initial_types
+from treefold._usercode.manifest import Manifest
+from treefold._usercode.ownership import private_copy
+from treefold._usercode.pages import Broadcast, Pages, copy_memory
+from treefold._usercode.pickling import Pickled, dump
+from treefold._usercode.process_state import capture_state, capture_variables, current_folder
+from treefold._usercode.reach import JobPickler, Reach
+from treefold._usercode.serial import check_arguments
+from treefold._values.encoding import decode
+
+
+class PackedJob:
+    def __init__(
+        self,
+        fn: Callable[[Any], Any],
+        op: Callable[[Any, Any], Any],
+        items: Iterable[Any],
+        *,
+        initial: Any = NO_INITIAL,
+        snapshot: bool,
+        threads_per_worker: int,
+        workers: int,
+    ) -> None:
+        """`workers` is a hint for the size of pages. With `snapshot`, the caller's later edits are not seen."""
+        check_arguments(fn, op)
+        items = _as_sequence(items)
+        self.count = len(items)
+        self._op = op
+        self._initial = private_copy(initial) if snapshot else initial
+
+        reach, broadcast = Reach(), Broadcast()
+        self._pages = Pages(items, reach, broadcast, workers, snapshot)
+        code, left_behind = _pickle_code(fn, op, reach)
+        self._classes = reach.classes  # results name them, so they must outlive the job
+        shipment = sources.shipment(frozenset(reach.modules))
+        files: bytes | int = shipment.files
+        if len(shipment.files) >= LARGE_BYTES:
+            files = broadcast.add(Block.of(memoryview(shipment.files)))
+        manifest = Manifest(
+            threads=threads_per_worker,
+            module_files=files,
+            search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
+            variables=capture_variables(reach.strings),
+            folder=current_folder(),
+            code=code.stream,
+            code_buffers=[broadcast.add(block) for block in code.blocks],
+            left_behind=left_behind,
+            initial_types=initial_types(op, initial),
+            inline_items=self._pages.inline,
+            page_items=self._pages.page_items,
+        )
+        if snapshot:
+            self._pages.detach()
+        memories = (block.read() for block in broadcast.blocks)
+
+        self.buffers = [memoryview(pickle.dumps(manifest)), *(map(copy_memory, memories) if snapshot else memories)]
+        """The broadcast inputs."""
+        self.page_items = self._pages.page_items
+        """How many items a page holds, or 0 if the items are part of `buffers[0]`."""
+        self.largest_page_bytes = self._pages.largest_bytes
+        self.private_bytes = 2 * len(code.stream) + len(shipment.files)
+        """About how much each worker allocates to load the job: the pickle, and what is built from it."""
+        self.environment = f"{threads_per_worker}:{shipment.edits}".encode()
+        """Workers that ran a job of this driver with another value cannot run this one."""
+        self.requirements = sources.requirements(reach.modules)
+
+    def page(self, number: int) -> list[memoryview]:
+        return self._pages.page(number)
+
+    def finish(self, root: memoryview) -> Any:
+        """The job's result. It keeps using the memory of `root` if that is writable."""
+        try:
+            return final_result(self._op, self._initial, decode(copy_memory(root) if root.readonly else root))
+        except Exception as error:
+            if place := place_of(error):
+                error.add_note(f"Raised by {place}.")
+            raise
+
+    def empty_result(self) -> Any:
+        return empty_result(self._initial)
+
+
+pack = PackedJob
+
+
+def _as_sequence(items: Iterable[Any]) -> Sequence[Any]:
+    """Something whose slices iterate as `items` does."""
+    if type(items) in (range, tuple) or (type(items) in (np.ndarray, np.memmap) and np.ndim(items)):  # type: ignore[arg-type]
+        return items  # type: ignore[return-value]
+    return list(items)
+
+
+class _Unpicklable(Exception):
+    """A setting cannot travel, and what has been pickled so far is spoiled."""
+
+
+def _pickle_code(fn: Any, op: Any, reach: Reach) -> tuple[Pickled, dict[str, str]]:
+    """A series of pickles with one memo: `(fn, op)`, settings and dicts of classes, None, and the process's state.
+
+    A global that cannot be pickled, such as a lock, is left as the worker's own import makes it.
+    """
+    left_behind: dict[str, str] = {}
+
+    def write(pickler: JobPickler) -> None:
+        pickler.dump((fn, op))
+        sent: set[tuple[str, str]] = set()
+        while True:
+            extent = reach.extent()
+            for setting in reach.settings():
+                if (setting.label, setting.name) not in sent and setting.label not in left_behind:
+                    sent.add((setting.label, setting.name))
+                    try:
+                        pickler.dump(tuple(setting))
+                    except Exception as error:
+                        left_behind[setting.label] = str(error)
+                        raise _Unpicklable from error
+            pickler.dump(dict(reach.classes))
+            if reach.extent() == extent:
+                break
+        pickler.dump(None)
+        pickler.dump(capture_state(reach.modules))
+
+    while True:
+        try:
+            return dump(JobPickler, write, reach), left_behind
+        except _Unpicklable:
+            continue
+        except Exception as error:
+            raise unpicklable_function(fn, op, error) from error

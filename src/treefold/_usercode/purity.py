@@ -1,0 +1,136 @@
+"""Notices when user code changes what it captured, and tests whether that changes its answers.
+
+Each worker has its own copy of that state, so such answers would follow the schedule. But a cache or a scratch
+buffer changes too, and is harmless. What tells them apart is to compute the same items again.
+"""
+
+import pickle
+import random
+import sys
+import time
+import types
+from collections.abc import Callable, Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+from blake3 import blake3
+
+from treefold._errors import ImpureFunction
+from treefold._usercode.pickling import DataPickler
+from treefold._usercode.reach import CACHED_FUNCTION, RANDOM_GENERATORS
+from treefold._usercode.variables import variables
+
+Roots = Callable[[], Iterable[tuple[str, Any]]]
+"""Gives, by name, what user code can reach now."""
+Repeater = Callable[[], Callable[[], Any]]
+"""Gives a function that computes the latest span again, at any later time."""
+
+_SHARE_OF_TIME = 0.03
+"""After the first, looks and tests may take this share of the time that the job's spans take."""
+_FREE_SECONDS = 0.005
+_LONG_SPAN_SECONDS = 0.25
+_TRIES_WITH_A_GENERATOR = 20
+"""One coin toss comes out the same half of the time."""
+
+_GLOBAL_GENERATORS: dict[str, tuple[str, Callable[[], Any]]] = {
+    "the global generator of `random`": ("random", lambda: hash(random.getstate())),
+    "the global generator of `numpy.random`": ("numpy", lambda: pickle.dumps(np.random.get_state(legacy=False))),
+    "the global generator of `torch`": ("torch", lambda: sys.modules["torch"].get_rng_state().numpy().tobytes()),
+}
+
+
+class _Fingerprinter(DataPickler):
+    """Its pickles are never loaded, so a name stands for a class or a function."""
+
+    def reduce_other(self, obj: Any) -> Any:
+        if obj is not str and isinstance(obj, type | types.FunctionType | types.ModuleType | CACHED_FUNCTION):
+            return str, (obj.__name__,)
+        return NotImplemented
+
+
+def fingerprint(value: Any, with_large_memory: bool) -> bytes | None:
+    """Equal for values with the same bits, or None if the value cannot be pickled."""
+    # Without a memo, it makes no difference which equal parts are one object. But a cycle needs the memo.
+    for without_memo in (with_large_memory, False):
+        hasher = blake3()
+        pickler = _Fingerprinter(types.SimpleNamespace(write=hasher.update))
+        pickler.fast = without_memo
+        try:
+            pickler.dump(value)
+        except Exception:
+            continue
+        for block in pickler.buffers.blocks if with_large_memory else ():
+            hasher.update(block.read())
+        return hasher.digest()
+    return None
+
+
+class _Witness(NamedTuple):
+    """A span whose value is known, to compute again once other spans have changed the state."""
+
+    compute: Callable[[], Any]
+    expected: bytes | None
+    seconds: float
+
+
+class Auditor:
+    def __init__(self, roots: Roots) -> None:
+        self._roots = roots
+        self._unset = {name for name, value in variables(roots()) if _is_unset(value)}
+        self._generators = {name for name, value in variables(roots()) if isinstance(value, RANDOM_GENERATORS)}
+        self._state = self._look()
+        self._credit_seconds = _FREE_SECONDS
+        self._witness: _Witness | None = None
+
+    def audit(self, value: Any, seconds: float, repeater: Repeater, is_first: bool) -> None:
+        """Call after each span. `is_first` says that it holds the job's first item."""
+        self._credit_seconds += _SHARE_OF_TIME * seconds
+        if self._credit_seconds < 0:
+            return
+        began = time.perf_counter()
+        before, self._state = self._state, self._look()
+        changed = [name for name, now in self._state.items() if name not in before or before[name] != now]
+        if changed:
+            self._test(changed, _Witness(repeater(), fingerprint(value, True), seconds), is_first)
+        self._credit_seconds -= time.perf_counter() - began
+
+    def _look(self) -> dict[str, Any]:
+        state: dict[str, Any] = {}
+        for name, value in variables(self._roots()):
+            mark = repr(value) if type(value) in (float, bool, type(None)) else fingerprint(value, False)
+            state[name] = state.get(name), mark  # two functions may each have a variable of this name
+        return state | {name: get() for name, (library, get) in _GLOBAL_GENERATORS.items() if library in sys.modules}
+
+    def _test(self, changed: list[str], latest: _Witness, is_first: bool) -> None:
+        draws = [name for name in changed if name in self._generators or name in _GLOBAL_GENERATORS]
+        earlier, self._witness = self._witness, self._witness or latest
+        witness = earlier or latest
+        if witness.seconds > _LONG_SPAN_SECONDS + self._credit_seconds:
+            # A long span is repeated once a job, and not at all for what looks like a cache being filled.
+            fills_a_cache = all(name.partition("[")[0] in self._unset or name in self._unset for name in changed)
+            if earlier or fills_a_cache or not is_first:
+                return
+        deadline = time.perf_counter() + _FREE_SECONDS
+        for _ in range(_TRIES_WITH_A_GENERATOR if draws else 1):
+            if fingerprint(witness.compute(), True) != witness.expected:
+                raise ImpureFunction(_explain(changed, draws))
+            if time.perf_counter() > deadline:
+                break
+        self._state = self._look()
+
+
+def _is_unset(value: Any) -> bool:
+    return value is None or (isinstance(value, dict) and not value)
+
+
+def _explain(changed: list[str], draws: list[str]) -> str:
+    names = ", ".join(name if name in _GLOBAL_GENERATORS else f"`{name}`" for name in (draws or changed)[:5])
+    if draws:
+        return (
+            f"fn or op draws from {names}. Each worker has its own copy, so the answer would depend on the schedule. "
+            "Seed from the item instead, as in `rng = np.random.default_rng([seed, item])`."
+        )
+    return (
+        f"fn or op changes {names}, and gives another value for the same items afterwards. Each worker has its own "
+        "copy, so the answer would depend on the schedule. Work on a copy, and return whatever should be kept."
+    )
