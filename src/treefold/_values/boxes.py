@@ -21,13 +21,16 @@ Boxes = dict[Index | None, Box]
 """Boxes by their grid cell, or a single uncut box under None."""
 
 CELL_ELEMENTS = 16384
+ROW_STRETCH = 4
+"""How much longer a cell is along the last axis, where numpy copies and adds fastest."""
 
 
 @lru_cache(maxsize=64)
 def cell_shape(shape: Index) -> Index:
     edges = list(shape)
     while prod(edges) > CELL_ELEMENTS:
-        longest = edges.index(max(edges))
+        lengths = [*edges[:-1], edges[-1] / ROW_STRETCH]
+        longest = lengths.index(max(lengths))
         edges[longest] = (edges[longest] + 1) // 2
     return tuple(edges)
 
@@ -102,7 +105,7 @@ def _add_pair(left: Box, right: Box, own_left: bool, own_right: bool) -> Box:
 
 
 def _on_grid(boxes: Boxes, shape: Index, owned: bool) -> Boxes:
-    """The boxes cut along the grid. Owned ones are cut into copies: a view would keep the whole box alive for one cell."""
+    """Cut along the grid. An owned box is cut into copies, since one cell's view would keep all of it alive."""
     if None not in boxes:
         return boxes
     low, high, data = box = boxes[None]

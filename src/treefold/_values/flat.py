@@ -5,7 +5,6 @@ import pickle
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from math import prod
-from operator import sub
 from typing import Any
 
 import numpy as np
@@ -26,9 +25,9 @@ from treefold._values.layout import (
     dense_layout,
     places_of,
     read_scalar,
-    sparse_parts,
     write_scalar,
 )
+from treefold._values.sparse import read_boxes, write_boxes
 from treefold._values.window import Window, window_of
 
 MAX_PARTS = 10_000
@@ -169,21 +168,12 @@ def _write_window(out: memoryview, leaf: ArrayLeaf, window: Window) -> None:
         if window.nbytes < image.nbytes:
             image[...] = 0
         paint(image, boxes)
-    elif boxes:
-        corners, elements = sparse_parts(out, leaf)
-        corners[...] = [box[:2] for box in boxes]
-        np.concatenate([box[2].reshape(-1) for box in boxes], out=elements)
+    else:
+        write_boxes(out, leaf, list(boxes))
 
 
 def _read_array(stored: memoryview, leaf: ArrayLeaf) -> Array | Window:
     if leaf.sparse is None:
         return usable_array_over(stored, leaf.code, leaf.shape, leaf.order)
-    corners, elements = sparse_parts(stored, leaf)
-    elements = np.require(elements, requirements=("ALIGNED", "WRITEABLE"))
-    boxes, start = [], 0
-    for low, high in corners.tolist():
-        shape = tuple(map(sub, high, low))
-        stop = start + prod(shape)
-        boxes.append((tuple(low), tuple(high), elements[start:stop].reshape(shape)))
-        start = stop
-    return window_of(index_boxes(boxes, leaf.shape), leaf.shape, elements.dtype, leaf.sparse.has_nan)
+    boxes = index_boxes(read_boxes(stored, leaf), leaf.shape)
+    return window_of(boxes, leaf.shape, np.dtype(leaf.code), leaf.sparse.has_nan)

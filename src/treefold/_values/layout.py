@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from treefold._values.arrays import PLAIN_CODES, Array, Index, array_over
+from treefold._values.arrays import PLAIN_CODES, Index
 
 ALIGNMENT = 64
 SCALAR_BYTES = 16
@@ -113,13 +113,6 @@ def places_of(layout: Layout) -> Places:
 def dense_layout(layout: Layout) -> Layout:
     arrays = tuple(ArrayLeaf(leaf.code, leaf.shape, leaf.order) for leaf in layout.arrays)
     return msgspec.structs.replace(layout, arrays=arrays)
-
-
-def sparse_parts(stored: memoryview, leaf: ArrayLeaf) -> tuple[Array, Array]:
-    """A sparse array's corners, of shape (boxes, 2, axes), and its boxes' elements end to end."""
-    assert leaf.sparse is not None
-    corners = array_over(stored, np.int64, (leaf.sparse.boxes, 2, len(leaf.shape)))
-    return corners, array_over(stored[leaf.table_bytes :], leaf.code, (leaf.sparse.elements,))
 
 
 def read_scalar(partial: memoryview, start: int, code: str) -> Any:

@@ -1,26 +1,23 @@
 """Combining stored partials chunk by chunk. This runs in the node, so it unpickles nothing and calls no user code."""
 
 import operator
-from collections.abc import Iterator
 from functools import lru_cache
 from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._values.arrays import Array, Index
-from treefold._values.boxes import region
+from treefold._values.arrays import Array
 from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD
 from treefold._values.layout import (
-    ArrayLeaf,
     Layout,
     dense_layout,
     places_of,
     read_index,
     read_scalar,
-    sparse_parts,
     write_scalar,
 )
+from treefold._values.sparse import SparseArray
 
 CUT_ELEMENTS = 4096
 """Which of two NaNs survives depends on their place in numpy's vector loop. Cutting an array only at multiples of
@@ -56,7 +53,7 @@ class Stripes:
         self.bounds = list(bounds)
         """Each chunk's start and stop in the dense form. Only padding lies between chunks."""
         self._sparse = {
-            number: _SparseArray(partial[self._places.arrays[number] :], leaf)
+            number: SparseArray(partial[self._places.arrays[number] :], leaf)
             for number, leaf in enumerate(layout.arrays)
             if leaf.sparse
         }
@@ -72,6 +69,10 @@ class Stripes:
         runs = self._runs[i]
         if len(runs) == 1 and runs[0].array not in self._sparse:
             return self._stored(runs[0])
+        if not any(
+            run.array not in self._sparse or self._sparse[run.array].near(run.first, run.length) for run in runs
+        ):
+            return None
         chunk = np.zeros(stop - start, np.uint8).data
         touched = False
         for run in runs:
@@ -151,40 +152,3 @@ def _cut(layout: Layout, chunk_bytes: int) -> tuple[list[tuple[int, int]], list[
                 runs.append([])
             runs[-1].append(_Run(number, first, last - first, dtype, start - bounds[-1][0]))
     return bounds, runs
-
-
-class _SparseArray:
-    def __init__(self, stored: memoryview, leaf: ArrayLeaf) -> None:
-        corners, self._elements = sparse_parts(stored, leaf)
-        self._shape = leaf.shape
-        self._corners = corners
-        self._lows, self._highs = corners[:, 0].T.copy(), corners[:, 1].T.copy()
-        self._starts = [0, *np.cumsum((self._highs - self._lows).prod(axis=0)).tolist()]
-
-    def render(self, first: int, out: Array) -> bool:
-        """Copy the elements from `first` on into `out`, which is zero. Returns whether any box reaches them."""
-        touched, done = False, 0
-        for low, high in _blocks(self._shape, first, first + len(out)):
-            shape = tuple(map(operator.sub, high, low))
-            block = out[done : done + prod(shape)].reshape(shape)
-            done += block.size
-            overlaps = (self._lows < np.array(high)[:, None]) & (self._highs > np.array(low)[:, None])
-            hits = np.flatnonzero(overlaps.all(axis=0))
-            for box, (box_low, box_high) in zip(hits.tolist(), self._corners[hits].tolist(), strict=True):
-                data = self._elements[self._starts[box] : self._starts[box + 1]]
-                data = data.reshape(tuple(map(operator.sub, box_high, box_low)))
-                start, stop = tuple(map(max, low, box_low)), tuple(map(min, high, box_high))
-                block[region(start, stop, low)] = data[region(start, stop, box_low)]
-                touched = True
-        return touched
-
-
-def _blocks(shape: Index, first: int, stop: int) -> Iterator[tuple[Index, Index]]:
-    """The low and high corners of a few boxes that, in order, make up a range of a C-ordered array's elements."""
-    strides = [prod(shape[axis + 1 :]) for axis in range(len(shape))]
-    while first < stop:
-        axis = next(axis for axis, stride in enumerate(strides) if first % stride == 0 and first + stride <= stop)
-        low = tuple(first // stride % size for stride, size in zip(strides, shape, strict=True))
-        count = min((stop - first) // strides[axis], shape[axis] - low[axis])
-        yield low, (*(index + 1 for index in low[:axis]), low[axis] + count, *shape[axis + 1 :])
-        first += count * strides[axis]

@@ -1,0 +1,1 @@
+"""`treefold demo`: a small seismic migration, run in parallel and checked against the serial call."""
