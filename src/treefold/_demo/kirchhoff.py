@@ -35,7 +35,7 @@ def plan_survey(velocity: Grid, spacing: float) -> Survey:
     reach = 3 * depth // 4
     # About seven cells to a wavelength near the surface: any fewer, and the image is aliased.
     period_s = 7 * spacing / float(np.percentile(velocity, 10))
-    times = travel_times(smooth(1 / velocity, radius=12), spacing, STATION_STEP, reach)
+    times = travel_times(smooth(np.reciprocal(velocity), radius=12), spacing, STATION_STEP, reach)
     times *= _SAMPLES_A_PERIOD / period_s
     x, z = np.ogrid[-reach : reach + 1, 1 : depth + 1]
     weights = z**2 / (x**2 + z**2) * np.minimum(1, 4 * (1 - abs(x) / reach))

@@ -35,9 +35,9 @@ def cell_shape(shape: Index) -> Index:
     return tuple(edges)
 
 
-def region(low: Iterable[int], high: Iterable[int], origin: Iterable[int]) -> tuple[slice, ...]:
+def region(low: Index, high: Index, origin: Index) -> tuple[slice, ...]:
     """The index of a box inside an array whose first element is at `origin`."""
-    return tuple([slice(start - zero, stop - zero) for start, stop, zero in zip(low, high, origin)])  # noqa: B905
+    return tuple(map(slice, map(sub, low, origin), map(sub, high, origin)))
 
 
 def paint(image: Array, boxes: Iterable[Box]) -> None:
@@ -62,10 +62,10 @@ def add_boxes(left: Boxes, right: Boxes, shape: Index, *, own_left: bool, own_ri
         first, second = left[None], right[None]
         low, high = _hull(first, second)
         if prod(map(sub, high, low)) <= first[2].size + second[2].size:
-            return {None: _add_pair(first, second, own_left, own_right)}
+            return {None: _add_pair(first, second, low, high, own_left, own_right)}
     left, right = _on_grid(left, shape, own_left), _on_grid(right, shape, own_right)
     shared = left.keys() & right.keys()
-    sums = {key: _add_pair(left[key], right[key], own_left, own_right) for key in shared}
+    sums = {key: _add_pair(left[key], right[key], *_hull(left[key], right[key]), own_left, own_right) for key in shared}
     total = left if own_left else _copy(left, skip=shared)
     total.update(right if own_right else _copy(right, skip=shared))
     total.update(sums)
@@ -90,8 +90,8 @@ def _hull(first: Box, second: Box) -> tuple[Index, Index]:
     return tuple(map(min, first[0], second[0])), tuple(map(max, first[1], second[1]))
 
 
-def _add_pair(left: Box, right: Box, own_left: bool, own_right: bool) -> Box:
-    low, high = _hull(left, right)
+def _add_pair(left: Box, right: Box, low: Index, high: Index, own_left: bool, own_right: bool) -> Box:
+    """The sum over the boxes' hull, from `low` to `high`."""
     if own_left and left[0] == low and left[1] == high:
         total, rest = left[2], right
     elif own_right and right[0] == low and right[1] == high:
@@ -111,7 +111,7 @@ def _on_grid(boxes: Boxes, shape: Index, owned: bool) -> Boxes:
     low, high, data = box = boxes[None]
     cell = cell_shape(shape)
     first = tuple(map(floordiv, low, cell))
-    if first == tuple([(stop - 1) // edge for stop, edge in zip(high, cell)]):  # noqa: B905
+    if first == tuple(map(floordiv, [stop - 1 for stop in high], cell)):
         return {first: box}
     cells, starts, stops, slices = [], [], [], []
     for start, stop, edge in zip(low, high, cell, strict=True):
