@@ -17,7 +17,7 @@ from treefold._values.elementwise import ELEMENTWISE, combine_owned
 from treefold._values.encoding import decode
 from treefold._values.window import Window, densify
 
-shapes = st.sampled_from([(2,), (7, 5), (40_000,), (150, 230), (31, 40, 33), (3, 1, 90, 70)])
+shapes = st.sampled_from([(2,), (7, 5), (40_000,), (350, 430), (31, 40, 33), (3, 1, 90, 70)])
 
 
 @quick

@@ -1,15 +1,15 @@
 """An array that is zero outside some boxes, and the sum of two such arrays.
 
-The boxes of one array never overlap. It is either one box of any size, or is cut along a grid that depends on the
-array's shape alone, with at most one box in each cell. Two arrays on the grid meet only in the cells they share, so a
-sum costs what the smaller one holds, however far apart the boxes are.
+The boxes of one array never overlap. There is either one box of any size, or a grid with at most one box in each
+cell. Two arrays on one grid meet only in the cells that they share, so the arithmetic of a sum follows their overlap,
+however far apart the boxes are.
 """
 
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterator
 from functools import lru_cache
 from math import prod
-from operator import floordiv, lt, sub
+from operator import floordiv, lt, sub, truediv
 
 import numpy as np
 
@@ -17,22 +17,32 @@ from treefold._values.arrays import Array, Index
 
 Box = tuple[Index, Index, Array]
 """The low corner, the high corner (exclusive), and the values between them."""
-Boxes = dict[Index | None, Box]
-"""Boxes by their grid cell, or a single uncut box under None."""
 
-CELL_ELEMENTS = 16384
-ROW_STRETCH = 4
-"""How much longer a cell is along the last axis, where numpy copies and adds fastest."""
+_BOXES_A_CELL = 2
+_CELL_ELEMENTS = (1 << 12, 1 << 16)
+"""The least and the most. Small cells cost many numpy calls, and large ones hold many zeros."""
 
 
-@lru_cache(maxsize=64)
-def cell_shape(shape: Index) -> Index:
-    edges = list(shape)
-    while prod(edges) > CELL_ELEMENTS:
-        lengths = [*edges[:-1], edges[-1] / ROW_STRETCH]
-        longest = lengths.index(max(lengths))
-        edges[longest] = (edges[longest] + 1) // 2
-    return tuple(edges)
+class Boxes(dict[Index, Box]):
+    """Boxes by their place in a grid of cells of shape `cell`. With no grid, `cell` and the only key are `()`."""
+
+    __slots__ = ("cell",)
+    cell: Index
+
+
+def boxes_of(boxes: dict[Index, Box], cell: Index) -> Boxes:
+    result = Boxes(boxes)
+    result.cell = cell
+    return result
+
+
+def single(low: Index, high: Index, data: Array) -> Boxes:
+    return boxes_of({(): (low, high, data)} if data.size else {}, ())
+
+
+def index_boxes(boxes: list[Box], cell: Index) -> Boxes:
+    """Rebuild `Boxes` from its values."""
+    return boxes_of({tuple(map(floordiv, box[0], cell)): box for box in boxes}, cell)
 
 
 def region(low: Index, high: Index, origin: Index) -> tuple[slice, ...]:
@@ -40,17 +50,9 @@ def region(low: Index, high: Index, origin: Index) -> tuple[slice, ...]:
     return tuple(map(slice, map(sub, low, origin), map(sub, high, origin)))
 
 
-def paint(image: Array, boxes: Iterable[Box]) -> None:
-    for low, high, data in boxes:
+def paint(image: Array, boxes: Boxes) -> None:
+    for low, high, data in boxes.values():
         image[tuple(map(slice, low, high))] = data
-
-
-def index_boxes(boxes: list[Box], shape: Index) -> Boxes:
-    """Rebuild `Boxes` from its values."""
-    if len(boxes) == 1:
-        return {None: boxes[0]}
-    cell = cell_shape(shape)
-    return {tuple(map(floordiv, box[0], cell)): box for box in boxes}
 
 
 def add_boxes(left: Boxes, right: Boxes, shape: Index, *, own_left: bool, own_right: bool) -> Boxes:
@@ -58,23 +60,29 @@ def add_boxes(left: Boxes, right: Boxes, shape: Index, *, own_left: bool, own_ri
     if not right or not left:
         boxes, owned = (left, own_left) if left else (right, own_right)
         return boxes if owned else _copy(boxes)
-    if None in left and None in right:
-        first, second = left[None], right[None]
+    if not left.cell and not right.cell:
+        first, second = left[()], right[()]
         low, high = _hull(first, second)
         if prod(map(sub, high, low)) <= first[2].size + second[2].size:
-            return {None: _add_pair(first, second, low, high, own_left, own_right)}
-    left, right = _on_grid(left, shape, own_left), _on_grid(right, shape, own_right)
-    shared = left.keys() & right.keys()
-    sums = {key: _add_pair(left[key], right[key], *_hull(left[key], right[key]), own_left, own_right) for key in shared}
-    total = left if own_left else _copy(left, skip=shared)
-    total.update(right if own_right else _copy(right, skip=shared))
+            return boxes_of({(): _add_pair(first, second, low, high, own_left, own_right)}, ())
+    cell = _common_cell(left, right, shape)
+    left, right = _on_grid(left, cell, own_left), _on_grid(right, cell, own_right)
+    sums = {
+        key: _add_pair(left[key], right[key], *_hull(left[key], right[key]), own_left, own_right)
+        for key in left.keys() & right.keys()
+    }
+    total = left if own_left else _copy(left, skip=sums)
+    total.update(right if own_right else _copy(right, skip=sums))
     total.update(sums)
     return total
 
 
 def overlaps(left: Boxes, right: Boxes, shape: Index) -> Iterator[tuple[Array, Array]]:
     """Each side's values in the places where both have a box."""
-    left, right = _on_grid(left, shape, False), _on_grid(right, shape, False)
+    if not left or not right:
+        return
+    cell = _common_cell(left, right, shape)
+    left, right = _on_grid(left, cell, False), _on_grid(right, cell, False)
     for key in left.keys() & right.keys():
         first, second = left[key], right[key]
         low, high = tuple(map(max, first[0], second[0])), tuple(map(min, first[1], second[1]))
@@ -82,8 +90,9 @@ def overlaps(left: Boxes, right: Boxes, shape: Index) -> Iterator[tuple[Array, A
             yield first[2][region(low, high, first[0])], second[2][region(low, high, second[0])]
 
 
-def _copy(boxes: Boxes, skip: Iterable[Index | None] = ()) -> Boxes:
-    return {key: (low, high, data.copy()) for key, (low, high, data) in boxes.items() if key not in skip}
+def _copy(boxes: Boxes, skip: Container[Index] = ()) -> Boxes:
+    copies = {key: (low, high, data.copy()) for key, (low, high, data) in boxes.items() if key not in skip}
+    return boxes_of(copies, boxes.cell)
 
 
 def _hull(first: Box, second: Box) -> tuple[Index, Index]:
@@ -104,15 +113,46 @@ def _add_pair(left: Box, right: Box, low: Index, high: Index, own_left: bool, ow
     return low, high, total
 
 
-def _on_grid(boxes: Boxes, shape: Index, owned: bool) -> Boxes:
-    """Cut along the grid. An owned box is cut into copies, since one cell's view would keep all of it alive."""
-    if None not in boxes:
+def _common_cell(left: Boxes, right: Boxes, shape: Index) -> Index:
+    """The coarser grid wins, so that windows of mixed sizes soon agree on one and are not cut again at each level."""
+    if left.cell and left.cell == right.cell:
+        return left.cell
+    cells = [boxes.cell for boxes in (left, right) if boxes.cell]
+    cells = cells or [_cell_for(boxes[()][2].shape, shape) for boxes in (left, right)]
+    return max(cells, key=lambda cell: (prod(cell), cell))
+
+
+@lru_cache(maxsize=256)
+def _cell_for(box_shape: Index, shape: Index) -> Index:
+    """A cell of about the box's proportions. Both are rounded, so that similar windows choose the same grid."""
+    rounded = [min(1 << (edge - 1).bit_length(), whole) for edge, whole in zip(box_shape, shape, strict=True)]
+    least, most = _CELL_ELEMENTS
+    elements = min(max(_BOXES_A_CELL * prod(rounded), least), most)
+    edges = list(shape)
+    while prod(edges) > elements:
+        # Rows are cut last, since numpy is fastest along them.
+        lengths = [*map(truediv, edges[:-1], rounded), edges[-1] / rounded[-1] / 2]
+        axis = max((axis for axis, edge in enumerate(edges) if edge > 1), key=lengths.__getitem__)
+        edges[axis] = (edges[axis] + 1) // 2
+    return tuple(edges)
+
+
+def _on_grid(boxes: Boxes, cell: Index, owned: bool) -> Boxes:
+    if boxes.cell == cell:
         return boxes
-    low, high, data = box = boxes[None]
-    cell = cell_shape(shape)
+    moved = boxes_of({}, cell)
+    for box in boxes.values():
+        for key, part in _cut(box, cell, owned):
+            moved[key] = _add_pair(moved[key], part, *_hull(moved[key], part), owned, owned) if key in moved else part
+    return moved
+
+
+def _cut(box: Box, cell: Index, owned: bool) -> Iterator[tuple[Index, Box]]:
+    """The part in each cell. An owned box is cut into copies, since one cell's view would keep all of it alive."""
+    low, high, data = box
     first = tuple(map(floordiv, low, cell))
     if first == tuple(map(floordiv, [stop - 1 for stop in high], cell)):
-        return {first: box}
+        return iter([(first, box)])
     cells, starts, stops, slices = [], [], [], []
     for start, stop, edge in zip(low, high, cell, strict=True):
         cuts = [start, *range(start - start % edge + edge, stop, edge), stop]
@@ -122,4 +162,4 @@ def _on_grid(boxes: Boxes, shape: Index, owned: bool) -> Boxes:
         slices.append([slice(a - start, b - start) for a, b in itertools.pairwise(cuts)])
     parts = [data[index].copy() if owned else data[index] for index in itertools.product(*slices)]
     cut = zip(itertools.product(*starts), itertools.product(*stops), parts, strict=True)
-    return dict(zip(itertools.product(*cells), cut, strict=True))
+    return zip(itertools.product(*cells), cut, strict=True)

@@ -158,22 +158,22 @@ def _describe(array: Array | Window) -> ArrayLeaf:
     elements = array.nbytes // array.dtype.itemsize
     if 2 * elements > prod(array.shape):  # dense is at most twice the size, and is read and combined with no copy
         return ArrayLeaf(array.dtype.char, array.shape)
-    return ArrayLeaf(array.dtype.char, array.shape, sparse=Sparse(len(array._boxes), elements, array._has_nan))
+    sparse = Sparse(len(array._boxes), elements, array._boxes.cell, array._has_nan)
+    return ArrayLeaf(array.dtype.char, array.shape, sparse=sparse)
 
 
 def _write_window(out: memoryview, leaf: ArrayLeaf, window: Window) -> None:
-    boxes = window._boxes.values()
     if leaf.sparse is None:
         image = array_over(out, leaf.code, leaf.shape)
         if window.nbytes < image.nbytes:
             image[...] = 0
-        paint(image, boxes)
+        paint(image, window._boxes)
     else:
-        write_boxes(out, leaf, list(boxes))
+        write_boxes(out, leaf, list(window._boxes.values()))
 
 
 def _read_array(stored: memoryview, leaf: ArrayLeaf) -> Array | Window:
     if leaf.sparse is None:
         return usable_array_over(stored, leaf.code, leaf.shape, leaf.order)
-    boxes = index_boxes(read_boxes(stored, leaf), leaf.shape)
+    boxes = index_boxes(read_boxes(stored, leaf), leaf.sparse.cell)
     return window_of(boxes, leaf.shape, np.dtype(leaf.code), leaf.sparse.has_nan)

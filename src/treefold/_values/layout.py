@@ -36,6 +36,7 @@ class Sparse(Struct, frozen=True, array_like=True):
 
     boxes: int
     elements: int
+    cell: Index
     has_nan: bool
 
 

@@ -10,7 +10,7 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import ArrayLike, DTypeLike
 
 from treefold._values.arrays import PLAIN_CODES, Array, Index
-from treefold._values.boxes import Boxes, add_boxes, overlaps, paint
+from treefold._values.boxes import Boxes, add_boxes, boxes_of, overlaps, paint, single
 from treefold._values.containers import ATOMS, build, container_kind, put, take_apart
 
 _FLOAT_PARTS = {"e": ("e", "i2"), "f": ("f", "i4"), "d": ("d", "i8"), "F": ("f", "i4"), "D": ("d", "i8")}
@@ -49,7 +49,7 @@ class Window(NDArrayOperatorsMixin):
             raise ValueError(f"data of shape {values.shape} at offset {low} does not fit in shape {self.shape}")
         self.dtype = values.dtype
         self._has_nan = _normalize(values)
-        self._boxes = {None: (low, high, values)} if values.size else {}
+        self._boxes = single(low, high, values)
 
     @property
     def nbytes(self) -> int:
@@ -66,7 +66,7 @@ class Window(NDArrayOperatorsMixin):
         if copy is False:
             raise ValueError("a Window cannot become an array without a copy")
         image = np.zeros(self.shape, self.dtype if dtype is None else dtype)
-        paint(image, self._boxes.values())
+        paint(image, self._boxes)
         return image
 
     def __add__(self, other: Any) -> Any:
@@ -154,12 +154,12 @@ def _dense(value: Any) -> Any:
 
 
 def _whole(image: Array) -> Boxes:
-    return {None: ((0,) * image.ndim, image.shape, image)} if image.size else {}
+    return single((0,) * image.ndim, image.shape, image)
 
 
 def _cast(window: Window, dtype: np.dtype[Any]) -> Window:
     boxes = {key: (low, high, data.astype(dtype)) for key, (low, high, data) in window._boxes.items()}
-    return window_of(boxes, window.shape, dtype, window._has_nan)
+    return window_of(boxes_of(boxes, window._boxes.cell), window.shape, dtype, window._has_nan)
 
 
 def _nans_differ(left: Array, right: Array) -> bool:
