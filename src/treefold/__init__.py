@@ -1,1 +1,76 @@
 """functools.reduce(op, map(fn, items)) on one machine or a thousand, with the same bits."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+from ._errors import (
+    AuthenticationFailed,
+    ClusterUnreachable,
+    EnvironmentMismatch,
+    ImpureFunction,
+    InputChanged,
+    InputTooLarge,
+    JobError,
+    JobTimeout,
+    NoNodesLeft,
+    NotSerializable,
+    OutOfMemory,
+    RemoteError,
+    WorkerCrashed,
+)
+
+if TYPE_CHECKING:
+    from ._api import map_reduce
+    from ._driver.cluster import Cluster
+    from ._driver.job import Job
+    from ._report.model import Progress, Report
+    from ._usercode.serial import serial_map_reduce
+    from ._values.add import add
+    from ._values.window import Window
+
+__all__ = [
+    "AuthenticationFailed",
+    "Cluster",
+    "ClusterUnreachable",
+    "EnvironmentMismatch",
+    "ImpureFunction",
+    "InputChanged",
+    "InputTooLarge",
+    "Job",
+    "JobError",
+    "JobTimeout",
+    "NoNodesLeft",
+    "NotSerializable",
+    "OutOfMemory",
+    "Progress",
+    "RemoteError",
+    "Report",
+    "Window",
+    "WorkerCrashed",
+    "add",
+    "map_reduce",
+    "serial_map_reduce",
+]
+
+# Loaded on first use, so that a node or a worker imports only its own side, and can set up numpy before it loads.
+_HOMES = {
+    "Cluster": "._driver.cluster",
+    "Job": "._driver.job",
+    "Progress": "._report.model",
+    "Report": "._report.model",
+    "Window": "._values.window",
+    "add": "._values.add",
+    "map_reduce": "._api",
+    "serial_map_reduce": "._usercode.serial",
+}
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name):
+        if name not in _HOMES:
+            raise AttributeError(f"module 'treefold' has no attribute {name!r}")
+        globals()[name] = getattr(importlib.import_module(_HOMES[name], __name__), name)
+        return globals()[name]
+
+    def __dir__():
+        return __all__

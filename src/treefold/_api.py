@@ -1,0 +1,65 @@
+"""`treefold.map_reduce`, and the cluster that it uses when it is given none."""
+
+import os
+import threading
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from . import _worker
+from ._driver.cluster import Cluster, Item, ProgressOption, Result
+from ._usercode.serial import NO_INITIAL, serial_map_reduce
+
+_lock = threading.Lock()
+_defaults: dict[tuple[int, str], Cluster] = {}
+
+
+def map_reduce(
+    fn: Callable[[Item], Result],
+    op: Callable[[Result, Result], Result],
+    items: Iterable[Item],
+    *,
+    initial: Any = NO_INITIAL,
+    cluster: Cluster | str | None = None,
+    progress: ProgressOption = None,
+    timeout: float | None = None,
+    threads_per_worker: int = 1,
+    rebalance: bool = True,
+) -> Result:
+    """`functools.reduce(op, map(fn, items))` in parallel, with the bits of `serial_map_reduce` on any cluster.
+
+    `fn` and `op` must give the same bits for the same arguments, and `fn` may run twice although it counts once.
+
+    initial: the result is `op(initial, root)`, or `initial` itself if there are no items.
+    cluster: a `Cluster` or its address. By default $TREEFOLD_CLUSTER, or else this machine's cores.
+    progress: True, False, or a callback that takes a `Progress`. By default a bar on a terminal or in a notebook.
+    timeout: seconds after which the call raises `JobTimeout`.
+    threads_per_worker: the size of each worker's BLAS and OpenMP pools. It can change the bits of `fn`.
+    rebalance: False keeps to one partial a node, even if that leaves cores idle.
+    """
+    if _worker.inside:  # the outer job has the cores already
+        result: Result = serial_map_reduce(fn, op, items, initial=initial)
+        return result
+    if not isinstance(cluster, Cluster):
+        cluster = _default_cluster(cluster or os.environ.get("TREEFOLD_CLUSTER", ""))
+    return cluster.map_reduce(
+        fn,
+        op,
+        items,
+        initial=initial,
+        progress=progress,
+        timeout=timeout,
+        threads_per_worker=threads_per_worker,
+        rebalance=rebalance,
+    )
+
+
+def _default_cluster(address: str) -> Cluster:
+    """Kept, so that later calls find their connections, workers and cached inputs warm."""
+    with _lock:
+        which = (os.getpid(), address)
+        if not address and which in _defaults and not _defaults[which]._session.links.by_node:
+            _defaults.pop(which).close()  # the embedded node has been killed
+        if which not in _defaults:
+            least = os.environ.get("TREEFOLD_MIN_NODES")
+            _defaults[which] = Cluster(address, min_nodes=int(least) if least else None) if address else Cluster.local()
+        return _defaults[which]

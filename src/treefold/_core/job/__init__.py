@@ -1,0 +1,1 @@
+"""The driver's decisions about one job."""

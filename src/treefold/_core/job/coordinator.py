@@ -1,0 +1,372 @@
+"""One job as its driver runs it. Tell it what happened, then call `decide` and carry out the commands."""
+
+from dataclasses import dataclass
+
+from ... import _errors as errors
+from ..._sizes import format_size
+from ..blocks import all_block_sizes, chunk_offsets
+from ..form import Form
+from ..messages import DRIVER, Admit, Broken, Failure, Names, NodeId, Orders, Peer, Round, Status, ToNode
+from ..node.ledger import least_bytes, usable_bytes
+from ..tree import Span, tile
+from .assignment import Assignment
+from .fanout import LinkWatch, choose_sources
+from .member import Member
+from .rounds import plan_round, stripe_bytes, stripe_period, why_whole
+
+PATIENCE_S = 1.5
+MOST_PATIENCE_S = 30.0
+TICK_S = 0.05
+"""`decide` is due at least this often. A much longer gap means that the driver itself was paused."""
+PAUSE_S = 0.5
+GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
+REFUSED_S = 60.0
+ASSUMED_LINK_RATE = 125e6
+
+
+@dataclass(frozen=True)
+class Send:
+    node: NodeId
+    message: ToNode
+
+
+@dataclass(frozen=True)
+class Collect:
+    """Stop any earlier collection, and pull the root as `part.inbound` says."""
+
+    part: Round
+    form: Form
+
+
+@dataclass(frozen=True)
+class Fail:
+    error: errors.JobError
+
+
+@dataclass(frozen=True)
+class Reraise:
+    exception: bytes
+    address: str
+
+
+Command = Send | Collect | Fail | Reraise
+
+
+def beat_s(nodes: int) -> float:
+    """How often each node reports."""
+    return min(0.15 + nodes / 2000, 0.5)
+
+
+def refusal(admit: Admit, memories: list[int]) -> errors.InputTooLarge | None:
+    """The error for a job whose inputs fit in none of these nodes' memories."""
+    if least_bytes(admit) <= usable_bytes(max(memories)):
+        return None
+    return errors.InputTooLarge(
+        f"the job needs {format_size(least_bytes(admit))} on a node ({format_size(sum(admit.buffer_sizes))} of shared"
+        f" inputs, {format_size(admit.private_bytes)} in each worker and {format_size(admit.page_bytes)} of items at a"
+        f" time), but the largest node has {format_size(usable_bytes(max(memories)))} for jobs, out of"
+        f" {format_size(max(memories))}"
+    )
+
+
+class Coordinator:
+    def __init__(
+        self,
+        admit: Admit,
+        now: float,
+        *,
+        rebalance: bool = True,
+        deadline: float | None = None,
+        link_rate: float = ASSUMED_LINK_RATE,
+    ) -> None:
+        self.admit = admit
+        self.members: dict[NodeId, Member] = {}
+        self.link_rate = link_rate
+        self.rounds = 0
+        self.reducing_since: float | None = None
+        self.holders: dict[Span, NodeId] = {}
+        """The pieces of the current round."""
+        self.why_whole = ""
+        self._deadline = deadline
+        self._decided_at = self._somebody_at = now
+        self._commands: list[Command] = []
+        self._names: list[Names] = []
+        self._touched: set[NodeId] = set()
+        self._assignment = Assignment(admit, self.members, self._touched, rebalance)
+        self._watch = LinkWatch(chunk_offsets(max(all_block_sizes(admit.buffer_sizes))).step)
+        self._started = self._over = False
+        self._membership_changed = self._pieces_changed = self._routes_changed = False
+        self.is_tiled = False
+        self._round_broken_at: float | None = None
+        self._flow_patience_s = PATIENCE_S
+        self._collected = (b"", 0)
+
+    # Events
+
+    def node_connected(
+        self,
+        node: NodeId,
+        address: str,
+        workers: int,
+        memory: int,
+        now: float,
+        *,
+        silent: bool = False,
+        unfit: str = "",
+    ) -> None:
+        """A first or a renewed connection. `silent`: the last job gave up on hearing from it."""
+        if node not in self.members:
+            slots = max(workers // self.admit.threads, 1)
+            patience_s = max(PATIENCE_S, 5 * self.admit.beat_s)
+            self.members[node] = member = Member(node, address, slots, now, now, patience_s, suspected=silent)
+            member.sits_out = unfit or str(refusal(self.admit, [memory]) or "")
+            member.role = "late" if self._started or silent else "relay"
+            self._membership_changed = True
+        member = self.members[node]
+        if member.gone:
+            member.gone, member.suspected = False, True
+        if not member.sits_out:
+            self._commands += [Send(node, self.admit), *(Send(node, names) for names in self._names)]
+            self._touched.add(node)
+
+    def node_disconnected(self, node: NodeId, now: float, *, gone: bool) -> None:
+        """Its connection broke. `gone`: its address refuses connections, or another node answers there."""
+        if member := self.members.get(node):
+            member.gone |= gone
+            self._suspect(member, now)
+
+    def named(self, names: Names) -> None:
+        self._names.append(names)
+        self._commands += [Send(member.id, names) for member in self.members.values() if not member.sits_out]
+
+    def heard(self, node: NodeId, status: Status, now: float) -> None:
+        member = self.members[node]
+        was_live, was_suspected = member.live, member.suspected
+        member.status, member.heard_at, member.suspected = status, now, False
+        if self._over:
+            return
+        if status.serial == member.serial:
+            member.unstarted = status.unstarted
+        if (pieces := dict(status.pieces)).keys() != member.pieces.keys():
+            self._membership_changed |= not member.pieces.keys() <= pieces.keys()
+            member.pieces, self._pieces_changed = pieces, True
+        if status.state == "ready" and member.ready_at is None:
+            member.ready_at = now
+        if status.failure:
+            self._node_failed(member, status.failure)
+        if was_suspected:
+            self._welcome_back(member)
+        elif member.sources and status.state == "fetching":
+            self._watch.observe(node, status, (member.sources[0].id, member.sources[1].id))
+        for broken in status.broken:
+            if broken.serial > member.broken_serial:
+                member.broken_serial = broken.serial
+                self._transfer_broke(member, broken, now, excused=was_suspected)
+        for item in status.crashing:
+            self._assignment.move_crashing_item(member, item, now)
+        if member.live != was_live:
+            self._membership_changed = True
+            if not member.live:
+                self._demote(member)
+                self._assignment.take(member, member.wanted)
+        member.note_activity(now)
+
+    def collected(self, signature: bytes, chunks: int) -> None:
+        """The driver has the root's first `chunks` chunks. They are the same whichever pieces made them."""
+        self._collected = (signature, chunks)
+
+    def collection_broke(self, round_id: int, now: float) -> None:
+        if round_id == self.rounds and self._round_broken_at is None:
+            self._round_broken_at = now
+
+    def end(self, now: float) -> None:
+        """The job is over, however that came about."""
+        self._over = True
+        for member in self.members.values():
+            member.timeline.append((now, None))
+
+    # Decisions
+
+    def decide(self, now: float) -> list[Command]:
+        if not self._over:
+            self._suspect_the_silent(now)
+            if error := self._hopeless(now):
+                self._fail(Fail(error))
+            elif live := [member for member in self.members.values() if member.live]:
+                self._started = True
+                self._plan(live, now)
+        for node in sorted(self._touched):
+            member = self.members[node]
+            if not (self._over or member.gone or member.sits_out):
+                member.serial += 1
+                last_try = list(self._assignment.last_try)
+                orders = Orders(self.admit.job, member.serial, member.wanted, member.sources, last_try, member.round)
+                self._commands.append(Send(node, orders))
+                member.note_activity(now)
+        self._touched.clear()
+        commands, self._commands = self._commands, []
+        return commands
+
+    def waiting_for(self) -> str:
+        """Why nothing is happening, or "" if something is."""
+        members = self.members.values()
+        if any(member.live for member in members):
+            return ""
+        if any(member.state == "waiting" and not member.suspected for member in members):
+            return "memory that other jobs are using"
+        return "a node to answer"
+
+    def _plan(self, live: list[Member], now: float) -> None:
+        if any(member.state != "ready" for member in live):
+            self._find_slow_links(live)
+            if self._membership_changed or self._routes_changed:
+                self._route_broadcast(live)
+        if self._membership_changed:
+            self._assignment.cover_orphans(live, now)
+        broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
+        if self._membership_changed or self._pieces_changed or broken:
+            self._reduce_if_tiled(live, broken, now)
+        if not self.is_tiled:
+            if self._pieces_changed or self._membership_changed:
+                self._assignment.drop_finished_elsewhere(live)
+            partial_bytes = max(member.status.work.partial_bytes if member.status else 0 for member in live)
+            self._assignment.help_the_late(live, partial_bytes / self.link_rate, now)
+        self._membership_changed = self._pieces_changed = self._routes_changed = False
+
+    def _hopeless(self, now: float) -> errors.JobError | None:
+        if self._deadline is not None and now >= self._deadline:
+            done = sum(member.status.work.items for member in self.members.values() if member.status)
+            waiting = f", waiting for {self.waiting_for()}" if self.waiting_for() else ""
+            return errors.JobTimeout(f"the job timed out with {done} of {self.admit.count} items mapped{waiting}")
+        left = [member for member in self.members.values() if not member.gone]
+        if left:
+            self._somebody_at = now
+        elif now - self._somebody_at >= REFUSED_S:
+            lost = ", ".join(sorted({member.address for member in self.members.values()})[:10])
+            return errors.NoNodesLeft(f"every node has refused connections for {REFUSED_S:.0f} s: {lost}")
+        if left and all(member.sits_out for member in left):
+            reasons = "; ".join(f"{member.address}: {member.sits_out}" for member in left[:3])
+            ran_out = any(member.state == "failed" for member in left)
+            return (errors.OutOfMemory if ran_out else errors.InputTooLarge)(f"no node can run the job. {reasons}")
+        return None
+
+    def _fail(self, command: Fail | Reraise) -> None:
+        self._over = True
+        self._commands.append(command)
+
+    def _node_failed(self, member: Member, failure: Failure) -> None:
+        if failure.kind == "memory":
+            member.sits_out = failure.text
+        elif failure.kind == "raised":
+            self._fail(Reraise(failure.exception, member.address))
+        else:
+            kind = errors.WorkerCrashed if failure.kind == "crashed" else errors.InputChanged
+            self._fail(Fail(kind(f"on node {member.address}, {failure.text}")))
+
+    # Suspicion
+
+    def _suspect_the_silent(self, now: float) -> None:
+        gap_s, self._decided_at = now - self._decided_at, now
+        if gap_s > PAUSE_S:
+            self._somebody_at += gap_s
+        for member in self.members.values():
+            if gap_s > PAUSE_S:
+                member.heard_at = min(member.heard_at + gap_s, now)
+            if now - member.heard_at > member.patience_s and not (member.suspected or member.sits_out):
+                member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
+                self._suspect(member, now)
+
+    def _suspect(self, member: Member, now: float) -> None:
+        member.suspected = self._membership_changed = True
+        self._demote(member)
+        member.note_activity(now)
+
+    def _demote(self, member: Member) -> None:
+        """It has fallen behind, so as a relay it would hold up nodes that are ahead."""
+        self._watch.forget(member.id)
+        if member.role == "relay":
+            member.role = "late"
+
+    def _welcome_back(self, member: Member) -> None:
+        for other in member.cut_from:  # its silence explains why they could not reach it
+            self.members[other].cut_from.discard(member.id)
+        member.cut_from.clear()
+        if member.live:
+            self._assignment.withdraw_spares(member)
+
+    def _transfer_broke(self, member: Member, broken: Broken, now: float, *, excused: bool) -> None:
+        if broken.round:
+            self.collection_broke(broken.round, now)
+        other = self.members.get(broken.peer)
+        if other and broken.unreachable and not excused and not other.suspected:
+            member.cut_from.add(other.id)
+            other.cut_from.add(member.id)
+            self._routes_changed = True
+
+    # Broadcast
+
+    def _find_slow_links(self, live: list[Member]) -> None:
+        for node in sorted(self._watch.culprits()):
+            member = self.members[node]
+            if member.role != "slow" and sum(other.role == "slow" for other in live) < max(len(live) // 4, 1):
+                member.role, self._routes_changed = "slow", True
+        if self._watch.usual_rate:
+            self.link_rate = 2 * self._watch.usual_rate
+
+    def _route_broadcast(self, live: list[Member]) -> None:
+        relays, late, slow = ([m.id for m in live if m.role == role] for role in ("relay", "late", "slow"))
+        chosen = choose_sources(relays, late, slow, lambda node, source: source in self.members[node].cut_from)
+        for member in live:
+            first, second = chosen[member.id]
+            sources = (self._peer(first), self._peer(second))
+            if member.state != "ready" and sources != member.sources:
+                member.sources = sources
+                self._touched.add(member.id)
+
+    def _peer(self, node: NodeId, *, via_driver: bool = False) -> Peer:
+        return Peer(DRIVER) if node == DRIVER else Peer(node, self.members[node].address, via_driver)
+
+    # Rounds
+
+    def _reduce_if_tiled(self, live: list[Member], broken: bool, now: float) -> None:
+        held = {span: member.id for member in sorted(live, key=lambda m: m.role != "slow") for span in member.pieces}
+        tiling = tile(held, self.admit.count)
+        self.is_tiled = tiling is not None
+        intact = all(
+            self.members[node].live and span in self.members[node].pieces for span, node in self.holders.items()
+        )
+        if tiling and (broken or not intact or not self.holders):
+            if broken and intact:
+                self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
+            self._start_round({span: held[span] for span in tiling}, now)
+
+    def _start_round(self, holders: dict[Span, NodeId], now: float) -> None:
+        self.holders, self._round_broken_at = holders, None
+        self.rounds += 1
+        self.reducing_since = now if self.reducing_since is None else self.reducing_since
+        forms = [self.members[node].pieces[span] for span, node in holders.items()]
+        form, self.why_whole = forms[0], why_whole(forms)
+        chunk_bytes, period, skip = 0, 1, 0
+        if not self.why_whole:
+            chunk_bytes = stripe_bytes(form.dense_bytes)
+            period = stripe_period(len(holders), form.dense_bytes // chunk_bytes)
+            skip = self._collected[1] if self._collected[0] == form.signature else 0
+        isolated = {
+            member.id for member in self.members.values() if sum(self.members[n].live for n in member.cut_from) > 2
+        }
+
+        def reach(node: NodeId, source: NodeId) -> Peer:
+            cut = node != DRIVER and (node in self.members[source].cut_from or node in isolated or source in isolated)
+            return self._peer(source, via_driver=cut)
+
+        parts = plan_round(
+            self.admit.count,
+            holders,
+            lambda: Round(self.rounds, chunk_bytes, period, skip, self._flow_patience_s),
+            reach,
+        )
+        for member in self.members.values():
+            if member.round or member.id in parts:
+                member.round = parts.get(member.id)
+                self._touched.add(member.id)
+        self._commands.append(Collect(parts[DRIVER], form))

@@ -1,0 +1,1 @@
+"""A node's decisions about its workers and its memory."""

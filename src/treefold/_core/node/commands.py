@@ -1,0 +1,144 @@
+"""What a node's decisions ask its I/O to do. Stored values (partials and pages of items) are known by number."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from ..blocks import BlockKey
+from ..messages import Admit, DriverId, JobId, Peer, Round, Status, Traffic
+from ..tree import Span
+
+ValueId = int
+WorkerId = int
+
+
+@dataclass(frozen=True)
+class Task:
+    id: ValueId
+    """Also the number of its result."""
+    job: JobId
+    kind: Literal["map", "merge", "add"]
+    """An "add" is an elementwise merge into the left operand. It runs no user code, so it needs no worker."""
+    span: Span
+    operands: tuple[ValueId, ...]
+    """The left and right partials, or a map's page of items if it has one."""
+
+    def describe(self) -> str:
+        start, stop = self.span
+        if self.kind != "map":
+            return f"the merge of items {start} to {stop - 1}"
+        return f"item {start}" if stop - start == 1 else f"the span of items {start} to {stop - 1}"
+
+
+@dataclass(frozen=True)
+class Report:
+    driver: DriverId
+    status: Status
+
+
+@dataclass(frozen=True)
+class Open:
+    driver: DriverId
+    admit: Admit
+    traffic: Traffic
+
+
+@dataclass(frozen=True)
+class AddBlocks:
+    """These are the job's next blocks. Make room for those that are new, and say when the job has them all."""
+
+    job: JobId
+    keys: list[BlockKey]
+
+
+@dataclass(frozen=True)
+class FetchBlocks:
+    job: JobId
+    sources: tuple[Peer, Peer]
+
+
+@dataclass(frozen=True)
+class FetchPage:
+    job: JobId
+    page: int
+    value: ValueId
+
+
+@dataclass(frozen=True)
+class FetchPiece:
+    job: JobId
+    round: Round
+    span: Span
+    source: Peer
+    value: ValueId
+
+
+@dataclass(frozen=True)
+class Run:
+    """A worker that has not been named before is to be started."""
+
+    task: Task
+    worker: WorkerId | None
+
+
+@dataclass(frozen=True)
+class EndWorker:
+    worker: WorkerId
+
+
+@dataclass(frozen=True)
+class Publish:
+    """Others may now pull this piece."""
+
+    job: JobId
+    span: Span
+    value: ValueId
+
+
+@dataclass(frozen=True)
+class SetRound:
+    """Stop the transfers of any earlier round. If this one is striped, take part in it."""
+
+    job: JobId
+    round: Round | None
+
+
+@dataclass(frozen=True)
+class Discard:
+    values: list[ValueId]
+    blocks: list[BlockKey]
+
+
+@dataclass(frozen=True)
+class Spill:
+    """Move these to disk, and say when that is done."""
+
+    values: list[tuple[JobId, ValueId]]
+    blocks: list[BlockKey]
+
+
+@dataclass(frozen=True)
+class Close:
+    job: JobId
+
+
+@dataclass(frozen=True)
+class ForgetDriver:
+    driver: DriverId
+
+
+Command = (
+    Report
+    | Open
+    | AddBlocks
+    | FetchBlocks
+    | FetchPage
+    | FetchPiece
+    | Run
+    | EndWorker
+    | Publish
+    | SetRound
+    | Discard
+    | Spill
+    | Close
+    | ForgetDriver
+)

@@ -1,0 +1,70 @@
+"""A node's workers, and what each is doing."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from itertools import count
+
+from ..messages import DriverId
+from .commands import Command, EndWorker, Task, WorkerId
+from .tenant import Tenant
+
+
+@dataclass(eq=False)
+class Worker:
+    id: WorkerId
+    driver: DriverId
+    environment: bytes
+    since: float
+    """When its task began, or its last one ended."""
+    task: Task | None = None
+    tenant: Tenant | None = None
+    private_bytes: int = 0
+    bytes_before_task: int = 0
+    ending: bool = False
+
+    @property
+    def expected_bytes(self) -> int:
+        return max(self.private_bytes, self.tenant.worker_bytes if self.tenant and not self.ending else 0)
+
+
+class Crew:
+    def __init__(self, most_idle: int, commands: list[Command]) -> None:
+        self._most_idle = most_idle
+        self._commands = commands
+        self._ids = count(1)
+        self.workers: dict[WorkerId, Worker] = {}
+        self.busy: dict[WorkerId, Worker] = {}
+
+    def working_for(self, tenant: Tenant) -> list[Worker]:
+        return [worker for worker in self.busy.values() if worker.tenant is tenant]
+
+    def idle(self) -> Iterator[Worker]:
+        return (worker for worker in self.workers.values() if not worker.task and not worker.ending)
+
+    def warm_for(self, tenant: Tenant) -> Worker | None:
+        suitable = (w for w in self.idle() if w.driver == tenant.driver and w.environment == tenant.admit.environment)
+        return max(suitable, key=lambda worker: worker.since, default=None)
+
+    def assign(self, tenant: Tenant, task: Task, now: float) -> Worker:
+        worker = self.warm_for(tenant)
+        if worker is None:
+            for surplus in sorted(self.idle(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
+                self.end(surplus)
+            worker = Worker(next(self._ids), tenant.driver, tenant.admit.environment, now)
+        worker.task, worker.tenant, worker.since, worker.bytes_before_task = task, tenant, now, worker.private_bytes
+        self.workers[worker.id] = self.busy[worker.id] = worker
+        return worker
+
+    def rest(self, worker: Worker, now: float) -> None:
+        worker.task, worker.tenant, worker.since = None, None, now
+        self.busy.pop(worker.id, None)
+
+    def end(self, worker: Worker) -> None:
+        """It keeps its task and its memory until it is known to have exited."""
+        if not worker.ending:
+            worker.ending = True
+            self._commands.append(EndWorker(worker.id))
+
+    def end_all(self, chosen: Callable[[Worker], bool]) -> None:
+        for worker in filter(chosen, self.workers.values()):
+            self.end(worker)

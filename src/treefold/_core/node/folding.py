@@ -1,0 +1,265 @@
+"""One job's tree inside one node: what to map next, what to merge, and what is a finished piece."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from .. import ranges
+from ..form import Form
+from ..messages import Admit, Orders, Round, Work
+from ..ranges import Ranges
+from ..tree import Span, children, first_span, floor_power_of_two, length, parent
+from .commands import Command, FetchPage, FetchPiece, Publish, SetRound, Task, ValueId
+from .ledger import Ledger
+
+TASK_S = 0.05  # long enough to hide the cost of a task, short enough to share cores and move work
+PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
+PAGES_AHEAD_BYTES = 64 << 20
+MOST_PAGE_FETCHES = 4
+STRIKES = 3
+
+
+@dataclass(frozen=True)
+class Partial:
+    value: ValueId
+    form: Form
+
+
+@dataclass(frozen=True)
+class Step:
+    """A task that could start."""
+
+    kind: Literal["map", "merge", "add"]
+    span: Span
+    operands: tuple[Partial, ...] = ()
+    for_round: bool = False
+
+
+class Folding:
+    def __init__(self, admit: Admit, slots: int, usable: int, ledger: Ledger, commands: list[Command]) -> None:
+        self._admit, self._count, self._slots = admit, admit.count, slots
+        self._ledger, self._commands = ledger, commands
+        self._spare_bytes = max(usable - sum(admit.buffer_sizes), 0) // 4
+        self.work = Work()
+        self.item_s = 0.0
+        self.unstarted: Ranges = []
+        self.pieces: dict[Span, Partial] = {}
+        self.running: dict[ValueId, Step] = {}
+        self.round: Round | None = None
+        self._wanted: Ranges = []
+        self._mergeable: Ranges = []
+        self._lonely: dict[Span, Partial] = {}  # waiting for their siblings
+        self._merges: list[Step] = []
+        self._fetched: dict[Span, Partial] = {}
+        self._pages: dict[int, ValueId] = {}
+        self._fetching: dict[ValueId, int | Span] = {}
+        self._mapped_bytes = 0
+        self._longest_span = 0
+        self._strikes: dict[Span, int] = {}
+        self._last_try: list[Span] = []
+
+    # Events
+
+    def obey(self, orders: Orders) -> None:
+        self._wanted, self._last_try = orders.wanted, orders.last_try
+        for item in orders.last_try:
+            self._strikes[item] = STRIKES - 1
+        if orders.round != self.round:
+            self._set_round(orders.round)
+        self._rethink()
+
+    def fetched(self, value: ValueId, form: Form, on_disk: bool) -> bool:
+        """A page or another node's piece has come. False if it is no longer expected."""
+        what = self._fetching.pop(value, None)
+        if what is None:
+            return False
+        self._ledger.resize(value, form.nbytes, on_disk)
+        if isinstance(what, tuple):
+            self._fetched[what] = Partial(value, form)
+        return True
+
+    def finished(self, task: Task, form: Form, seconds: float) -> None:
+        step = self.running.pop(task.id)
+        self.work.busy_s += seconds
+        self.work.partial_bytes = max(self.work.partial_bytes, form.nbytes)
+        if step.kind == "map":
+            self._measure(step.span, form, seconds)
+        if step.for_round:
+            self._ledger.discard(*(self._fetched.pop(s).value for s in children(step.span) if s in self._fetched))
+            self._publish(step.span, Partial(task.id, form))
+            self._rethink()
+            return
+        if step.kind == "add":
+            self._ledger.move(step.operands[0].value, task.id)
+        self._ledger.discard(*(operand.value for operand in step.operands))
+        self._settle(step.span, Partial(task.id, form))
+
+    def interrupted(self, task: Task, *, crashed: bool) -> bool:
+        """Workers never write to operands, so the task can simply run again. False if it has crashed too often."""
+        step = self.running.pop(task.id)
+        self._ledger.discard(task.id)
+        if step.kind == "merge" and not step.for_round:
+            self._merges.append(step)
+        # A span that crashed is never mapped in one go again, which narrows the blame to one item or one merge.
+        blamed = crashed and (step.kind == "merge" or length(step.span) == 1)
+        self._strikes[step.span] = self._strikes.get(step.span, 0) + blamed
+        self.work.crashes += crashed
+        self._rethink()
+        return self._strikes[step.span] < STRIKES
+
+    # What to do next
+
+    def next_merge(self) -> Step | None:
+        merge = self._merges[-1] if self._merges else self._next_round_merge()
+        return merge if merge and (merge.kind == "add" or self._may_start(merge.span)) else None
+
+    def next_map(self) -> Step | None:
+        if not self.unstarted or (self.running and self._partials() + 2 > self._most_partials()):
+            return None
+        span = first_span(*self.unstarted[0], self._count, self._span_limit())
+        while length(span) > 1 and any(span[0] <= start and stop <= span[1] for start, stop in self._strikes):
+            span = children(span)[0]
+        if self._admit.page_items:
+            page = self._pages.get(span[0] // self._admit.page_items)
+            if page is None or page in self._fetching:
+                return None
+        return Step("map", span) if self._may_start(span) else None
+
+    def output_bytes(self, step: Step) -> int:
+        if step.kind == "map":
+            return self._mapped_bytes
+        return 0 if step.kind == "add" else max(operand.form.nbytes for operand in step.operands)
+
+    def start(self, step: Step) -> Task:
+        operands = tuple(operand.value for operand in step.operands)
+        if step.kind == "map":
+            self.unstarted = ranges.subtract(self.unstarted, [step.span])
+            if self._admit.page_items:
+                operands = (self._pages[step.span[0] // self._admit.page_items],)
+        elif not step.for_round:
+            self._merges.pop()
+        value = self._ledger.reserve(self._admit.job, self.output_bytes(step))
+        self.running[value] = step
+        return Task(value, self._admit.job, step.kind, step.span, operands)
+
+    def stream_items(self) -> None:
+        """Keep the pages of the next items at hand, and no others."""
+        per_page = self._admit.page_items
+        if not per_page:
+            return
+        room = min(self._spare_bytes, max(PAGES_AHEAD_BYTES, self._slots * self._admit.page_bytes))
+        most = min(max(room // max(self._admit.page_bytes, 1), 1), 2 * self._slots)
+        ahead: dict[int, None] = {}
+        for start, stop in self.unstarted:
+            ahead.update(dict.fromkeys(range(start // per_page, (stop - 1) // per_page + 1)[: most - len(ahead)]))
+        in_use = {step.span[0] // per_page for step in self.running.values() if step.kind == "map"}
+        for page, value in list(self._pages.items()):
+            if page not in ahead and page not in in_use and value not in self._fetching:
+                self._ledger.discard(self._pages.pop(page))
+        for page in ahead:
+            if page not in self._pages and sum(isinstance(w, int) for w in self._fetching.values()) < MOST_PAGE_FETCHES:
+                self._pages[page] = value = self._ledger.reserve(self._admit.job, self._admit.page_bytes)
+                self._fetching[value] = page
+                self._commands.append(FetchPage(self._admit.job, page, value))
+
+    def crashing(self) -> list[Span]:
+        """Items whose last try the driver has yet to place."""
+        return [
+            span
+            for span, strikes in self._strikes.items()
+            if strikes == STRIKES - 1 and length(span) == 1 and span not in self._last_try
+        ]
+
+    def resting_values(self) -> list[ValueId]:
+        """The partials that no task is using."""
+        waiting = [operand for step in self._merges for operand in step.operands]
+        in_use = {operand for step in self.running.values() for operand in step.operands}
+        everything = (*self.pieces.values(), *self._lonely.values(), *self._fetched.values(), *waiting)
+        return [partial.value for partial in everything if partial not in in_use]
+
+    # Internals
+
+    def _rethink(self) -> None:
+        self._mergeable = ranges.subtract(self._wanted, ranges.union(self.pieces))
+        lonely, self._lonely = self._lonely, {}
+        for span, partial in lonely.items():
+            self._settle(span, partial)
+        under_way = [step.span for step in (*self.running.values(), *self._merges) if not step.for_round]
+        self.unstarted = ranges.subtract(
+            self._wanted, ranges.union(self.pieces, self._lonely, under_way, self.crashing())
+        )
+
+    def _settle(self, span: Span, partial: Partial) -> None:
+        above = parent(span, self._count)
+        if above is None or not ranges.contains(self._mergeable, above):
+            self._publish(span, partial)
+            return
+        self._lonely[span] = partial
+        if all(child in self._lonely for child in children(above)):
+            left, right = (self._lonely.pop(child) for child in children(above))
+            elementwise = left.form.signature and left.form == right.form and not left.form.sparse
+            self._merges.append(Step("add" if elementwise else "merge", above, (left, right)))
+
+    def _publish(self, span: Span, partial: Partial) -> None:
+        if span in self.pieces:
+            self._ledger.discard(partial.value)
+            return
+        self.pieces[span] = partial
+        self._mergeable = ranges.subtract(self._mergeable, [span])
+        self._commands.append(Publish(self._admit.job, span, partial.value))
+
+    def _set_round(self, plan: Round | None) -> None:
+        self.round = plan
+        abandoned = [value for value, what in self._fetching.items() if isinstance(what, tuple)]
+        self._fetching = {value: what for value, what in self._fetching.items() if value not in abandoned}
+        self._ledger.discard(*abandoned)
+        self._commands.append(SetRound(self._admit.job, plan))
+        if plan and not plan.chunk_bytes:
+            for flow in plan.inbound:
+                if flow.span not in self._fetched and flow.span not in self.pieces:
+                    value = self._ledger.reserve(self._admit.job, 0)
+                    self._fetching[value] = flow.span
+                    self._commands.append(FetchPiece(self._admit.job, plan, flow.span, flow.peer, value))
+
+    def _next_round_merge(self) -> Step | None:
+        # One at a time, because finishing one drops its fetched operands.
+        if not self.round or self.round.chunk_bytes or any(step.for_round for step in self.running.values()):
+            return None
+        for span in self.round.merges:
+            left, right = (self.pieces.get(child) or self._fetched.get(child) for child in children(span))
+            if left and right and span not in self.pieces:
+                return Step("merge", span, (left, right), for_round=True)
+        return None
+
+    def _may_start(self, span: Span) -> bool:
+        """A last try runs alone, so that it cannot be the victim of another task."""
+        in_workers = [step.span for step in self.running.values() if step.kind != "add"]
+        return not in_workers or all(self._strikes.get(other, 0) < STRIKES - 1 for other in (span, *in_workers))
+
+    def _measure(self, span: Span, form: Form, seconds: float) -> None:
+        item_s = max(seconds / length(span), 1e-9)
+        weight = min(1.0, max(0.3, length(span) / (self._longest_span or 1) - 1)) if self.item_s else 1.0
+        self.item_s += weight * (item_s - self.item_s)
+        self._longest_span = max(self._longest_span, length(span))
+        self._mapped_bytes = max(form.nbytes, self._mapped_bytes // 2)
+        self.work.items += length(span)
+        self.work.longest_task_s = max(self.work.longest_task_s, seconds)
+        self.work.longest_item_s = max(self.work.longest_item_s, item_s)
+
+    def _span_limit(self) -> int:
+        if not self.item_s:
+            return 1
+        # Folding 2**k items holds k + 1 partials, and one more while the result is stored.
+        private_bytes = min(PRIVATE_PARTIAL_BYTES, self._spare_bytes // self._slots)
+        levels = min(max(private_bytes // max(self._mapped_bytes, 1) - 3, 0), 40)
+        share = ranges.size(self.unstarted) / (2 * self._slots)
+        limits = (TASK_S / self.item_s, 1 << levels, share, 64 * self._longest_span, self._admit.page_items or share)
+        return floor_power_of_two(min(limits))
+
+    def _partials(self) -> int:
+        """How many are alive. A map holds one in its worker and one in shared memory."""
+        steps = (*self.running.values(), *self._merges)
+        return len(self._lonely) + sum(4 if step.kind == "merge" else 2 for step in steps)
+
+    def _most_partials(self) -> int:
+        if_small = min(self._spare_bytes, PRIVATE_PARTIAL_BYTES) // max(self._mapped_bytes, 1)
+        return max(3 * self._slots + self._count.bit_length() - 1, if_small)

@@ -1,0 +1,146 @@
+"""What a node keeps in shared memory: cached blocks, partials and pages of items."""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from itertools import count
+
+from ..blocks import BlockKey
+from ..messages import Admit, JobId
+from .commands import Command, Discard, Spill, ValueId
+
+DAEMON_BYTES = 96 << 20  # the node's own process, the one that forks workers, and buffers for transfers
+WORKER_BYTES = 8 << 20  # what a forked worker does not share before it loads anything
+HEADROOM = 0.04  # for what workers allocate between two measurements
+CACHE_SHARE = 0.25
+MOST_CACHED_BLOCKS = 4096
+
+
+def usable_bytes(memory: int) -> int:
+    return max(int(memory * (1 - HEADROOM)) - DAEMON_BYTES, 0)
+
+
+def least_bytes(admit: Admit) -> int:
+    """What a job needs before anything is known of its partials. A page of items is held twice: shared and loaded."""
+    return sum(admit.buffer_sizes) + admit.private_bytes + 2 * admit.page_bytes + WORKER_BYTES
+
+
+@dataclass
+class _Block:
+    pins: set[JobId] = field(default_factory=set)
+    on_disk: bool = False
+
+
+@dataclass
+class _Value:
+    job: JobId
+    nbytes: int
+    on_disk: bool = False
+
+
+class Ledger:
+    def __init__(self, usable: int, commands: list[Command]) -> None:
+        self._usable = usable
+        self._commands = commands
+        self._blocks: dict[BlockKey, _Block] = {}
+        self._cached: dict[BlockKey, None] = {}  # unpinned, least recently used first
+        self._values: dict[ValueId, _Value] = {}
+        self._ids = count(1)
+        self.pinned_bytes = self.cached_bytes = self.value_bytes = 0
+
+    @property
+    def used_bytes(self) -> int:
+        return self.pinned_bytes + self.cached_bytes + self.value_bytes
+
+    # Blocks
+
+    def new_bytes(self, keys: Iterable[BlockKey]) -> int:
+        return sum(key[1] for key in set(keys) if key not in self._blocks)
+
+    def unpinned_bytes(self, keys: Iterable[BlockKey]) -> int:
+        return sum(key[1] for key in set(keys) if key not in self._blocks or key in self._cached)
+
+    def pin(self, job: JobId, keys: Iterable[BlockKey]) -> None:
+        for key in keys:
+            block = self._blocks.setdefault(key, _Block())
+            if key in self._cached:
+                del self._cached[key]
+                self.cached_bytes -= key[1]
+            if not block.pins:
+                self.pinned_bytes += key[1]
+            block.pins.add(job)
+
+    def evict(self, nbytes: int, keep: Collection[BlockKey] = (), most_blocks: int | None = None) -> None:
+        """Drop the least recently used unpinned blocks: `nbytes` of them, and any beyond `most_blocks`."""
+        surplus = 0 if most_blocks is None else len(self._cached) - most_blocks
+        evicted: list[BlockKey] = []
+        for key in self._cached:
+            if nbytes <= 0 and len(evicted) >= surplus:
+                break
+            if key not in keep:
+                evicted.append(key)
+                nbytes -= key[1]
+        for key in evicted:
+            del self._cached[key], self._blocks[key]
+            self.cached_bytes -= key[1]
+        if evicted:
+            self._commands.append(Discard([], evicted))
+
+    # Values
+
+    def reserve(self, job: JobId, nbytes: int) -> ValueId:
+        value = next(self._ids)
+        self._values[value] = _Value(job, nbytes)
+        self.value_bytes += nbytes
+        return value
+
+    def resize(self, value: ValueId, nbytes: int, on_disk: bool) -> None:
+        self.value_bytes -= self.in_memory(value)
+        self._values[value].nbytes, self._values[value].on_disk = nbytes, on_disk
+        self.value_bytes += self.in_memory(value)
+
+    def in_memory(self, value: ValueId) -> int:
+        return 0 if self._values[value].on_disk else self._values[value].nbytes
+
+    def move(self, source: ValueId, target: ValueId) -> None:
+        """`target` takes over the place where `source` is stored."""
+        self.resize(target, self._values[source].nbytes, self._values[source].on_disk)
+
+    def discard(self, *values: ValueId) -> None:
+        for value in values:
+            self.value_bytes -= self.in_memory(value)
+            del self._values[value]
+        if values:
+            self._commands.append(Discard(list(values), []))
+
+    # Jobs
+
+    def release(self, job: JobId, keys: list[BlockKey]) -> None:
+        """Drop a job's values. Its blocks stay cached, even if they alone exceed the cache's share."""
+        self.discard(*(value for value, entry in self._values.items() if entry.job == job))
+        for key in dict.fromkeys(keys):
+            block = self._blocks[key]
+            block.pins.remove(job)
+            if not block.pins and block.on_disk:
+                del self._blocks[key]
+                self._commands.append(Discard([], [key]))
+            elif not block.pins:
+                self._cached[key] = None
+                self.pinned_bytes -= key[1]
+                self.cached_bytes += key[1]
+        self.evict(self.cached_bytes - int(CACHE_SHARE * self._usable), set(keys), MOST_CACHED_BLOCKS)
+
+    def spill(self, nbytes: int, values: Iterable[ValueId], blocks_of: set[JobId]) -> bool:
+        """Move `nbytes` to disk: of `values`, then of the blocks that only `blocks_of` pin. False if nothing moves."""
+        spill, target = Spill([], []), self.used_bytes - nbytes
+        for value in values:
+            if self.used_bytes > target and self.in_memory(value):
+                self.resize(value, self._values[value].nbytes, on_disk=True)
+                spill.values.append((self._values[value].job, value))
+        for key, block in self._blocks.items():
+            if self.used_bytes > target and block.pins and block.pins <= blocks_of and not block.on_disk:
+                block.on_disk = True
+                self.pinned_bytes -= key[1]
+                spill.blocks.append(key)
+        if spill.values or spill.blocks:
+            self._commands.append(spill)
+        return bool(spill.values or spill.blocks)

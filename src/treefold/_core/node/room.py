@@ -1,0 +1,99 @@
+"""Keeps a node within its memory.
+
+When memory is short it evicts cached blocks, ends idle workers, waits for running tasks, and last spills to disk.
+"""
+
+from collections.abc import Collection
+
+from ..._sizes import format_size
+from ..blocks import BlockKey
+from ..messages import JobId
+from .commands import Task
+from .crew import Crew, Worker
+from .ledger import Ledger
+from .tenant import Tenant
+
+ALLOCATION_RATE = 4e9  # bytes a second: about the most that one worker can touch
+
+
+class Room:
+    def __init__(self, usable: int, ledger: Ledger, crew: Crew, tenants: dict[JobId, Tenant]) -> None:
+        self._usable, self._ledger, self._crew, self._tenants = usable, ledger, crew, tenants
+        self.spills = 0
+        """How many are under way. The ledger has counted them already, so nothing may start meanwhile."""
+
+    def used_bytes(self) -> int:
+        return self._ledger.used_bytes + sum(worker.private_bytes for worker in self._crew.workers.values())
+
+    def free_bytes(self) -> int:
+        """What is neither used nor promised."""
+        unnamed = sum(tenant.unnamed_bytes for tenant in self._tenants.values() if tenant.state == "fetching")
+        in_workers = sum(worker.expected_bytes for worker in self._crew.workers.values())
+        return self._usable - self._ledger.used_bytes - unnamed - in_workers
+
+    def measure_in_s(self) -> float:
+        """How soon the workers could fill the memory."""
+        return (self._usable - self.used_bytes()) / (ALLOCATION_RATE * max(len(self._crew.busy), 1))
+
+    def make(self, nbytes: int, tenant: Tenant, silent: list[Tenant], warm: Worker | None = None) -> bool:
+        """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
+        if self.spills:
+            return False
+        if self.free_bytes() >= nbytes or self.reclaim(nbytes - self.free_bytes(), set(tenant.keys), warm):
+            return True
+        if any(worker.ending for worker in self._crew.workers.values()):
+            return False
+        at_rest = not any(other.folding.running for other in self._tenants.values()) and not self._crew.busy
+        if warm and at_rest:
+            self._crew.end(warm)
+            return False
+        resting = [other for other in (self._tenants.values() if at_rest else silent) if not other.folding.running]
+        # With nothing running and nothing left to spill, only trying can tell.
+        return not self._spill(nbytes - self.free_bytes(), resting, tenant) and at_rest
+
+    def reclaim(self, nbytes: int, keep: Collection[BlockKey] = (), warm: Worker | None = None) -> bool:
+        """Give up what nothing is using. True if that has freed `nbytes` already."""
+        target = self._ledger.used_bytes - nbytes
+        self._ledger.evict(nbytes, keep)
+        short = self._ledger.used_bytes - target
+        leaving = sum(worker.private_bytes for worker in self._crew.workers.values() if worker.ending)
+        for worker in sorted(self._crew.idle(), key=lambda worker: worker.since):
+            if leaving < short and worker is not warm:
+                self._crew.end(worker)
+                leaving += worker.private_bytes
+        return short <= 0
+
+    def stop_overflow(self) -> tuple[Tenant, str] | None:
+        """Stop the largest task if the memory is overfull. Returns a job that can never fit here, and why."""
+        if self.spills or self._overflow() <= 0 or self.reclaim(self._overflow()) or self._overflow() <= 0:
+            return None
+        running = [worker for worker in self._crew.busy.values() if not worker.ending]
+        hog = max(running, key=lambda worker: worker.private_bytes, default=None)
+        if hog is None or hog.tenant is None or hog.task is None:
+            return None
+        self._crew.end(hog)
+        tenant, grown = hog.tenant, hog.private_bytes - hog.bytes_before_task
+        had_it_all = len(running) == 1 and not hog.bytes_before_task and tenant.worker_bytes >= self._usable
+        if had_it_all or sum(tenant.admit.buffer_sizes) + grown > self._usable:
+            return tenant, self.explain(tenant, hog.task, grown)
+        tenant.worker_bytes = max(tenant.worker_bytes, int(1.5 * grown))
+        if len(running) == 1 and not hog.bytes_before_task:
+            tenant.worker_bytes = self._usable  # so that all else is spilled before its last try
+        return None
+
+    def explain(self, tenant: Tenant, task: Task, nbytes: int) -> str:
+        return (
+            f"{task.describe()} needs {format_size(nbytes)} or more beside"
+            f" {format_size(sum(tenant.admit.buffer_sizes))} of inputs,"
+            f" and the node has {format_size(self._usable)} for jobs"
+        )
+
+    def _overflow(self) -> int:
+        leaving = sum(worker.private_bytes for worker in self._crew.workers.values() if worker.ending)
+        return self.used_bytes() - leaving - self._usable
+
+    def _spill(self, nbytes: int, resting: list[Tenant], needy: Tenant) -> bool:
+        values = [value for tenant in resting for value in tenant.folding.resting_values()]
+        spilling = self._ledger.spill(nbytes, values, {tenant.admit.job for tenant in resting if tenant is not needy})
+        self.spills += spilling
+        return spilling

@@ -1,0 +1,320 @@
+"""A node as it serves many jobs. Tell it what happened, then call `decide` and carry out the commands."""
+
+from itertools import count
+
+from ..blocks import all_block_sizes
+from ..form import Form
+from ..messages import (
+    Admit,
+    Broken,
+    DriverId,
+    End,
+    Failure,
+    Goodbye,
+    JobId,
+    Names,
+    NodeId,
+    Orders,
+    Ping,
+    Status,
+    ToNode,
+)
+from .commands import AddBlocks, Close, Command, FetchBlocks, ForgetDriver, Open, Report, Run, Task, ValueId, WorkerId
+from .crew import Crew
+from .folding import Folding, Step
+from .ledger import WORKER_BYTES, Ledger, least_bytes, usable_bytes
+from .room import Room
+from .tenant import Tenant
+
+RECONNECT_S = 2.0  # a connection may have been closed by corruption, and not by the driver's death
+SILENT_S = 10.0
+FORGET_S = 86400.0
+
+
+class Scheduler:
+    def __init__(self, workers: int, memory: int) -> None:
+        self.cores = workers
+        self.usable = usable_bytes(memory)
+        self.tenants: dict[JobId, Tenant] = {}
+        self._commands: list[Command] = []
+        self.ledger = Ledger(self.usable, self._commands)
+        self.crew = Crew(max(64, 8 * workers), self._commands)
+        self.room = Room(self.usable, self.ledger, self.crew, self.tenants)
+        self._heard_at: dict[DriverId, float] = {}
+        self._forget_at: dict[DriverId, float] = {}
+        self._broken_serials = count(1)
+
+    # Events from drivers
+
+    def driver_connected(self, driver: DriverId, now: float) -> None:
+        self._heard_at[driver], self._forget_at[driver] = now, now + FORGET_S
+
+    def heard(self, driver: DriverId, message: ToNode, now: float) -> None:
+        self.driver_connected(driver, now)
+        if isinstance(message, Goodbye):
+            self._forget_at[driver] = now
+        elif isinstance(message, Ping):
+            for job, tenant in list(self.tenants.items()):
+                if tenant.driver == driver and job not in message.jobs:
+                    self._end(tenant, now)
+        elif message.job in self.tenants:
+            self._update(self.tenants[message.job], message, now)
+        elif isinstance(message, Admit):
+            self._enqueue(driver, message, now)
+
+    def driver_closed(self, driver: DriverId, now: float) -> None:
+        self._forget_at[driver] = min(self._forget_at.get(driver, now + RECONNECT_S), now + RECONNECT_S)
+
+    # Events from transfers
+
+    def inputs_ready(self, job: JobId, now: float) -> None:
+        if (tenant := self.tenants.get(job)) and tenant.state == "fetching":
+            tenant.state, tenant.progress_at = "ready", now
+
+    def fetched(self, job: JobId, value: ValueId, nbytes: int, on_disk: bool) -> bool:
+        """A page or a piece has come. False if it is no longer wanted."""
+        tenant = self._admitted(job)
+        return tenant is not None and tenant.folding.fetched(value, Form(nbytes), on_disk)
+
+    def transfer_broke(self, job: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None:
+        if tenant := self.tenants.get(job):
+            tenant.broken = [*tenant.broken[-31:], Broken(next(self._broken_serials), peer, round_id, unreachable)]
+
+    def spilled(self) -> None:
+        self.room.spills -= 1
+
+    def job_failed(self, job: JobId, failure: Failure) -> None:
+        if tenant := self._admitted(job):
+            self._vacate(tenant)
+            tenant.state, tenant.failure = "failed", failure
+
+    # Events from workers
+
+    def measured(self, worker_id: WorkerId, private_bytes: int) -> None:
+        worker = self.crew.workers[worker_id]
+        worker.private_bytes = private_bytes
+        if worker.tenant:
+            worker.tenant.worker_bytes = max(worker.tenant.worker_bytes, private_bytes - worker.bytes_before_task)
+
+    def place_result(self, worker_id: WorkerId, nbytes: int) -> bool | None:
+        """A worker has a result to store. Says whether that goes on disk, or None if it is not to be stored."""
+        worker = self.crew.workers[worker_id]
+        tenant, task = worker.tenant, worker.task
+        if worker.ending or tenant is None or task is None:
+            return None
+        if sum(tenant.admit.buffer_sizes) + 2 * nbytes > self.usable:
+            self.job_failed(task.job, Failure("memory", self.room.explain(tenant, task, 2 * nbytes)))
+            return None
+        growth = nbytes - self.ledger.in_memory(task.id)
+        short = growth - self.room.free_bytes() if growth > 0 else 0
+        on_disk = short > 0 and not self.room.reclaim(short)
+        self.ledger.resize(task.id, nbytes, on_disk)
+        return on_disk
+
+    def task_done(self, task: Task, worker_id: WorkerId | None, form: Form, seconds: float, now: float) -> bool:
+        """False if its result is not to be kept."""
+        if worker_id is not None:
+            if self.crew.workers[worker_id].ending:
+                return False
+            self.crew.rest(self.crew.workers[worker_id], now)
+        tenant = self._admitted(task.job)
+        if tenant is None or task.id not in tenant.folding.running:
+            return False
+        tenant.progress_at = now
+        tenant.folding.finished(task, form, seconds)
+        return True
+
+    def task_raised(self, worker_id: WorkerId, exception: bytes, now: float) -> None:
+        worker = self.crew.workers[worker_id]
+        if worker.task and not worker.ending:
+            job = worker.task.job
+            self.crew.rest(worker, now)
+            self.job_failed(job, Failure("raised", exception=exception))
+
+    def retire(self, worker_id: WorkerId) -> None:
+        self.crew.end(self.crew.workers[worker_id])
+
+    def worker_exited(self, worker_id: WorkerId, how: str, now: float) -> None:
+        worker = self.crew.workers.pop(worker_id)
+        tenant, task = worker.tenant, worker.task
+        self.crew.rest(worker, now)
+        if tenant and task and tenant.admitted and not tenant.folding.interrupted(task, crashed=not worker.ending):
+            self.job_failed(task.job, Failure("crashed", f"{task.describe()} killed a third worker, which {how}"))
+
+    # Decisions
+
+    def decide(self, now: float) -> list[Command]:
+        for driver in [driver for driver, at in self._forget_at.items() if at <= now]:
+            self._forget(driver)
+        if hopeless := self.room.stop_overflow():
+            self.job_failed(hopeless[0].admit.job, Failure("memory", hopeless[1]))
+        silent = [tenant for tenant in self.tenants.values() if now - self._heard_at[tenant.driver] > SILENT_S]
+        needs_room = self._admit_in_turn(silent)
+        ready = [tenant for tenant in self.tenants.values() if tenant.state == "ready"]
+        self._start_merges(ready, silent, now)
+        if not needs_room:
+            self._share_cores(ready, silent, now)
+        for tenant in self.tenants.values():
+            if tenant.admitted:
+                tenant.folding.stream_items()
+            if not tenant.folding.running and not tenant.folding.unstarted:
+                tenant.progress_at = now
+            if now - tenant.reported_at >= tenant.admit.beat_s or tenant.news() != tenant.reported:
+                self._report(tenant, now)
+        commands = self._commands[:]
+        self._commands.clear()
+        return commands
+
+    def _admit_in_turn(self, silent: list[Tenant]) -> bool:
+        """Admit the queued jobs that fit. True if one only needs running tasks to give back their memory."""
+        tenants = list(self.tenants.values())
+        for position, tenant in enumerate(tenants):
+            if tenant.state not in ("asked", "waiting"):
+                continue
+            inputs = self.ledger.unpinned_bytes(tenant.keys) + tenant.unnamed_bytes
+            new = self.ledger.new_bytes(tenant.keys) + tenant.unnamed_bytes
+            if tenant.unnamed_bytes and new + tenant.working_bytes > self.room.free_bytes():
+                continue  # its names may show that the blocks are here already
+            active = [other for other in tenants if other.admitted and other not in silent]
+            idle_bytes = sum(sum(other.admit.buffer_sizes) for other in silent if other.admitted)
+            promised = self.ledger.pinned_bytes - idle_bytes + sum(t.unnamed_bytes + t.working_bytes for t in active)
+            fits = not active or promised + inputs + tenant.working_bytes <= self.usable
+            if not fits or self._would_starve(tenants, position, silent):
+                tenant.state = "waiting"
+            elif self.room.make(new, tenant, silent):
+                self._admit(tenant)
+            else:
+                return True
+        return False
+
+    def _would_starve(self, tenants: list[Tenant], position: int, silent: list[Tenant]) -> bool:
+        """A job may pass one that waits only if that one could run beside all that have passed it."""
+        for index, ahead in enumerate(tenants[:position]):
+            if ahead.state == "waiting" and ahead not in silent:
+                passers = [tenants[position], *(other for other in tenants[index:] if other.admitted)]
+                return sum(least_bytes(tenant.admit) for tenant in (ahead, *passers)) > self.usable
+        return False
+
+    def _start_merges(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
+        """Merges free memory and finish jobs, so each job may run one even when every core is taken."""
+        for tenant in ready:
+            while step := tenant.folding.next_merge():
+                merging = any(other.kind == "merge" for other in tenant.folding.running.values())
+                if step.kind == "merge" and merging and self._free_cores() < tenant.cores:
+                    break
+                if not self._start(tenant, step, silent, now):
+                    break
+
+    def _share_cores(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
+        """Each free core goes to the job that has the fewest."""
+        cores = dict.fromkeys(ready, 0)
+        for worker in self.crew.busy.values():
+            if worker.tenant and worker.tenant in cores:
+                cores[worker.tenant] += worker.tenant.cores
+        candidates, free = list(ready), self._free_cores()
+        while candidates and free > 0:
+            tenant = min(candidates, key=lambda tenant: (cores[tenant], tenant.served_at))
+            step = tenant.folding.next_map()
+            if step and free >= tenant.cores and self._start(tenant, step, silent, now):
+                cores[tenant] += tenant.cores
+                free -= tenant.cores
+            elif step and not cores[tenant]:
+                break  # if others went on, what it needs might never be free at once
+            else:
+                candidates.remove(tenant)
+
+    def _free_cores(self) -> int:
+        return self.cores - sum(worker.tenant.cores for worker in self.crew.busy.values() if worker.tenant)
+
+    def _start(self, tenant: Tenant, step: Step, silent: list[Tenant], now: float) -> bool:
+        if step.kind == "add":
+            if not self.room.spills:
+                self._commands.append(Run(tenant.folding.start(step), None))
+            return not self.room.spills
+        warm = self.crew.warm_for(tenant)
+        private = max(tenant.worker_bytes - (warm.private_bytes if warm else 0), 0)
+        if not self.room.make(private + tenant.folding.output_bytes(step), tenant, silent, warm):
+            return False
+        task = tenant.folding.start(step)
+        tenant.served_at = now
+        self._commands.append(Run(task, self.crew.assign(tenant, task, now).id))
+        return True
+
+    # A job's life here
+
+    def _enqueue(self, driver: DriverId, admit: Admit, now: float) -> None:
+        cores = min(admit.threads, self.cores)
+        folding = Folding(admit, self.cores // cores, self.usable, self.ledger, self._commands)
+        sizes, worker_bytes = all_block_sizes(admit.buffer_sizes), WORKER_BYTES + admit.private_bytes
+        self.tenants[admit.job] = Tenant(driver, admit, sizes, cores, folding, worker_bytes, now)
+        current = {tenant.admit.environment for tenant in self.tenants.values() if tenant.driver == driver}
+        self.crew.end_all(lambda worker: worker.driver == driver and worker.environment not in current)
+
+    def _update(self, tenant: Tenant, message: Admit | Names | Orders | End, now: float) -> None:
+        if isinstance(message, End):
+            self._end(tenant, now)
+        elif isinstance(message, Admit):
+            tenant.reported = None
+        elif isinstance(message, Names):
+            tenant.learn(message)
+            if tenant.admitted:
+                self._pin(tenant)
+        elif not tenant.orders or message.serial > tenant.orders.serial:
+            tenant.orders = message
+            if tenant.admitted:
+                self._obey(tenant)
+
+    def _admit(self, tenant: Tenant) -> None:
+        tenant.state = "fetching"
+        self._commands.append(Open(tenant.driver, tenant.admit, tenant.traffic))
+        self._pin(tenant)
+        self._obey(tenant)
+
+    def _pin(self, tenant: Tenant) -> None:
+        if keys := tenant.keys[tenant.pinned :]:
+            tenant.pinned = len(tenant.keys)
+            self.ledger.pin(tenant.admit.job, keys)
+            self._commands.append(AddBlocks(tenant.admit.job, keys))
+
+    def _obey(self, tenant: Tenant) -> None:
+        if orders := tenant.orders:
+            tenant.folding.obey(orders)
+            if orders.sources and tenant.state == "fetching":
+                self._commands.append(FetchBlocks(orders.job, orders.sources))
+
+    def _admitted(self, job: JobId) -> Tenant | None:
+        tenant = self.tenants.get(job)
+        return tenant if tenant and tenant.admitted else None
+
+    def _vacate(self, tenant: Tenant) -> None:
+        if tenant.admitted:
+            self.crew.end_all(lambda worker: worker.tenant is tenant)
+            tenant.folding.running.clear()
+            self._commands.append(Close(tenant.admit.job))
+            self.ledger.release(tenant.admit.job, tenant.keys[: tenant.pinned])
+
+    def _end(self, tenant: Tenant, now: float) -> None:
+        self._vacate(tenant)
+        tenant.state = "ended"
+        self._report(tenant, now)
+        del self.tenants[tenant.admit.job]
+
+    def _forget(self, driver: DriverId) -> None:
+        for tenant in [tenant for tenant in self.tenants.values() if tenant.driver == driver]:
+            self._vacate(tenant)
+            tenant.state = "ended"
+            del self.tenants[tenant.admit.job]
+        self.crew.end_all(lambda worker: worker.driver == driver)
+        self._heard_at.pop(driver, None)
+        del self._forget_at[driver]
+        self._commands.append(ForgetDriver(driver))
+
+    def _report(self, tenant: Tenant, now: float) -> None:
+        tenant.reported, tenant.reported_at = tenant.news(), now
+        work = tenant.folding.work
+        work.peak_memory = max(work.peak_memory, self.room.used_bytes())
+        self._commands.append(Report(tenant.driver, self.status(tenant, now)))
+
+    def status(self, tenant: Tenant, now: float) -> Status:
+        workers = self.crew.working_for(tenant)
+        return tenant.status([(worker.task.span, now - worker.since) for worker in workers if worker.task], now)

@@ -1,0 +1,86 @@
+"""One job's stay on one node."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from ..blocks import DIGEST_BYTES, BlockKey
+from ..messages import Admit, Broken, DriverId, Failure, Names, Orders, Status, Traffic
+from ..tree import Span, length
+from .folding import Folding
+from .ledger import least_bytes
+
+
+@dataclass(eq=False)
+class Tenant:
+    driver: DriverId
+    admit: Admit
+    block_sizes: list[int]
+    cores: int
+    """What each of its tasks takes."""
+    folding: Folding
+    worker_bytes: int
+    """The most private memory that one of its tasks has been seen to need."""
+    progress_at: float
+    state: Literal["asked", "waiting", "fetching", "ready", "failed", "ended"] = "asked"
+    keys: list[BlockKey] = field(default_factory=list)
+    pinned: int = 0
+    """How many of `keys` it has pinned."""
+    orders: Orders | None = None
+    failure: Failure | None = None
+    broken: list[Broken] = field(default_factory=list)
+    traffic: Traffic = field(default_factory=Traffic)
+    served_at: float = float("-inf")
+    reported_at: float = float("-inf")
+    reported: object = None
+
+    @property
+    def admitted(self) -> bool:
+        return self.state in ("fetching", "ready")
+
+    @property
+    def unnamed_bytes(self) -> int:
+        return sum(self.block_sizes[len(self.keys) :])
+
+    @property
+    def working_bytes(self) -> int:
+        """What it needs beside its inputs to take one step."""
+        beside_inputs = least_bytes(self.admit) - sum(self.admit.buffer_sizes)
+        return max(beside_inputs, self.worker_bytes) + 2 * self.folding.work.partial_bytes
+
+    def learn(self, names: Names) -> None:
+        digests = [names.digests[at : at + DIGEST_BYTES] for at in range(0, len(names.digests), DIGEST_BYTES)]
+        if names.first == len(self.keys):
+            self.keys += zip(digests, self.block_sizes[names.first :], strict=False)
+
+    def news(self) -> object:
+        """Changes when the driver should hear at once, and not with the next heartbeat."""
+        folding = self.folding
+        return (
+            self.state,
+            len(folding.pieces),
+            bool(folding.unstarted),
+            self.broken[-1:],
+            folding.work.crashes,
+            self.state == "ready" and not folding.running,
+        )
+
+    def status(self, running: list[tuple[Span, float]], now: float) -> Status:
+        folding = self.folding
+        # Items that are still running cost at least what they have taken so far.
+        so_far_s = sum(age_s / length(span) for span, age_s in running) / len(running) if running else 0.0
+        return Status(
+            job=self.admit.job,
+            serial=self.orders.serial if self.orders else 0,
+            clock=now,
+            state=self.state,
+            pieces=[(span, piece.form) for span, piece in folding.pieces.items()],
+            unstarted=folding.unstarted,
+            running=running,
+            item_s=max(folding.item_s, so_far_s),
+            quiet_s=now - self.progress_at if self.state == "ready" and (running or folding.unstarted) else 0.0,
+            crashing=folding.crashing(),
+            broken=list(self.broken),
+            failure=self.failure,
+            traffic=self.traffic,
+            work=folding.work,
+        )

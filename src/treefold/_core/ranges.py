@@ -1,0 +1,47 @@
+"""Sets of item indices, as sorted lists of ranges that do not touch. No function changes its arguments."""
+
+from bisect import bisect_right
+from collections.abc import Iterable
+from itertools import chain
+from operator import itemgetter
+
+from .tree import Span
+
+Ranges = list[Span]
+
+
+def union(*groups: Iterable[Span]) -> Ranges:
+    joined: Ranges = []
+    for start, stop in sorted(chain(*groups)):
+        if joined and start <= joined[-1][1]:
+            joined[-1] = (joined[-1][0], max(stop, joined[-1][1]))
+        else:
+            joined.append((start, stop))
+    return joined
+
+
+def subtract(ranges: Ranges, holes: Ranges) -> Ranges:
+    left: Ranges = []
+    for start, stop in ranges:
+        for index in range(bisect_right(holes, start, key=itemgetter(1)), len(holes)):
+            hole_start, hole_stop = holes[index]
+            if hole_start >= stop:
+                break
+            if hole_start > start:
+                left.append((start, hole_start))
+            start = hole_stop
+        if start < stop:
+            left.append((start, stop))
+    return left
+
+
+def intersect(ranges: Ranges, others: Ranges) -> Ranges:
+    return subtract(ranges, subtract(ranges, others))
+
+
+def contains(ranges: Ranges, span: Span) -> bool:
+    return not subtract([span], ranges)
+
+
+def size(ranges: Iterable[Span]) -> int:
+    return sum(stop - start for start, stop in ranges)

@@ -1,0 +1,313 @@
+"""`treefold.Cluster`. Its methods run in the caller's threads."""
+
+import asyncio
+import contextlib
+import os
+import queue
+import resource
+import secrets
+import threading
+import time
+import weakref
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Iterable
+from concurrent.futures import wait
+from typing import Any, NoReturn, Self, TypeVar
+
+from .. import _worker
+from .._core.job.coordinator import Coordinator, beat_s, refusal
+from .._core.messages import Admit
+from .._errors import EnvironmentMismatch, NotSerializable
+from .._launch.key import find_key
+from .._launch.local import LocalNodes
+from .._report.model import Progress, Report
+from .._report.output import logging_levels
+from .._report.progress import progress_sink
+from .._usercode.pack import PackedJob, pack
+from .._usercode.serial import NO_INITIAL, serial_map_reduce
+from .._wire.addresses import join_address, split_address
+from .._wire.handshake import credentials
+from .._wire.pool import in_background
+from .job import Job
+from .links import Link
+from .naming import cut_into_blocks, name_blocks
+from .reporting import Tally, empty_report
+from .run import Run, mismatches
+from .session import Session
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+ProgressOption = bool | Callable[[Progress], None] | None
+Updates = queue.SimpleQueue[Progress | None]
+
+REFUSED_S = 2.0
+
+
+class Cluster:
+    """A connection to running nodes. It may be used from many threads at once.
+
+    `addresses` names one or more nodes, which know the rest. With `min_nodes`, this waits up to `connect_timeout`
+    seconds for so many to be up. `key` defaults to $TREEFOLD_KEY, and then to the key file of `treefold up`.
+    """
+
+    def __init__(
+        self,
+        addresses: str | Iterable[str],
+        *,
+        min_nodes: int | None = None,
+        key: str | None = None,
+        connect_timeout: float = 60.0,
+    ) -> None:
+        listed = addresses.split(",") if isinstance(addresses, str) else addresses
+        seeds = list(dict.fromkeys(join_address(*split_address(address)) for address in listed if address.strip()))
+        if not seeds:
+            raise ValueError("give the address of at least one node, as HOST:PORT")
+        if min_nodes is not None and min_nodes < 1:
+            raise ValueError(f"min_nodes must be at least 1, not {min_nodes}")
+        keys = credentials(find_key() if key is None else key)
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        self.address = ",".join(seeds)
+        self._pid = os.getpid()
+        self._jobs: set[Job[Any]] = set()
+        self._last_reporter: Callable[[], Report] | None = None
+        self._loop = asyncio.new_event_loop()
+        self._resources = contextlib.ExitStack()
+        self._finalizer = weakref.finalize(self, _close_if_owner, self._pid, self._resources)
+        self._resources.callback(_stop, self._loop, in_background(_run_then_close, self._loop))
+
+        async def start() -> Session:
+            return Session(seeds, keys)
+
+        self._session = self._await(start())
+        self._resources.callback(self._loop.call_soon_threadsafe, self._session.close)
+        self._resources.callback(_cancel_all, self._jobs)
+        try:
+            refused_s = REFUSED_S if min_nodes is None else connect_timeout
+            self._await(self._session.links.wait_for_nodes(min_nodes or 1, connect_timeout, refused_s))
+        except BaseException:
+            self.close()
+            raise
+
+    @classmethod
+    def local(cls, nodes: int = 1, workers: int | None = None, memory: int | str | None = None) -> Self:
+        """Start nodes on this machine, which end with the cluster. By default they divide its cores and memory."""
+        key = secrets.token_hex(32)
+        with contextlib.ExitStack() as stack:
+            started = stack.enter_context(contextlib.closing(LocalNodes(nodes, workers, memory, key)))
+            cluster = cls(started.address, min_nodes=nodes, key=key)
+            cluster._resources.push(stack.pop_all())
+        return cluster
+
+    def map_reduce(
+        self,
+        fn: Callable[[Item], Result],
+        op: Callable[[Result, Result], Result],
+        items: Iterable[Item],
+        *,
+        initial: Any = NO_INITIAL,
+        progress: ProgressOption = None,
+        timeout: float | None = None,
+        threads_per_worker: int = 1,
+        rebalance: bool = True,
+    ) -> Result:
+        """`functools.reduce(op, map(fn, items))`, grouped by the fixed tree. See `treefold.map_reduce`."""
+        with progress_sink(progress) as sink:
+            updates = Updates() if sink else None
+            job: Job[Result] = Job()
+            try:
+                self._start(
+                    job, fn, op, items, initial, updates, timeout, threads_per_worker, rebalance, snapshot=False
+                )
+                while sink and updates and (update := updates.get()):
+                    sink(update)
+                return job.result()
+            finally:
+                job.cancel()
+
+    def submit(
+        self,
+        fn: Callable[[Item], Result],
+        op: Callable[[Result, Result], Result],
+        items: Iterable[Item],
+        *,
+        initial: Any = NO_INITIAL,
+        progress: ProgressOption = False,
+        timeout: float | None = None,
+        threads_per_worker: int = 1,
+        rebalance: bool = True,
+    ) -> Job[Result]:
+        """Start a job on a snapshot of the inputs, and return its future."""
+        job: Job[Result] = Job()
+        updates = Updates() if progress is not False else None
+        try:
+            self._start(job, fn, op, items, initial, updates, timeout, threads_per_worker, rebalance, snapshot=True)
+        except BaseException:
+            job.cancel()
+            raise
+        if updates:
+            in_background(_show_progress, job, progress, updates)
+        return job
+
+    @property
+    def last_report(self) -> Report | None:
+        """The report of the job that was started last, which is how a blocking call's is had."""
+        return self._last_reporter() if self._last_reporter else None
+
+    def status(self) -> list[dict[str, Any]]:
+        """Each node's cores, memory, cache and jobs."""
+        self._check_open()
+        return self._await(self._session.overview())
+
+    def close(self) -> None:
+        """Cancel unfinished jobs and disconnect."""
+        self._finalizer()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        """Like an executor, it lets submitted jobs finish, unless the block raised."""
+        with contextlib.closing(self):
+            if kind is None:
+                wait(list(self._jobs))
+
+    def __reduce__(self) -> NoReturn:
+        raise NotSerializable("a Cluster cannot be sent to workers; inside fn, call treefold.map_reduce without one")
+
+    def _await(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    def _check_open(self) -> None:
+        if not self._finalizer.alive:
+            raise RuntimeError("this cluster has been closed")
+        if self._pid != os.getpid():
+            raise RuntimeError("a Cluster cannot be used after a fork; connect again in this process")
+
+    def _start(
+        self,
+        job: Job[Any],
+        fn: Callable[[Any], Any],
+        op: Callable[[Any, Any], Any],
+        items: Iterable[Any],
+        initial: Any,
+        updates: Updates | None,
+        timeout: float | None,
+        threads: int,
+        rebalance: bool,
+        *,
+        snapshot: bool,
+    ) -> None:
+        self._check_open()
+        if not isinstance(threads, int) or threads < 1:
+            raise ValueError(f"threads_per_worker must be a whole number of at least 1, not {threads!r}")
+        if timeout is not None and not timeout >= 0:
+            raise ValueError(f"timeout must be a number of seconds, not {timeout!r}")
+        tally, session = Tally(time.monotonic()), self._session
+        reporter = job._reporter
+        if _worker.inside:  # waiting for cores that the outer job holds could wait for ever
+            return _finish_here(job, serial_map_reduce(fn, op, items, initial=initial), updates)
+        links = list(session.links.by_node.values())
+        workers = max(sum(link.facts.workers for link in links) // threads, 1)
+        packed = pack(fn, op, items, initial=initial, snapshot=snapshot, threads_per_worker=threads, workers=workers)
+        if not packed.count:
+            return _finish_here(job, packed.empty_result(), updates)
+        admit = _admit(packed, threads, links)
+        blocks = cut_into_blocks(packed.buffers)
+        deadline = None if timeout is None else tally.called_at + timeout
+
+        def begin() -> None:
+            coordinator = Coordinator(
+                admit, time.monotonic(), rebalance=rebalance, deadline=deadline, link_rate=session.link_rate
+            )
+            session.runs[admit.job] = Run(
+                job,
+                packed,
+                blocks,
+                coordinator,
+                tally,
+                updates,
+                session.links,
+                session.pool,
+                flush_output=session.flush_output,
+                on_closed=session.run_closed,
+            )
+
+        def end(done: Any) -> None:
+            self._jobs.discard(done)
+            with contextlib.suppress(RuntimeError):  # the cluster has been closed
+                self._loop.call_soon_threadsafe(session.end, admit.job)
+
+        self._jobs.add(job)
+        self._last_reporter = lambda: reporter.result()()
+        self._loop.call_soon_threadsafe(begin)
+        job.add_done_callback(end)
+        for names in name_blocks(admit.job, blocks):
+            self._loop.call_soon_threadsafe(session.named, names)
+
+
+def _admit(packed: PackedJob, threads: int, links: list[Link]) -> Admit:
+    """Refuses, before any bytes move, a job that the nodes cannot run."""
+    differences = defaultdict(list)
+    for link in links:
+        if difference := mismatches(link, packed.requirements):
+            differences[difference].append(link.facts.address)
+    if differences:
+        lines = (f"\n  {', '.join(sorted(nodes))}: {difference}" for difference, nodes in differences.items())
+        raise EnvironmentMismatch(f"nodes run other software than this process does:{''.join(lines)}")
+    admit = Admit(
+        job=secrets.token_hex(6),
+        count=packed.count,
+        buffer_sizes=[len(buffer) for buffer in packed.buffers],
+        page_items=packed.page_items,
+        page_bytes=packed.largest_page_bytes,
+        private_bytes=packed.private_bytes,
+        environment=packed.environment,
+        threads=threads,
+        beat_s=beat_s(len(links)),
+        log_levels=logging_levels(),
+    )
+    if links and (error := refusal(admit, [link.facts.memory for link in links])):
+        raise error
+    return admit
+
+
+def _finish_here(job: Job[Any], result: Any, updates: Updates | None) -> None:
+    job._reporter.set_result(empty_report)
+    job.set_result(result)
+    if updates:
+        updates.put(None)
+
+
+def _show_progress(job: Job[Any], progress: ProgressOption, updates: Updates) -> None:
+    try:
+        with progress_sink(progress) as sink:
+            while update := updates.get():
+                if sink:
+                    sink(update)
+    except Exception as error:
+        if job.done():
+            raise
+        job.set_exception(error)
+
+
+def _run_then_close(loop: asyncio.AbstractEventLoop) -> None:
+    loop.run_forever()
+    loop.run_until_complete(asyncio.sleep(0))  # lets cancelled tasks and closed connections finish
+    loop.close()
+
+
+def _stop(loop: asyncio.AbstractEventLoop, thread: threading.Thread) -> None:
+    loop.call_soon_threadsafe(loop.stop)
+    if thread is not threading.current_thread():
+        thread.join()
+
+
+def _cancel_all(jobs: set[Job[Any]]) -> None:
+    for job in list(jobs):
+        job.cancel()
+
+
+def _close_if_owner(pid: int, resources: contextlib.ExitStack) -> None:
+    if pid == os.getpid():
+        resources.close()

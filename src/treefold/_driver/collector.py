@@ -1,0 +1,88 @@
+"""Pulls the root of the tree into the caller's memory."""
+
+import threading
+from collections.abc import Callable
+
+import numpy as np
+
+from .._core.form import Form
+from .._core.messages import Flow, JobId, Round
+from .._wire.pool import Pool, Scope, in_background
+from .._wire.protocol import PullPiece, PullStripes
+from .._wire.streams import chunks, new_buffer, pull_value
+
+
+class Collector:
+    def __init__(
+        self, job: JobId, pool: Pool, on_root: Callable[[memoryview], None], on_broken: Callable[[int], None]
+    ) -> None:
+        self._job, self._pool, self._on_root, self._on_broken = job, pool, on_root, on_broken
+        self._scope = Scope()
+        self._thread: threading.Thread | None = None
+        self._signature = b""
+        self._root = memoryview(b"")
+        self._have: set[int] = set()
+        self._chunk_count = 0
+        self._prefix = (b"", 0)
+        self.received_bytes = 0
+
+    def collect(self, part: Round, form: Form) -> None:
+        self._scope.cancel()
+        self._scope = Scope()
+        self._thread = in_background(self._collect, part, form, self._scope, self._thread)
+
+    def prefix(self) -> tuple[bytes, int]:
+        """The signature of the striped root, and how many of its first chunks are here."""
+        return self._prefix
+
+    def close(self) -> None:
+        self._scope.cancel()
+        self._thread, self._root = None, memoryview(b"")
+
+    def _collect(self, part: Round, form: Form, scope: Scope, earlier: threading.Thread | None) -> None:
+        if earlier:
+            earlier.join()  # only one round at a time may write to the result
+        try:
+            scope.check()
+            root = self._collect_stripes(part, form, scope) if part.chunk_bytes else self._collect_whole(part, scope)
+        except OSError:
+            self._on_broken(part.id)
+            return
+        self._on_root(root)
+
+    def _collect_whole(self, part: Round, scope: Scope) -> memoryview:
+        self._signature, self._root, self._prefix = b"", memoryview(b""), (b"", 0)
+        (flow,) = part.inbound
+        root = pull_value(self._pool, flow.peer, PullPiece(self._job, flow.span), part.patience_s, scope, new_buffer)
+        self.received_bytes += len(root)
+        return root
+
+    def _collect_stripes(self, part: Round, form: Form, scope: Scope) -> memoryview:
+        if form.signature != self._signature:
+            self._signature, self._have, self._prefix = form.signature, set(), (form.signature, 0)
+            self._root = np.zeros(form.dense_bytes, np.uint8).data
+        root, lock = self._root, threading.Lock()
+        others = [in_background(self._receive, part, flow, root, lock, scope) for flow in part.inbound[1:]]
+        self._receive(part, part.inbound[0], root, lock, scope)
+        for thread in others:
+            thread.join()
+        if not self._have or len(self._have) < self._chunk_count:
+            raise ConnectionError("the round ended with chunks missing")
+        return root
+
+    def _receive(self, part: Round, flow: Flow, root: memoryview, lock: threading.Lock, scope: Scope) -> None:
+        try:
+            with self._pool.channel(flow.peer, part.patience_s, scope) as channel:
+                channel.send(PullStripes(self._job, part.id, flow.span, flow.phases))
+                for chunk in chunks(channel):
+                    if nbytes := channel.body_bytes:
+                        again = chunk.number in self._have
+                        channel.read_body(new_buffer(nbytes) if again else root[chunk.offset : chunk.offset + nbytes])
+                    with lock:
+                        self.received_bytes += nbytes
+                        self._chunk_count = chunk.total
+                        self._have.add(chunk.number)
+                        while self._prefix[1] in self._have:
+                            self._prefix = (self._signature, self._prefix[1] + 1)
+        except OSError:
+            self._on_broken(part.id)

@@ -1,0 +1,120 @@
+"""Turns what a job's coordinator knows into progress and a report."""
+
+from dataclasses import dataclass
+from itertools import pairwise
+from statistics import median_low
+
+from .._core import ranges
+from .._core.job.coordinator import Coordinator
+from .._core.job.member import Member
+from .._core.messages import NodeId, Traffic, Work
+from .._report.model import Activity, NodeReport, Phase, Progress, Report
+
+PHASES = ("prepare", "broadcast", "map", "reduce")
+
+
+@dataclass
+class Tally:
+    """What only the driver's I/O knows."""
+
+    called_at: float
+    admitted_at: float = 0.0
+    ended_at: float = 0.0
+    model_sent: int = 0
+    items_sent: int = 0
+    partials_received: int = 0
+    relayed: int = 0
+    result_bytes: int = 0
+
+
+def phase(coordinator: Coordinator) -> Phase:
+    if coordinator.waiting_for():
+        return "waiting"
+    if coordinator.is_tiled:
+        return "reduce"
+    return "map" if any(member.state == "ready" for member in coordinator.members.values()) else "broadcast"
+
+
+def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool = False) -> Progress:
+    members, count = coordinator.members.values(), coordinator.admit.count
+    live = [member for member in members if member.live]
+    to_do = ranges.union(*(member.unstarted for member in live), *([s for s, _ in m.running] for m in live))
+    items_done = count if done or coordinator.is_tiled else count - ranges.size(to_do) if live else 0
+    mapping_s = now - min((member.ready_at for member in members if member.ready_at), default=now)
+    return Progress(
+        phase="done" if done else phase(coordinator),
+        items_done=items_done,
+        items=count,
+        elapsed_s=now - tally.called_at,
+        remaining_s=mapping_s * (count - items_done) / items_done if items_done else None,
+        nodes=len(live),
+        nodes_lost=sum(member.suspected for member in members),
+        waiting_for=coordinator.waiting_for(),
+    )
+
+
+def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]) -> Report:
+    members, pieces = coordinator.members.values(), len(coordinator.holders)
+    reducing_at = coordinator.reducing_since or tally.ended_at
+    ready_at = min(median_low([member.ready_at for member in members if member.ready_at] or [reducing_at]), reducing_at)
+    marks = pairwise([tally.called_at, tally.admitted_at, ready_at, reducing_at, tally.ended_at])
+    if pieces <= 1:
+        reason = "one node held the whole result" if pieces else "the job ended before the map did"
+    else:
+        reason = coordinator.why_whole or "op is elementwise and the partials are arrays of one shape and type"
+    return Report(
+        items=coordinator.admit.count,
+        wall_s=tally.ended_at - tally.called_at,
+        phases_s={name: b - a for name, (a, b) in zip(PHASES, marks, strict=True)},
+        longest_item_s=max((member.status.work.longest_item_s for member in members if member.status), default=0.0),
+        model_bytes=sum(coordinator.admit.buffer_sizes),
+        result_bytes=tally.result_bytes,
+        driver_model_bytes_sent=tally.model_sent,
+        driver_item_bytes_sent=tally.items_sent,
+        driver_partial_bytes_received=tally.partials_received,
+        driver_bytes_relayed=tally.relayed,
+        reduction="none" if pieces <= 1 else "whole" if coordinator.why_whole else "striped",
+        reduction_reason=reason,
+        rounds=coordinator.rounds,
+        nodes=tuple(_node_report(coordinator, member, tally, processors[member.id]) for member in members),
+    )
+
+
+def _node_report(coordinator: Coordinator, member: Member, tally: Tally, processor: str) -> NodeReport:
+    traffic, work = (member.status.traffic, member.status.work) if member.status else (Traffic(), Work())
+    notes = {
+        member.sits_out: member.sits_out,
+        "it stopped or restarted": member.gone,
+        "it went silent": member.suspected,
+        "its link was slow": member.role == "slow",
+        "it was silent for a while": any(doing == "silent" for _, doing in member.timeline),
+        "it could not reach some other nodes": any(coordinator.members[node].live for node in member.cut_from),
+    }
+    return NodeReport(
+        address=member.address,
+        workers=member.slots,
+        processor=processor,
+        outcome="sat out" if member.sits_out else "lost" if member.suspected else "ok",
+        note=next((note for note, applies in notes.items() if applies), ""),
+        model_bytes_received=traffic.model_received,
+        model_bytes_sent=traffic.model_sent,
+        model_bytes_cached=traffic.model_cached,
+        partials=sum(node == member.id for node in coordinator.holders.values()),
+        partial_bytes_received=traffic.partials_received,
+        partial_bytes_sent=traffic.partials_sent,
+        items_mapped=work.items,
+        busy_s=work.busy_s,
+        worker_crashes=work.crashes,
+        peak_memory_bytes=work.peak_memory,
+        timeline=tuple(
+            Activity(doing, start - tally.called_at, stop - tally.called_at)
+            for (start, doing), (stop, _) in pairwise(member.timeline)
+            if doing
+        ),
+    )
+
+
+def empty_report() -> Report:
+    """For a job that needed no node."""
+    phases_s = dict.fromkeys(PHASES, 0.0)
+    return Report(0, 0.0, phases_s, 0.0, 0, 0, 0, 0, 0, 0, "none", "the job needed no node", 0, ())

@@ -1,0 +1,234 @@
+"""One job in the driver: feeds its coordinator, carries out the commands and serves the nodes' pulls."""
+
+import asyncio
+import contextlib
+import functools
+import queue
+import time
+from collections.abc import Callable
+from concurrent.futures import InvalidStateError
+from typing import Any
+
+from .._core.blocks import chunk_offsets
+from .._core.job.coordinator import TICK_S, Collect, Coordinator, Fail, Reraise, Send
+from .._core.messages import End, Names, NodeId, Status
+from .._machine import canonical, core_versions
+from .._report.model import Progress
+from .._usercode.failure import rebuild
+from .._usercode.pack import PackedJob
+from .._wire.channel import Channel
+from .._wire.pool import Cancelled, Pool, Scope, in_background
+from .._wire.protocol import Chunk, PullChunks, PullPage
+from .._wire.streams import send_value
+from . import reporting
+from .collector import Collector
+from .job import Job
+from .links import Link, Links
+
+DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
+PROGRESS_S = 0.1
+LAST_WORDS_S = 0.5
+STALE_S = 3.0
+
+
+def mismatches(link: Link, requirements: dict[str, str]) -> str:
+    ours = core_versions() | {canonical(name): version for name, version in requirements.items()}
+    theirs = link.facts.versions
+    return ", ".join(
+        f"{name} is {theirs.get(name, 'missing')} there and {version} here"
+        for name, version in ours.items()
+        if theirs.get(name) != version
+    )
+
+
+class Run:
+    """Lives on the session's event loop, but for `serve` and the collector's callbacks."""
+
+    def __init__(
+        self,
+        job: Job[Any],
+        packed: PackedJob,
+        blocks: list[memoryview],
+        coordinator: Coordinator,
+        tally: reporting.Tally,
+        updates: queue.SimpleQueue[Progress | None] | None,
+        links: Links,
+        pool: Pool,
+        *,
+        flush_output: Callable[[], None],
+        on_closed: Callable[["Run"], None],
+    ) -> None:
+        self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
+        self._packed: PackedJob | None = packed
+        self._blocks, self._requirements = blocks, packed.requirements
+        self._updates, self._links = updates, links
+        self._flush_output, self._on_closed = flush_output, on_closed
+        self._loop = asyncio.get_running_loop()
+        self._scope = Scope()
+        self._collector = Collector(self.id, pool, self._finish, self._collection_broke)
+        self._processors: dict[NodeId, str] = {}
+        self._timer = self._loop.call_later(0, self._decide)
+        self._last_update = ("", 0.0)
+        self._yet_to_end: set[NodeId] | None = None
+        tally.admitted_at = time.monotonic()
+        for link in links.by_node.values():
+            self.connected(link)
+
+    @property
+    def ended(self) -> bool:
+        return self._yet_to_end is not None
+
+    def connected(self, link: Link) -> None:
+        if not self.ended:
+            facts = link.facts
+            self._processors[facts.node] = facts.processor
+            self.coordinator.node_connected(
+                facts.node,
+                facts.address,
+                facts.workers,
+                facts.memory,
+                time.monotonic(),
+                silent=link.silent or not link.control,
+                unfit=mismatches(link, self._requirements),
+            )
+            self._decide_soon()
+
+    def disconnected(self, link: Link, *, gone: bool) -> None:
+        if not self.ended:
+            self.coordinator.node_disconnected(link.facts.node, time.monotonic(), gone=gone)
+            self._decide_soon()
+
+    def named(self, names: Names) -> None:
+        self.coordinator.named(names)
+        self._decide_soon()
+
+    def heard(self, node: NodeId, status: Status) -> None:
+        self.coordinator.heard(node, status, time.monotonic())
+        if self._yet_to_end is None:
+            self._decide_soon()
+        elif status.state == "ended":
+            self._yet_to_end.discard(node)
+            if not self._yet_to_end:
+                self.close()
+
+    def end(self) -> None:
+        """Free the cluster, then wait a moment for the nodes' last counts."""
+        if self.ended:
+            return
+        now = time.monotonic()
+        self.tally.ended_at = self.tally.ended_at or now
+        self.coordinator.end(self.tally.ended_at)
+        self._scope.cancel()
+        self._collector.close()
+        self._packed, self._blocks = None, []
+        members = self.coordinator.members.values()
+        self._yet_to_end = {member.id for member in members if member.live}
+        for member in members:
+            if link := self._links.by_node.get(member.id):
+                link.send(End(self.id))
+        if self._updates:
+            succeeded = self.job.done() and not self.job.cancelled() and not self.job.exception()
+            if succeeded:
+                self._updates.put(reporting.progress(self.coordinator, self.tally, now, done=True))
+            self._updates.put(None)
+        self._timer.cancel()
+        self._timer = self._loop.call_later(LAST_WORDS_S if self._yet_to_end else 0, self.close)
+
+    def close(self) -> None:
+        self.end()
+        self._timer.cancel()
+        self._on_closed(self)
+        self.tally.partials_received = self._collector.received_bytes
+        reporter = functools.partial(reporting.report, self.coordinator, self.tally, self._processors)
+        self.job._reporter.set_result(functools.cache(reporter))
+        del self.job  # which holds the result
+
+    def serve(self, channel: Channel, request: PullChunks | PullPage) -> None:
+        packed, blocks = self._packed, self._blocks
+        with self._scope.using(channel):
+            if isinstance(request, PullChunks):
+                for number, offset in request.chunks:
+                    body = blocks[number][offset : offset + chunk_offsets(len(blocks[number])).step]
+                    self.tally.model_sent += len(body)
+                    channel.send(Chunk(), body)
+            elif packed:
+                try:
+                    parts = packed.page(request.page)
+                except Exception as error:
+                    self.settle(functools.partial(_raise, error))
+                    raise Cancelled from None
+                send_value(channel, parts, request.offset, self._count_items)
+
+    def settle(self, outcome: Callable[[], Any]) -> None:
+        """Not on the loop, because this runs user code: `op`, unpickling and the future's callbacks."""
+        job = getattr(self, "job", None)
+        if job is None or job.done():
+            return
+        with contextlib.suppress(InvalidStateError):  # cancelled meanwhile
+            try:
+                try:
+                    result = outcome()
+                finally:
+                    self.tally.ended_at = time.monotonic()
+                    self._flush_output()
+            except BaseException as error:
+                job.set_exception(error)
+            else:
+                job.set_result(result)
+
+    def _count_items(self, nbytes: int) -> None:
+        self.tally.items_sent += nbytes
+
+    def _finish(self, root: memoryview) -> None:
+        packed, self._packed = self._packed, None  # so that a round that was planned meanwhile finishes nothing
+        if packed:
+            self.tally.result_bytes = len(root)
+            self.settle(lambda: packed.finish(root))
+
+    def _collection_broke(self, round_id: int) -> None:
+        with contextlib.suppress(RuntimeError):  # the cluster has been closed
+            self._loop.call_soon_threadsafe(self.coordinator.collection_broke, round_id, time.monotonic())
+
+    def _decide_soon(self) -> None:
+        due = self._loop.time() + DECIDE_S_PER_NODE * max(len(self.coordinator.members) - 20, 0)
+        if due < self._timer.when() and not self.ended:
+            self._timer.cancel()
+            self._timer = self._loop.call_at(due, self._decide)
+
+    def _decide(self) -> None:
+        now = time.monotonic()
+        self._timer = self._loop.call_later(TICK_S, self._decide)
+        self.coordinator.collected(*self._collector.prefix())
+        for command in self.coordinator.decide(now):
+            match command:
+                case Send(node, message):
+                    if link := self._links.by_node.get(node):
+                        link.send(message)
+                case Collect(part, form):
+                    self._collector.collect(part, form)
+                case Fail(error):
+                    in_background(self.settle, functools.partial(_raise, error))
+                case Reraise(exception, address):
+                    in_background(self.settle, functools.partial(_reraise, exception, address))
+        self._redial_the_silent(now)
+        if self._updates:
+            phase = reporting.phase(self.coordinator)
+            if phase != self._last_update[0] or now - self._last_update[1] >= PROGRESS_S:
+                self._last_update = (phase, now)
+                self._updates.put(reporting.progress(self.coordinator, self.tally, now))
+
+    def _redial_the_silent(self, now: float) -> None:
+        """After a partition, a new connection works long before TCP retries on the old one."""
+        for member in self.coordinator.members.values():
+            if member.suspected and (link := self._links.by_node.get(member.id)) and link.heard_at <= member.heard_at:
+                link.silent = True
+            if member.suspected and link and now - max(link.heard_at, member.heard_at) > STALE_S:
+                link.wants_redial.set()
+
+
+def _raise(error: BaseException) -> None:
+    raise error
+
+
+def _reraise(exception: bytes, address: str) -> None:
+    raise rebuild(exception, address)

@@ -1,0 +1,187 @@
+"""A driver's dealings with one cluster, on an event loop in a thread of its own."""
+
+import asyncio
+import contextlib
+import queue
+import threading
+from collections.abc import Callable
+from typing import Any
+
+from .._core.job.coordinator import ASSUMED_LINK_RATE
+from .._core.messages import JobId, Names, NodeId, Peer, Ping, Status
+from .._errors import JobError
+from .._report.output import OutputPrinter
+from .._wire.channel import Channel
+from .._wire.frames import BadFrame
+from .._wire.handshake import HANDSHAKE_S, Credentials, dial
+from .._wire.pool import Pool, Scope, dial_node, in_background
+from .._wire.protocol import (
+    AskOverview,
+    Dial,
+    Logged,
+    NodeSays,
+    Output,
+    Overview,
+    PullChunks,
+    PullPage,
+    Relay,
+    Request,
+)
+from .._wire.streams import answer_requests, new_buffer
+from .links import Link, Links
+from .run import Run
+
+PING_S = 1.0
+OVERVIEW_S = 2.0
+
+
+class Session:
+    def __init__(self, seeds: list[str], keys: Credentials) -> None:
+        self._keys = keys
+        self._loop = asyncio.get_running_loop()
+        self._loop.set_exception_handler(self._fail_on_bug)
+        self.runs: dict[JobId, Run] = {}
+        self.link_rate = ASSUMED_LINK_RATE
+        self.pool = Pool(self._connect)
+        self.links = Links(seeds, keys, self)
+        self._scope = Scope()
+        self._overviews: dict[NodeId, asyncio.Future[Overview]] = {}
+        self._printer = OutputPrinter()
+        self._printing: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._has_printed = False
+        in_background(self._print)
+        self._timer = self._loop.call_later(PING_S, self._ping)
+
+    def close(self) -> None:
+        self._timer.cancel()
+        for run in list(self.runs.values()):
+            run.close()
+        self.links.close()
+        self._scope.cancel()
+        self.pool.close()
+        self._printing.put(None)
+
+    def named(self, names: Names) -> None:
+        if run := self.runs.get(names.job):
+            run.named(names)
+
+    def end(self, job: JobId) -> None:
+        if run := self.runs.get(job):
+            run.end()
+
+    def run_closed(self, run: Run) -> None:
+        del self.runs[run.id]
+        self.link_rate = run.coordinator.link_rate
+
+    def flush_output(self) -> None:
+        """Wait until what workers have printed so far is out."""
+        if self._has_printed:
+            flushed = threading.Event()
+            self._printing.put(self._printer.flush)
+            self._printing.put(flushed.set)
+            flushed.wait(1)
+
+    async def overview(self) -> list[dict[str, Any]]:
+        links = list(self.links.by_node.values())
+        answers = [self._overviews.setdefault(link.facts.node, self._loop.create_future()) for link in links]
+        for link in links:
+            link.send(AskOverview())
+        if answers:
+            await asyncio.wait(answers, timeout=OVERVIEW_S)
+        rows = {address: {"error": str(error)} for address, error in self.links.errors.items()}
+        for link, answer in zip(links, answers, strict=True):
+            rows.pop(link.dialled, None)
+            rows[link.facts.address] = answer.result().facts if answer.done() else {"error": "it does not answer"}
+        return [{"address": address, **facts} for address, facts in sorted(rows.items())]
+
+    # From the links
+
+    def connected(self, link: Link) -> None:
+        link.send(self._alive())
+        for run in self.runs.values():
+            run.connected(link)
+
+    def disconnected(self, link: Link, *, gone: bool) -> None:
+        for run in self.runs.values():
+            run.disconnected(link, gone=gone)
+
+    def heard(self, link: Link, message: NodeSays) -> None:
+        node, address = link.facts.node, link.facts.address
+        match message:
+            case Status() if message.job in self.runs:
+                self.runs[message.job].heard(node, message)
+            case Dial():
+                in_background(self._serve, link.dialled)
+            case Output(stream, text):
+                self._has_printed = True
+                self._printing.put(lambda: self._printer.write(address, stream, text))
+            case Logged(record):
+                self._has_printed = True
+                self._printing.put(lambda: self._printer.log(address, record))
+            case Overview() if node in self._overviews:
+                self._overviews.pop(node).set_result(message)
+
+    def _alive(self) -> Ping:
+        return Ping([job for job, run in self.runs.items() if not run.ended])
+
+    def _ping(self) -> None:
+        self._timer = self._loop.call_later(PING_S, self._ping)
+        alive = self._alive()
+        for link in self.links.connected():
+            if link.control and not link.control.backed_up:
+                link.send(alive)
+        self.links.ask_for_members()
+        self.pool.sweep()
+
+    def _fail_on_bug(self, _: object, context: dict[str, Any]) -> None:
+        def fail() -> None:
+            raise JobError(f"an internal error in treefold's driver: {context['message']}") from context.get(
+                "exception"
+            )
+
+        for run in self.runs.values():
+            in_background(run.settle, fail)
+        self._loop.default_exception_handler(context)
+
+    # On other threads
+
+    def _print(self) -> None:
+        while action := self._printing.get():
+            with contextlib.suppress(OSError, ValueError):  # a closed stdout is no reason to fail a job
+                action()
+
+    def _connect(self, peer: Peer, timeout_s: float) -> Channel:
+        """The address that works for the driver need not be the one that the node gives its peers."""
+        link = self.links.by_node.get(peer.id)
+        return dial_node(Peer(peer.id, link.dialled) if link else peer, self._keys, timeout_s)
+
+    def _serve(self, address: str) -> None:
+        with contextlib.suppress(OSError):  # the node asks again
+            channel = Channel(dial(address, self._keys, "serve", HANDSHAKE_S, self.links.driver)[0])
+            with contextlib.closing(channel), self._scope.using(channel):
+                answer_requests(channel, self._answer)
+
+    def _answer(self, channel: Channel, request: Request) -> None:
+        if isinstance(request, Relay):
+            with contextlib.closing(self._connect(request.peer, HANDSHAKE_S)) as source:
+                jobs: list[JobId] = []
+                requests = in_background(self._pass_on, channel, source, jobs)
+                self._pass_on(source, channel, jobs)
+                requests.join()
+        elif isinstance(request, PullChunks | PullPage) and (run := self.runs.get(request.job)):
+            run.serve(channel, request)
+        else:
+            raise BadFrame("a request that this driver cannot answer")
+
+    def _pass_on(self, source: Channel, target: Channel, jobs: list[JobId]) -> None:
+        """`jobs` holds the job of the last request, which both directions count their bytes against."""
+        with contextlib.suppress(OSError):
+            while True:
+                message = source.receive()
+                jobs[:] = [message.job] if hasattr(message, "job") else jobs
+                body = source.read_body(new_buffer(source.body_bytes)) if source.body_bytes else None
+                if body and jobs and (run := self.runs.get(jobs[0])):
+                    run.tally.relayed += len(body)
+                target.send(message, body)
+        source.interrupt()
+        target.interrupt()

@@ -1,0 +1,36 @@
+"""The few C library calls that Python lacks, or makes without releasing the GIL."""
+
+import ctypes
+import signal
+
+import numpy as np
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_PR_SET_PDEATHSIG = 1
+_PUNCH_HOLE_KEEP_SIZE = 3
+_MADV_POPULATE_WRITE = 23
+_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
+
+
+def die_with_parent() -> None:
+    _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def punch_hole(fd: int, offset: int, nbytes: int) -> None:
+    """Give back a range of a file, whoever has it mapped."""
+    _libc.fallocate(fd, _PUNCH_HOLE_KEEP_SIZE, ctypes.c_int64(offset), ctypes.c_int64(nbytes))
+
+
+def prefault(view: memoryview) -> None:
+    """Ready a page-aligned mapping for writing in one call. It is only advice, so failure does no harm."""
+    _libc.madvise(ctypes.c_void_p(np.asarray(view).ctypes.data), ctypes.c_size_t(len(view)), _MADV_POPULATE_WRITE)
+
+
+def keep_freed_memory() -> None:
+    """Have malloc reuse large blocks. Otherwise the kernel clears fresh pages for every array that `fn` makes."""
+    _libc.mallopt(_M_MMAP_MAX, 0)
+    _libc.mallopt(_M_TRIM_THRESHOLD, 2**31 - 1)
+
+
+def return_freed_memory() -> None:
+    _libc.malloc_trim(0)

@@ -1,0 +1,46 @@
+"""What this process's software and processor are, so that a driver can compare them with a node's."""
+
+import functools
+import hashlib
+import importlib.metadata
+import os
+import platform
+import re
+import sys
+from pathlib import Path
+
+ALWAYS_COMPARED = ("python", "treefold", "numpy", "cloudpickle")
+
+
+def canonical(distribution: str) -> str:
+    return re.sub(r"[-_.]+", "-", distribution).lower()
+
+
+def python_version() -> str:
+    """Bytecode is the same within a minor version."""
+    return f"{platform.python_implementation()} {sys.version_info.major}.{sys.version_info.minor}"
+
+
+@functools.cache
+def core_versions() -> dict[str, str]:
+    return {"python": python_version()} | {name: importlib.metadata.version(name) for name in ALWAYS_COMPARED[1:]}
+
+
+def installed_versions() -> dict[str, str]:
+    return _scan(tuple(os.stat(folder).st_mtime_ns for folder in sys.path if os.path.isdir(folder))) | core_versions()
+
+
+@functools.lru_cache(maxsize=1)
+def _scan(_folder_times: tuple[int, ...]) -> dict[str, str]:
+    found = [distribution.metadata for distribution in importlib.metadata.distributions()]
+    return {canonical(entry["Name"]): entry["Version"] for entry in reversed(found) if "Name" in entry}
+
+
+def processor() -> str:
+    """Its name, and a digest of the instruction sets by which libraries choose their arithmetic."""
+    first_core = Path("/proc/cpuinfo").read_text().split("\n\n")[0]
+    facts = {name.strip(): value.strip() for name, _, value in (line.partition(":") for line in first_core.split("\n"))}
+    flags = (facts.get("flags") or facts.get("Features", "")).split()
+    vector = sorted(flag for flag in flags if flag.startswith(("sse", "avx", "fma", "amx", "f16c", "asimd", "sve")))
+    digest = hashlib.sha256(" ".join(vector).encode()).hexdigest()[:6]
+    return f"{facts.get('model name', platform.machine())} (instruction sets {digest})"

@@ -1,0 +1,69 @@
+"""One driver as a node sees it. It outlasts any one connection."""
+
+import asyncio
+import queue
+import time
+from concurrent.futures import Executor
+
+from .._core.messages import DRIVER, DriverId, Message, Peer
+from .._wire.channel import Channel
+from .._wire.control import Control
+from .._wire.handshake import Credentials
+from .._wire.pool import Pool, dial_node
+from .._wire.protocol import Dial, Logged, Output, Relay
+from .arena import Storage
+
+OUTPUT_RATE = 256 << 10  # bytes a second
+OUTPUT_BURST = 1 << 20
+
+
+class Client:
+    def __init__(self, driver: DriverId, owner: str, keys: Credentials, chores: Executor) -> None:
+        self.id, self.owner, self._keys = driver, owner, keys
+        self.control: Control | None = None
+        self.storage = Storage(2, chores, pooled=True)
+        self.pool = Pool(self._connect)
+        self._loop = asyncio.get_running_loop()
+        self._dialled: queue.SimpleQueue[Channel] = queue.SimpleQueue()
+        self._output_paid_at = 0.0
+        self._dropping = False
+
+    def send(self, message: Message) -> None:
+        """Nothing that a node says is lost for good if it is dropped."""
+        if self.control and not self.control.backed_up:
+            self.control.send(message)
+
+    def forward(self, message: Output | Logged) -> None:
+        now = time.monotonic()
+        was_dropping = self._dropping
+        self._dropping = self._output_paid_at - now > OUTPUT_BURST / OUTPUT_RATE / (2 if was_dropping else 1)
+        if not self._dropping:
+            nbytes = len(message.text if isinstance(message, Output) else message.record)
+            self._output_paid_at = max(self._output_paid_at, now) + nbytes / OUTPUT_RATE
+            self.send(message)
+        elif not was_dropping:
+            self.send(Output(2, "treefold: workers are printing too fast, so some of their output is dropped\n"))
+
+    def offer(self, channel: Channel) -> None:
+        self._dialled.put(channel)
+
+    def close(self) -> None:
+        if self.control:
+            self.control.abort()
+        self.pool.close()
+        self.storage.memory.close()
+        while not self._dialled.empty():
+            self._dialled.get().close()
+
+    def _connect(self, peer: Peer, timeout_s: float) -> Channel:
+        if peer.id != DRIVER and not peer.via_driver:
+            return dial_node(peer, self._keys, timeout_s)
+        if self._dialled.empty():
+            self._loop.call_soon_threadsafe(self.send, Dial())
+        try:
+            channel = self._dialled.get(timeout=timeout_s)
+        except queue.Empty:
+            raise TimeoutError("the driver did not dial") from None
+        if peer.via_driver:
+            channel.send(Relay(Peer(peer.id, peer.address)))
+        return channel

@@ -1,0 +1,246 @@
+"""`treefold node`: accepts connections and hands each to the part that it is for."""
+
+import asyncio
+import contextlib
+import ipaddress
+import logging
+import os
+import resource
+import secrets
+import signal
+import socket
+import threading
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from .._machine import installed_versions, processor
+from .._wire.addresses import join_address, split_address
+from .._wire.channel import Channel
+from .._wire.control import Control
+from .._wire.frames import BadFrame
+from .._wire.handshake import Connection, answer, credentials
+from .._wire.pool import in_background
+from .._wire.protocol import (
+    AskMembers,
+    AskOverview,
+    DriverSays,
+    Hello,
+    Overview,
+    PullChunks,
+    PullPiece,
+    PullStripes,
+    Register,
+    Request,
+    Welcome,
+)
+from .._wire.streams import answer_requests
+from .client import Client
+from .membership import Membership
+from .runtime import Runtime
+
+MOST_STRANGERS = 1024
+"""Connections that have yet to prove the key. Beyond this, the oldest is dropped."""
+_DECODER: msgspec.msgpack.Decoder[DriverSays] = msgspec.msgpack.Decoder(DriverSays)
+_log = logging.getLogger("treefold.node")
+
+
+def run_node(
+    *,
+    key: str,
+    listen: str,
+    join: list[str],
+    workers: int,
+    memory: int,
+    advertise: str | None,
+    on_ready: Callable[[str], None],
+    stop_fd: int | None,
+) -> None:
+    """Serve until SIGTERM or SIGINT, or until `stop_fd` reaches its end."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    seeds = [join_address(*split_address(seed)) for seed in join]
+    host, port = split_address(listen)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    with socket.create_server((host, port), family=family, backlog=4096) as listener:
+        asyncio.run(_serve(listener, key, seeds, workers, memory, advertise, on_ready, stop_fd))
+
+
+async def _serve(
+    listener: socket.socket,
+    key: str,
+    seeds: list[str],
+    workers: int,
+    memory: int,
+    advertise: str | None,
+    on_ready: Callable[[str], None],
+    stop_fd: int | None,
+) -> None:
+    loop = asyncio.get_running_loop()
+    stopped = asyncio.Event()
+    bugs: list[BaseException] = []
+
+    def stop_on_bug(_: object, context: dict[str, Any]) -> None:
+        # Jobs survive a node that stops, but not one that carries on in a wrong state.
+        bugs.append(context.get("exception") or RuntimeError(context["message"]))
+        stopped.set()
+
+    def stop_at_end(fd: int) -> None:
+        if not os.read(fd, 4096):
+            stopped.set()
+
+    loop.set_exception_handler(stop_on_bug)
+    threading.excepthook = lambda hook: loop.call_soon_threadsafe(stop_on_bug, None, {"exception": hook.exc_value})
+    for number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(number, stopped.set)
+    if stop_fd is not None:
+        loop.add_reader(stop_fd, stop_at_end, stop_fd)
+    with contextlib.closing(_Node(listener, key, workers, memory)) as node:
+        on_ready(node.announce(seeds, advertise))
+        await stopped.wait()
+    if bugs:
+        raise bugs[0]
+
+
+class _Node:
+    def __init__(self, listener: socket.socket, key: str, workers: int, memory: int) -> None:
+        self._listener, self._workers, self._memory = listener, workers, memory
+        self._keys = credentials(key)
+        self._runtime = Runtime(workers, memory)
+        self._id, self._processor = secrets.token_hex(8), processor()
+        self._loop = asyncio.get_running_loop()
+        self._membership = Membership(self._keys)
+        self._strangers: dict[socket.socket, None] = {}
+        self._port: int = listener.getsockname()[1]
+        installed_versions()  # so that the first driver need not wait for the scan
+
+    def announce(self, seeds: list[str], advertise: str | None) -> str:
+        host = self._listener.getsockname()[0]
+        if advertise:
+            self._membership.address = join_address(*split_address(advertise, self._port))
+        elif not ipaddress.ip_address(host).is_unspecified:
+            self._membership.address = join_address(host, self._port)
+        for seed in seeds:
+            with contextlib.suppress(OSError), socket.socket(self._listener.family, socket.SOCK_DGRAM) as probe:
+                probe.connect(split_address(seed))  # sends nothing, but finds the route
+                self._reached_at(probe.getsockname()[0])
+        if seeds and not self._membership.address:
+            self._membership.address = join_address(socket.gethostname(), self._port)
+        for seed in seeds:
+            self._membership.join(seed)
+        self._listener.setblocking(False)
+        self._loop.add_reader(self._listener, self._accept)
+        return self._membership.address or join_address(socket.gethostname(), self._port)
+
+    def close(self) -> None:
+        """Drivers are refused first, so that they give this node's work to others at once."""
+        self._loop.remove_reader(self._listener)
+        self._listener.close()
+        for client in self._runtime.clients.values():
+            client.close()
+        self._membership.close()
+        self._runtime.close()
+
+    def _reached_at(self, host: str) -> str:
+        """A node that listens on every interface goes by the first outside address that proves to work."""
+        if not self._membership.address and not ipaddress.ip_address(host).is_loopback:
+            self._membership.address = join_address(host, self._port)
+        return self._membership.address or join_address(host, self._port)
+
+    def _accept(self) -> None:
+        with contextlib.suppress(OSError):  # it gave up, or there are no descriptors left for now
+            plain, _ = self._listener.accept()
+            if len(self._strangers) >= MOST_STRANGERS:
+                self._dismiss(next(iter(self._strangers)), cut_off=True)
+            handle = plain.dup()  # TLS takes the original over
+            self._strangers[handle] = None
+            in_background(self._greet, plain, handle)
+
+    def _dismiss(self, handle: socket.socket, *, cut_off: bool = False) -> None:
+        self._strangers.pop(handle, None)
+        with handle, contextlib.suppress(OSError):
+            if cut_off:
+                handle.shutdown(socket.SHUT_RDWR)
+
+    def _greet(self, plain: socket.socket, handle: socket.socket) -> None:
+        host = plain.getsockname()[0]
+
+        def welcome(hello: Hello, secret: bytes) -> Welcome:
+            versions = installed_versions() if hello.role == "control" else {}
+            facts = (self._reached_at(host), self._workers, self._memory, self._processor, versions)
+            return Welcome(secret, self._id, *facts)
+
+        try:
+            connection, hello = answer(plain, self._keys, welcome)
+        except OSError as error:
+            _log.info("refused a connection: %s", error)
+            return
+        finally:
+            self._loop.call_soon_threadsafe(self._dismiss, handle)
+        if hello.role == "control":
+            asyncio.run_coroutine_threadsafe(self._take_control(connection, hello), self._loop)
+        elif hello.role == "pull":
+            answer_requests(Channel(connection), self._answer)
+        elif client := self._runtime.clients.get(hello.driver):
+            client.offer(Channel(connection))
+        else:
+            connection.socket.close()
+
+    def _answer(self, channel: Channel, request: Request) -> None:
+        if isinstance(request, Register):
+            channel.send(self._membership.register(request))
+        elif isinstance(request, PullChunks | PullPiece | PullStripes):
+            self._runtime.serve(channel, request)
+        else:
+            raise BadFrame(f"{type(request).__name__} is a request for a driver")
+
+    async def _take_control(self, connection: Connection, hello: Hello) -> None:
+        runtime, driver = self._runtime, hello.driver
+
+        def opened() -> None:
+            if driver not in runtime.clients:
+                runtime.clients[driver] = Client(driver, hello.owner, self._keys, runtime.chores)
+            earlier, runtime.clients[driver].control = runtime.clients[driver].control, control
+            if earlier:
+                earlier.abort()
+            runtime.scheduler.driver_connected(driver, self._loop.time())
+
+        def heard(message: DriverSays) -> None:
+            if isinstance(message, AskMembers):
+                control.send(self._membership.everyone(message.known))
+            elif isinstance(message, AskOverview):
+                control.send(Overview(self._overview()))
+            elif driver in runtime.clients:
+                runtime.heard(driver, message)
+
+        def closed(by_driver: bool) -> None:
+            if (client := runtime.clients.get(driver)) and client.control is control:
+                client.control = None
+                if by_driver:
+                    runtime.scheduler.driver_closed(driver, self._loop.time())
+
+        control = Control(connection, _DECODER, on_open=opened, on_message=heard, on_close=closed)
+        await control.start()
+
+    def _overview(self) -> dict[str, Any]:
+        scheduler = self._runtime.scheduler
+        jobs = [
+            {
+                "id": job,
+                "owner": self._runtime.clients[tenant.driver].owner,
+                "items": tenant.admit.count,
+                "items_done": tenant.folding.work.items,
+                "running": len(scheduler.crew.working_for(tenant)),
+                "state": tenant.state,
+            }
+            for job, tenant in scheduler.tenants.items()
+        ]
+        return {
+            "workers": self._workers,
+            "memory_bytes": self._memory,
+            "memory_used_bytes": scheduler.room.used_bytes(),
+            "cache_bytes": scheduler.ledger.cached_bytes,
+            "processor": self._processor,
+            "jobs": jobs,
+        }

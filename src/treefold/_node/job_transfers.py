@@ -1,0 +1,173 @@
+"""Everything that moves over the network for one job on one node. Transfers run on threads of their own."""
+
+import threading
+from collections import Counter
+from collections.abc import Callable
+from typing import Protocol, TypeVar
+
+from .._core.blocks import all_block_sizes
+from .._core.job.coordinator import MOST_PATIENCE_S
+from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
+from .._core.node.commands import FetchPage, FetchPiece, ValueId
+from .._core.tree import Span
+from .._wire.channel import Channel
+from .._wire.frames import BadFrame
+from .._wire.pool import Cancelled, Scope, in_background
+from .._wire.protocol import Later, PullChunks, PullPage, PullPiece, PullStripes
+from .._wire.streams import KEEPALIVE_S, pull_value, send_value
+from .arena import Segment
+from .block_store import BlockStore
+from .broadcast import Broadcast
+from .client import Client
+from .striped_round import StripedRound
+
+MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
+Found = TypeVar("Found")
+
+
+class Events(Protocol):
+    """These may be called from any thread."""
+
+    free_bytes: int
+
+    def inputs_ready(self, job: JobId) -> None: ...
+    def fetched(self, job: JobId, value: ValueId, segment: Segment, on_disk: bool) -> None: ...
+    def transfer_broke(self, job: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None: ...
+    def job_failed(self, job: JobId, failure: Failure) -> None: ...
+
+
+class JobTransfers:
+    def __init__(
+        self,
+        admit: Admit,
+        client: Client,
+        traffic: Traffic,
+        store: BlockStore,
+        values: dict[ValueId, Segment],
+        events: Events,
+    ) -> None:
+        self.admit, self.client, self._traffic, self._values, self._events = admit, client, traffic, values, events
+        job = self._job = admit.job
+        self._scope, self._round_scope = Scope(), Scope()
+        self._changed = threading.Condition()
+        self._pieces: dict[Span, ValueId] = {}
+        self._striped: StripedRound | None = None
+        self._damage: Counter[NodeId] = Counter()
+        changed = Failure("changed", "an input kept arriving with other bytes than it had when the call began")
+        self.broadcast = Broadcast(
+            job,
+            len(all_block_sizes(admit.buffer_sizes)),
+            store,
+            client.pool,
+            self._scope,
+            traffic,
+            on_ready=lambda: events.inputs_ready(job),
+            on_changed=lambda: events.job_failed(job, changed),
+            on_unreachable=lambda peer: events.transfer_broke(job, peer.id, 0, True),
+        )
+
+    def publish(self, span: Span, value: ValueId) -> None:
+        with self._changed:
+            self._pieces[span] = value
+            self._changed.notify_all()
+
+    def set_round(self, plan: Round | None) -> None:
+        self._round_scope.cancel()
+        self._round_scope, striped = Scope(), None
+        # A node that has had to start the job afresh lacks its pieces, and the driver is about to learn that.
+        if plan and plan.chunk_bytes and all(span in self._pieces for span in plan.pieces):
+            pieces = {span: self._values[self._pieces[span]].view for span in plan.pieces}
+            striped = StripedRound(
+                self._job,
+                plan,
+                pieces,
+                self.client.pool,
+                self._round_scope,
+                self._traffic,
+                lambda peer, error: self._flow_broke(plan.id, peer, error),
+            )
+        with self._changed:
+            self._striped = striped
+            self._changed.notify_all()
+
+    def fetch_page(self, command: FetchPage) -> None:
+        in_background(self._fetch_page, command)
+
+    def fetch_piece(self, command: FetchPiece) -> None:
+        in_background(self._fetch_piece, command, self._round_scope)
+
+    def serve(self, channel: Channel, request: PullChunks | PullPiece | PullStripes) -> None:
+        with self._scope.using(channel):
+            if isinstance(request, PullChunks):
+                self.broadcast.serve(channel, request)
+            elif isinstance(request, PullPiece):
+                piece = self._await(lambda: self._values.get(self._pieces.get(request.span, 0)), channel)
+                send_value(channel, [piece.view], request.offset, self._count_sent)
+            else:
+                self._await(lambda: self._round(request.round), channel).serve(channel, request)
+
+    def close(self) -> None:
+        self._scope.cancel()
+        self.set_round(None)
+        self.broadcast.close()
+
+    def _round(self, round_id: int) -> StripedRound | None:
+        if self._striped and self._striped.plan.id > round_id:
+            raise Cancelled
+        return self._striped if self._striped and self._striped.plan.id == round_id else None
+
+    def _await(self, find: Callable[[], Found | None], channel: Channel) -> Found:
+        while True:
+            with self._changed:
+                if found := self._changed.wait_for(find, KEEPALIVE_S):
+                    return found
+            channel.send(Later())
+
+    def _count_sent(self, nbytes: int) -> None:
+        self._traffic.partials_sent += nbytes
+
+    def _fetch_page(self, command: FetchPage) -> None:
+        while not self._scope.cancelled.is_set():
+            try:
+                request = PullPage(self._job, command.page)
+                self._fetch(command.value, Peer(DRIVER), request, MOST_PATIENCE_S / 4, self._scope)
+                return
+            except OSError:
+                self._scope.cancelled.wait(0.1)
+
+    def _fetch_piece(self, command: FetchPiece, scope: Scope) -> None:
+        try:
+            request = PullPiece(self._job, command.span)
+            nbytes = self._fetch(command.value, command.source, request, command.round.patience_s, scope)
+            self._traffic.partials_received += nbytes
+        except OSError as error:
+            if not scope.cancelled.is_set():
+                self._flow_broke(command.round.id, command.source, error)
+
+    def _fetch(
+        self, value: ValueId, source: Peer, request: PullPage | PullPiece, patience_s: float, scope: Scope
+    ) -> int:
+        placed: list[tuple[Segment, bool]] = []
+
+        def allocate(nbytes: int) -> memoryview:
+            reserved = self.admit.page_bytes if isinstance(request, PullPage) else 0
+            on_disk = nbytes - reserved > max(self._events.free_bytes, 0)
+            try:
+                placed.append((self.client.storage.allocate_value(nbytes, on_disk), on_disk))
+            except OSError as error:
+                self._events.job_failed(self._job, no_disk(error))
+                raise
+            return placed[0][0].view
+
+        nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate))
+        self._events.fetched(self._job, value, *placed[0])
+        return nbytes
+
+    def _flow_broke(self, round_id: int, peer: Peer, error: OSError) -> None:
+        self._damage[peer.id] += isinstance(error, BadFrame)
+        passing = isinstance(error, BadFrame | ConnectionResetError | BrokenPipeError)
+        self._events.transfer_broke(self._job, peer.id, round_id, not passing or self._damage[peer.id] >= MOST_DAMAGE)
+
+
+def no_disk(error: OSError) -> Failure:
+    return Failure("memory", f"its memory is full, and so is the folder for temporary files ($TMPDIR): {error}")

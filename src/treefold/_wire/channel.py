@@ -1,0 +1,72 @@
+"""A connection for bulk data, used by one thread at a time in each direction."""
+
+import contextlib
+import socket
+import struct
+
+import msgspec
+
+from .._core.messages import Message
+from .frames import HEADER_BYTES, TAG_BYTES, BadFrame, read_header
+from .handshake import Connection
+from .protocol import Reply, Request
+
+UNSENT_BYTES = 64 << 10  # with more queued in the kernel, a sender could not keep its flows in step
+_DECODER: msgspec.msgpack.Decoder[Request | Reply] = msgspec.msgpack.Decoder(Request | Reply)
+
+
+class Channel:
+    def __init__(self, connection: Connection) -> None:
+        self._socket, self._sending, self._receiving = connection.socket, connection.sending, connection.receiving
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+        self._header = bytearray(HEADER_BYTES)
+        self._body = memoryview(b"")
+
+    def set_patience(self, seconds: float) -> None:
+        """How long `receive` bears complete silence. A kernel timeout lets one call wait for a whole chunk."""
+        timeval = struct.pack("ll", *divmod(int(seconds * 1e6), 1_000_000))
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeval)
+
+    def send(self, message: Message, body: memoryview | None = None) -> None:
+        self._socket.sendall(self._sending.seal(msgspec.msgpack.encode(message), body), socket.MSG_NOSIGNAL)
+
+    def receive(self) -> Request | Reply:
+        """The next message. If `body_bytes` is then not 0, `read_body` has to be called."""
+        self._fill(memoryview(self._header))
+        header = bytes(self._header)
+        message_bytes, body_bytes = read_header(header)
+        sealed = self._receiving.scratch(message_bytes + body_bytes)
+        self._fill(sealed)
+        self._body = sealed[message_bytes:]
+        try:
+            return _DECODER.decode(self._receiving.open(header, sealed[:message_bytes]))
+        except msgspec.DecodeError as error:
+            raise BadFrame(f"an unknown message: {error}") from None
+
+    @property
+    def body_bytes(self) -> int:
+        return max(len(self._body) - TAG_BYTES, 0)
+
+    def read_body(self, out: memoryview) -> memoryview:
+        if len(out) != self.body_bytes:
+            raise BadFrame(f"a chunk of {self.body_bytes} bytes came where {len(out)} were due")
+        self._receiving.open_into(bytes(self._header), self._body, out)
+        return out
+
+    def interrupt(self) -> None:
+        """Make the thread that is using it fail. That thread closes it."""
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def _fill(self, buffer: memoryview) -> None:
+        while buffer:
+            try:
+                got = self._socket.recv_into(buffer, 0, socket.MSG_WAITALL)
+            except BlockingIOError:
+                raise TimeoutError("the peer is silent") from None
+            if not got:
+                raise ConnectionResetError("the peer closed the connection")
+            buffer = buffer[got:]

@@ -1,0 +1,102 @@
+"""Sealed frames, with no socket in sight.
+
+A frame is a header (two lengths and their CRC), a sealed message and, if the second length is not 0, a sealed body.
+Each is AES-GCM under a key of this connection and direction, with a counter as nonce and the header as associated data.
+"""
+
+import struct
+import zlib
+from collections.abc import Iterator
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+_LENGTHS = struct.Struct("!II")
+HEADER_BYTES = _LENGTHS.size + 4
+TAG_BYTES = 16
+MOST_MESSAGE_BYTES = 16 << 20
+MOST_BODY_BYTES = 4 << 20
+
+
+class BadFrame(ConnectionError):
+    """The peer sent something that is not a frame of ours, or it was damaged on the way."""
+
+
+def _header(message_bytes: int, body_bytes: int) -> bytes:
+    # Without the CRC, a damaged length would be noticed only once that many bytes had come.
+    lengths = _LENGTHS.pack(message_bytes, body_bytes)
+    return lengths + zlib.crc32(lengths).to_bytes(4)
+
+
+def read_header(header: bytes) -> tuple[int, int]:
+    """The sealed sizes of the message and of the body."""
+    message_bytes, body_bytes = _LENGTHS.unpack_from(header)
+    if header != _header(message_bytes, body_bytes):
+        raise BadFrame("a frame's header is damaged")
+    if message_bytes > MOST_MESSAGE_BYTES or body_bytes > MOST_BODY_BYTES:
+        raise BadFrame(f"a frame of {message_bytes} + {body_bytes} bytes is over the limit")
+    return message_bytes + TAG_BYTES, body_bytes and body_bytes + TAG_BYTES
+
+
+class Cipher:
+    """One direction of one connection."""
+
+    def __init__(self, key: bytes) -> None:
+        self._aes = AESGCM(key)
+        self._uses = 0
+        self._buffer = memoryview(bytearray())
+
+    def seal(self, message: bytes, body: memoryview | None = None) -> bytes | memoryview:
+        """The frame. One with a body is valid until the next call."""
+        header = _header(len(message), len(body) if body else 0)
+        start = header + self._aes.encrypt(self._nonce(), message, header)
+        if not body:
+            return start
+        frame = self.scratch(len(start) + len(body) + TAG_BYTES)
+        frame[: len(start)] = start
+        self._aes.encrypt_into(self._nonce(), body, header, frame[len(start) :])
+        return frame
+
+    def open(self, header: bytes, sealed: memoryview | bytes) -> bytes:
+        try:
+            return self._aes.decrypt(self._nonce(), sealed, header)
+        except InvalidTag:
+            raise BadFrame("a message is damaged") from None
+
+    def open_into(self, header: bytes, sealed: memoryview, out: memoryview) -> None:
+        """Leaves zeros in `out` if the body is damaged."""
+        try:
+            self._aes.decrypt_into(self._nonce(), sealed, header, out)
+        except InvalidTag:
+            out[:] = bytes(len(out))
+            raise BadFrame("a chunk is damaged") from None
+
+    def scratch(self, nbytes: int) -> memoryview:
+        if len(self._buffer) < nbytes:
+            self._buffer = memoryview(bytearray(nbytes + 256))
+        return self._buffer[:nbytes]
+
+    def _nonce(self) -> bytes:
+        self._uses += 1
+        return self._uses.to_bytes(12)
+
+
+class MessageReader:
+    """Takes a stream of frames that have no bodies, in any pieces."""
+
+    def __init__(self, cipher: Cipher) -> None:
+        self._cipher = cipher
+        self._pending = bytearray()
+
+    def feed(self, data: bytes) -> Iterator[bytes]:
+        self._pending += data
+        while len(self._pending) >= HEADER_BYTES:
+            header = bytes(self._pending[:HEADER_BYTES])
+            message_bytes, body_bytes = read_header(header)
+            if body_bytes:
+                raise BadFrame("a control message has a body")
+            if len(self._pending) < (end := HEADER_BYTES + message_bytes):
+                return
+            sealed = bytes(self._pending[HEADER_BYTES:end])
+            del self._pending[:end]
+            yield self._cipher.open(header, sealed)

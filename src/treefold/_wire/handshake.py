@@ -1,0 +1,136 @@
+"""Both ends prove the cluster key in mutual TLS 1.3, and agree inside it on the keys for the frames that follow."""
+
+import datetime
+import functools
+import hashlib
+import os
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal, TypeVar
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .._errors import AuthenticationFailed
+from .addresses import split_address
+from .frames import MOST_MESSAGE_BYTES, BadFrame, Cipher
+from .protocol import VERSION, Hello, Welcome
+
+LEAST_KEY_LENGTH = 32
+HANDSHAKE_S = 10.0
+_PREFIX = struct.Struct("!II")
+Greeting = TypeVar("Greeting", Hello, Welcome)
+
+
+class OtherVersion(ConnectionError):
+    """The peer holds the key but speaks another version of the protocol."""
+
+
+@dataclass(frozen=True)
+class Credentials:
+    client: ssl.SSLContext
+    server: ssl.SSLContext
+
+
+@dataclass(frozen=True)
+class Connection:
+    socket: socket.socket
+    sending: Cipher
+    receiving: Cipher
+
+
+@functools.lru_cache(maxsize=8)
+def credentials(key: str) -> Credentials:
+    """Everyone who holds the key derives the same certificate, and trusts no other."""
+    if len(key) < LEAST_KEY_LENGTH:
+        raise AuthenticationFailed(f"the cluster key has {len(key)} characters and needs {LEAST_KEY_LENGTH} or more")
+    private = Ed25519PrivateKey.from_private_bytes(
+        hashlib.scrypt(key.encode(), salt=b"treefold cluster key", n=1 << 14, r=8, p=1, dklen=32)
+    )
+    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "treefold")])
+    forever = datetime.datetime(1970, 1, 1), datetime.datetime(9999, 1, 1)
+    certificate = x509.CertificateBuilder(name, name, private.public_key(), 1, *forever).sign(private, None)
+    pem = serialization.Encoding.PEM
+    public_pem = certificate.public_bytes(pem)
+    contexts = Credentials(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+    with open(os.memfd_create("treefold-key"), "wb", buffering=0) as file:  # ssl reads keys only from files
+        file.write(
+            public_pem + private.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+        )
+        for context in (contexts.client, contexts.server):
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            context.check_hostname = False
+            context.verify_mode = ssl.CERT_REQUIRED
+            context.load_verify_locations(cadata=public_pem.decode())
+            context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+    contexts.server.num_tickets = 0
+    return contexts
+
+
+def dial(
+    address: str,
+    keys: Credentials,
+    role: Literal["control", "pull", "serve"],
+    timeout_s: float,
+    driver: str = "",
+    owner: str = "",
+) -> tuple[Connection, Welcome]:
+    hello = Hello(os.urandom(32), role, driver, owner)
+    with (
+        socket.create_connection(split_address(address), timeout_s) as plain,
+        keys.client.wrap_socket(_tune(plain)) as tls,
+    ):
+        _send(tls, hello)
+        welcome = _receive(tls, Welcome)
+        return _leave_tls(tls, hello.secret, welcome.secret), welcome
+
+
+def answer(
+    plain: socket.socket, keys: Credentials, greet: Callable[[Hello, bytes], Welcome]
+) -> tuple[Connection, Hello]:
+    plain.settimeout(HANDSHAKE_S)
+    with plain, keys.server.wrap_socket(_tune(plain), server_side=True) as tls:
+        try:
+            hello = _receive(tls, Hello)
+        except OtherVersion:
+            tls.sendall(_PREFIX.pack(VERSION, 0))
+            raise
+        welcome = greet(hello, os.urandom(32))
+        _send(tls, welcome)
+        return _leave_tls(tls, welcome.secret, hello.secret), hello
+
+
+def _tune(plain: socket.socket) -> socket.socket:
+    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    plain.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    return plain
+
+
+def _send(tls: ssl.SSLSocket, greeting: Hello | Welcome) -> None:
+    data = msgspec.msgpack.encode(greeting)
+    tls.sendall(_PREFIX.pack(VERSION, len(data)) + data)
+
+
+def _receive(tls: ssl.SSLSocket, kind: type[Greeting]) -> Greeting:
+    with tls.makefile("rb") as stream:
+        try:
+            version, nbytes = _PREFIX.unpack(stream.read(_PREFIX.size))
+            if version != VERSION:
+                raise OtherVersion(f"it speaks version {version} of treefold's protocol, and this is version {VERSION}")
+            greeting = msgspec.msgpack.decode(stream.read(min(nbytes, MOST_MESSAGE_BYTES)), type=kind)
+        except (struct.error, msgspec.DecodeError) as error:
+            raise BadFrame(f"a bad greeting: {error}") from None
+    if len(greeting.secret) != 32:
+        raise BadFrame("a bad greeting: its key has the wrong length")
+    return greeting
+
+
+def _leave_tls(tls: ssl.SSLSocket, own_secret: bytes, other_secret: bytes) -> Connection:
+    plain = socket.socket(fileno=tls.unwrap().detach())
+    plain.setblocking(True)
+    return Connection(plain, Cipher(own_secret), Cipher(other_secret))

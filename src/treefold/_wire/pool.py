@@ -1,0 +1,107 @@
+"""Keeps bulk connections for reuse, and breaks off the transfers of whatever has been cancelled."""
+
+import contextlib
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+
+from .._core.messages import Peer
+from .channel import Channel
+from .handshake import Credentials, dial
+
+IDLE_S = 120.0
+
+
+class Cancelled(ConnectionError):
+    pass
+
+
+def in_background(function: Callable[..., object], *args: object) -> threading.Thread:
+    thread = threading.Thread(target=function, args=args, daemon=True, name=f"treefold-{function.__name__}")
+    thread.start()
+    return thread
+
+
+class Scope:
+    """Transfers that end together."""
+
+    def __init__(self) -> None:
+        self.cancelled = threading.Event()
+        self._lock = threading.Lock()
+        self._channels: set[Channel] = set()
+
+    def check(self) -> None:
+        if self.cancelled.is_set():
+            raise Cancelled
+
+    @contextlib.contextmanager
+    def using(self, channel: Channel) -> Iterator[None]:
+        with self._lock:
+            self.check()
+            self._channels.add(channel)
+        try:
+            yield
+        finally:
+            with self._lock:
+                interrupted = channel not in self._channels
+                self._channels.discard(channel)
+        if interrupted:
+            raise Cancelled
+
+    def cancel(self) -> None:
+        with self._lock:
+            self.cancelled.set()
+            while self._channels:
+                self._channels.pop().interrupt()
+
+
+def dial_node(peer: Peer, keys: Credentials, timeout_s: float) -> Channel:
+    connection, welcome = dial(peer.address, keys, "pull", timeout_s)
+    if peer.id and welcome.node != peer.id:
+        connection.socket.close()
+        raise ConnectionRefusedError(f"another node now answers at {peer.address}")
+    return Channel(connection)
+
+
+class Pool:
+    def __init__(self, connect: Callable[[Peer, float], Channel]) -> None:
+        self._connect = connect
+        self._lock = threading.Lock()
+        self._idle: dict[Peer, list[tuple[Channel, float]]] = defaultdict(list)
+        self._closed = False
+
+    @contextlib.contextmanager
+    def channel(self, peer: Peer, patience_s: float, scope: Scope) -> Iterator[Channel]:
+        """The block has to read all that it asked for, or raise."""
+        with self._lock:
+            channel = self._idle[peer].pop()[0] if self._idle.get(peer) else None
+        channel = channel or self._connect(peer, patience_s)
+        try:
+            channel.set_patience(patience_s)
+            with scope.using(channel):
+                yield channel
+        except BaseException as error:
+            channel.close()
+            if not scope.cancelled.is_set() and isinstance(error, OSError):
+                self._drop(lambda other, _: other == peer)  # whatever broke it may have broken them
+            raise
+        with self._lock:
+            self._idle[peer].append((channel, time.monotonic()))
+        if self._closed:
+            self.close()
+
+    def sweep(self) -> None:
+        self._drop(lambda _, since: time.monotonic() - since > IDLE_S)
+
+    def close(self) -> None:
+        self._closed = True
+        self._drop(lambda _, __: True)
+
+    def _drop(self, chosen: Callable[[Peer, float], bool]) -> None:
+        with self._lock:
+            for peer, idle in list(self._idle.items()):
+                while idle and chosen(peer, idle[0][1]):
+                    idle.pop(0)[0].close()
+                if not idle:
+                    del self._idle[peer]

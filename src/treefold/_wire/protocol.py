@@ -1,0 +1,130 @@
+"""The messages that the decisions never see: greetings, membership, and requests for bulk data."""
+
+from typing import Any, Literal
+
+from msgspec import field
+
+from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
+from .._core.tree import Span
+
+VERSION = 1
+
+
+class Hello(Message):
+    """From the end that dialled. A driver dials to "serve" a node's pulls, so it never has to listen."""
+
+    secret: bytes
+    role: Literal["control", "pull", "serve"]
+    driver: str = ""
+    owner: str = ""
+
+
+class Welcome(Message):
+    secret: bytes
+    node: NodeId
+    address: str
+    workers: int
+    memory: int
+    processor: str
+    versions: dict[str, str] = field(default_factory=dict)
+
+
+# Control connections
+
+
+class AskMembers(Message):
+    known: int
+    """The checksum of the list that the asker has."""
+
+
+class Members(Message):
+    checksum: int
+    addresses: list[str] | None
+    """None if the asker has this list."""
+    seeds: list[str] = field(default_factory=list)
+
+
+class AskOverview(Message):
+    pass
+
+
+class Overview(Message):
+    facts: dict[str, Any]
+
+
+class Dial(Message):
+    """The node needs one more connection on which to pull from the driver."""
+
+
+class Output(Message):
+    stream: int
+    text: str
+
+
+class Logged(Message):
+    record: bytes
+
+
+DriverSays = ToNode | AskMembers | AskOverview
+NodeSays = Status | Members | Overview | Dial | Output | Logged
+
+
+# Bulk connections
+
+
+class PullChunks(Message):
+    """Answered by a `Chunk` or a `Later` for each (block number, offset)."""
+
+    job: JobId
+    chunks: list[tuple[int, int]]
+
+
+class PullPage(Message):
+    job: JobId
+    page: int
+    offset: int = 0
+
+
+class PullPiece(Message):
+    job: JobId
+    span: Span
+    offset: int = 0
+
+
+class PullStripes(Message):
+    job: JobId
+    round: int
+    span: Span
+    phases: int
+
+
+class Relay(Message):
+    """Asks a driver to pass everything that follows to and from `peer`."""
+
+    peer: Peer
+
+
+class Register(Message):
+    address: str
+    known: int
+
+
+class Chunk(Message):
+    offset: int = 0
+    total: int = 0
+    """The size of the value that it is a part of."""
+    number: int = 0
+    waited: bool = False
+    """The sender did not have it when asked."""
+
+
+class Later(Message):
+    """The sender is alive, but has nothing to send yet."""
+
+
+class Done(Message):
+    pass
+
+
+Request = PullChunks | PullPage | PullPiece | PullStripes | Relay | Register
+Reply = Chunk | Later | Done | Members

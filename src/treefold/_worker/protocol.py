@@ -1,0 +1,91 @@
+"""What a node says to its workers and to the zygote that forks them, over private socket pairs."""
+
+import struct
+
+import msgspec
+
+from .._core.form import Form
+from .._core.messages import JobId, Message
+from .._core.tree import Span
+
+INLINE_BYTES = 32 << 10
+"""Values up to this size travel in the messages."""
+LENGTH = struct.Struct("!I")
+
+Extent = tuple[int, int, int]
+"""Which of the worker's shared files, an offset and a size."""
+
+
+def framed(message: Message) -> bytes:
+    data = msgspec.msgpack.encode(message)
+    return LENGTH.pack(len(data)) + data
+
+
+class Load(Message):
+    job: JobId
+    inputs: list[list[Extent]]
+    log_levels: dict[str, int]
+
+
+class Compute(Message):
+    """Merge two operands, or else map the span, whose page of items is then the one operand if it has one."""
+
+    job: JobId
+    span: Span
+    operands: list[bytearray | Extent]
+
+
+class Store(Message):
+    extent: Extent
+
+
+class Unload(Message):
+    job: JobId
+
+
+class Need(Message):
+    nbytes: int
+
+
+class Computed(Message):
+    form: Form
+    seconds: float
+    inline: bytearray | None
+
+
+class Raised(Message):
+    exception: bytes
+
+
+class Unloaded(Message):
+    job: JobId
+    released: bool
+    """False if user code still refers to the job's inputs."""
+
+
+class Log(Message):
+    record: bytes
+
+
+ToWorker = Load | Compute | Store | Unload
+FromWorker = Need | Computed | Raised | Unloaded | Log
+
+
+class Fork(Message):
+    """Comes with the worker's socket, its standard output and error, and the shared files."""
+
+    worker: int
+
+
+class Kill(Message):
+    worker: int
+
+
+class Forked(Message):
+    worker: int
+    pid: int
+
+
+class Exited(Message):
+    worker: int
+    code: int

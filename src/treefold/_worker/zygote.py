@@ -1,0 +1,104 @@
+"""Forks workers. It has imported numpy but never runs user code, so forking it is safe and takes milliseconds."""
+
+import contextlib
+import gc
+import os
+import select
+import shutil
+import signal
+import socket
+import sys
+import traceback
+from typing import NoReturn
+
+import msgspec
+
+from .._libc import die_with_parent
+from .protocol import Exited, Fork, Forked, Kill
+from .worker import Worker
+
+NICENESS = 5  # so that a node whose cores are all busy still moves bytes and answers
+
+
+class Zygote:
+    def __init__(self, node: socket.socket, folder: str) -> None:
+        self._node, self._folder = node, folder
+        self._pids: dict[int, int] = {}
+        self._woken, self._waker = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+
+    def run(self) -> None:
+        signal.set_wakeup_fd(self._waker, warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        gc.freeze()  # or each worker's first collection would copy every page
+        try:
+            with contextlib.suppress(ConnectionError):
+                while self._step():
+                    pass
+        finally:
+            for worker in self._pids:
+                self._kill(worker)
+            for pid in self._pids.values():
+                os.waitpid(pid, 0)
+            shutil.rmtree(self._folder, ignore_errors=True)
+
+    def _step(self) -> bool:
+        if self._woken in select.select([self._node.fileno(), self._woken], [], [])[0]:
+            os.read(self._woken, 4096)
+            self._reap()
+            return True
+        data, fds, _, _ = socket.recv_fds(self._node, 256, 16)
+        if not data:
+            return False
+        message = msgspec.msgpack.decode(data, type=Fork | Kill)
+        if isinstance(message, Fork):
+            self._fork(message.worker, fds)
+        elif message.worker in self._pids:
+            self._kill(message.worker)
+        return True
+
+    def _fork(self, worker: int, fds: list[int]) -> None:
+        parent = os.getpid()
+        if not (pid := os.fork()):
+            self._become(worker, fds, parent)
+        with contextlib.suppress(OSError):
+            os.setpgid(pid, pid)  # it does so too; whichever is first, `_kill` finds the group
+        for fd in fds:
+            os.close(fd)
+        self._pids[worker] = pid
+        self._node.send(msgspec.msgpack.encode(Forked(worker, pid)))
+
+    def _become(self, worker: int, fds: list[int], parent: int) -> NoReturn:
+        try:
+            os.setpgid(0, 0)
+            die_with_parent()
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            self._node.close()
+            for fd in fds:
+                os.set_inheritable(fd, False)
+            os.dup2(fds[1], 1)
+            os.dup2(fds[2], 2)
+            for fd in (self._woken, self._waker, fds[1], fds[2]):
+                os.close(fd)
+            os.nice(NICENESS)
+            if os.getppid() == parent:
+                Worker(socket.socket(fileno=fds[0]), fds[3:], f"{self._folder}/{worker}").run()
+        except BaseException:
+            traceback.print_exc()
+        os._exit(1)
+
+    def _kill(self, worker: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._pids[worker], signal.SIGKILL)
+
+    def _reap(self) -> None:
+        for worker, pid in list(self._pids.items()):
+            if os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                self._kill(worker)  # whatever it started, while the group's number is still its own
+                code = os.waitstatus_to_exitcode(os.waitpid(self._pids.pop(worker), 0)[1])
+                self._node.send(msgspec.msgpack.encode(Exited(worker, code)))
+                shutil.rmtree(f"{self._folder}/{worker}", ignore_errors=True)
+
+
+if __name__ == "__main__":
+    Zygote(socket.socket(fileno=int(sys.argv[1])), sys.argv[2]).run()
