@@ -98,7 +98,7 @@ def _extent(shape: tuple[int, ...], strides: tuple[int, ...], itemsize: int) -> 
 
 
 def _tight_strides(array: Array) -> tuple[int, ...]:
-    """The smallest strides that make numpy loop as it does over `array`: same order and direction, gaps where it has gaps."""
+    """The smallest strides that numpy loops over in the same way: same order and direction, and gaps kept."""
     strides = [0] * array.ndim
     gapless = tight = array.itemsize
     for axis in sorted(range(array.ndim), key=lambda axis: abs(array.strides[axis])):

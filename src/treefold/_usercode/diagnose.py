@@ -4,8 +4,9 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 from treefold._errors import NotSerializable
+from treefold._usercode.picklers import JobPickler
 from treefold._usercode.pickling import dump
-from treefold._usercode.reach import JobPickler, Reach
+from treefold._usercode.reach import Reach
 from treefold._usercode.variables import variables
 
 _REMEDY = (
@@ -14,8 +15,8 @@ _REMEDY = (
 )
 
 
-def unpicklable_function(fn: Any, op: Any, error: Exception) -> NotSerializable:
-    for role, function in (("fn", fn), ("op", op)):
+def unpicklable_function(fn: Any, op: Any, reach: Reach, error: Exception) -> NotSerializable:
+    for role, function in (("fn", fn), ("op", op), *(("fn", each.__wrapped__) for each in reach.caches.values())):
         if found := _culprit([(role, function)]):
             return NotSerializable(f"{role} uses {found}. {_REMEDY}")
     return NotSerializable(f"fn or op cannot be pickled: {error}. {_REMEDY}")

@@ -13,7 +13,7 @@ from tblib import pickling_support
 from treefold._errors import RemoteError
 from treefold._usercode.classes import ResultPickler
 
-_LARGEST_PICKLE_BYTES = 128 << 10
+_LARGEST_PICKLE_BYTES = 64 << 10
 _LONGEST_MESSAGE_BYTES = 16 << 10
 _LONGEST_TRACEBACK_BYTES = 48 << 10
 _PLACE = "_treefold_place"
@@ -33,7 +33,12 @@ class _Failure(msgspec.Struct, array_like=True):
 class _ExceptionPickler(ResultPickler):
     def reducer_override(self, obj: Any) -> Any:
         if isinstance(obj, BaseException):
-            return pickling_support.pickle_exception(obj)
+            if isinstance(type(obj).__init__, types.FunctionType):
+                return pickling_support.pickle_exception(obj)
+            # tblib skips `__init__`, which is what fills in a built-in exception such as UnicodeDecodeError.
+            kind, arguments, *state = obj.__reduce__()
+            chain = obj.__cause__, obj.__traceback__, obj.__context__, obj.__suppress_context__
+            return pickling_support.unpickle_exception, (kind, arguments, *chain), *state
         if isinstance(obj, types.TracebackType):
             return pickling_support.pickle_traceback(obj)
         return super().reducer_override(obj)
@@ -41,7 +46,7 @@ class _ExceptionPickler(ResultPickler):
 
 class _SmallFile(io.BytesIO):
     def write(self, data: Any) -> int:
-        if self.tell() + memoryview(data).nbytes > _LARGEST_PICKLE_BYTES // 2:
+        if self.tell() + memoryview(data).nbytes > _LARGEST_PICKLE_BYTES:
             raise OverflowError("the exception is too large to send")
         return super().write(data)
 

@@ -5,6 +5,7 @@ import os
 import pickle
 import sys
 import tempfile
+from collections.abc import Callable
 from importlib.machinery import EXTENSION_SUFFIXES, ExtensionFileLoader, ModuleSpec
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -70,11 +71,29 @@ def _on_disk(path: Path, content: bytes) -> str:
 
 
 _finder = _Finder()
+_from_disk: dict[str, tuple[str, object]] = {}
+"""The user's modules that a library imported by name from a shared disk, with their paths and stamps."""
+_noted_modules: set[str] = set()
 
 
 def install(shipment: bytes) -> None:
     if _finder not in sys.meta_path:
         sys.meta_path.insert(0, _finder)
+        _noted_modules.update(sys.modules)
     if shipment != _finder.last_shipment:
         _finder.files.update(pickle.loads(shipment))
         _finder.last_shipment = shipment
+    if any(file_stamp(path) != stamp for path, stamp in _from_disk.values()):
+        for name in _from_disk:
+            sys.modules.pop(name, None)
+        _noted_modules.difference_update(_from_disk)
+        _from_disk.clear()
+
+
+def note_unshipped(is_user_module: Callable[[str], bool]) -> None:
+    """Call after a job, so that the next one notices edits to modules that the driver could not know about."""
+    if len(sys.modules) != len(_noted_modules):
+        for name in sys.modules.keys() - _noted_modules - _finder.files.keys():
+            if is_user_module(name) and (path := getattr(sys.modules[name], "__file__", None)):
+                _from_disk[name] = path, file_stamp(path)
+        _noted_modules.update(sys.modules)

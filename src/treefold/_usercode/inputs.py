@@ -2,6 +2,7 @@
 
 import gc
 import resource
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -14,6 +15,8 @@ from treefold._usercode.pickling import DataPickler, dump
 from treefold._usercode.purity import Repeater, Roots, fingerprint
 from treefold._usercode.variables import variables
 
+HUGE_BYTES = 256 << 20
+_SHARE_OF_TIME = 0.02
 _SCRATCH_SHARE = 0.9
 _GARBAGE_BYTE = 0x41
 
@@ -21,31 +24,39 @@ _still_in_use: list[Mapping] = []
 
 
 class Inputs:
+    """Looking for written pages takes about 3 ms a GB, too long to do after every span if the inputs are huge.
+
+    So huge inputs start out as read-only arrays, which only native code can write to, and are looked at less often.
+    """
+
     def __init__(self, extents: list[list[Extent]]) -> None:
         self._mappings = [Mapping(each) for each in extents]
         self._watched = list(self._mappings)
         self._faults = -1
+        self._next_look = 0.0
+        self.read_only = sum(mapping.nbytes for mapping in self._mappings) > HUGE_BYTES
 
     def view(self, number: int) -> memoryview:
-        return self._mappings[number - 1].view()
+        view = self._mappings[number - 1].view()
+        return view.toreadonly() if self.read_only else view
 
     def as_bytes(self, memory: memoryview) -> bytes:
         mapping = self._holding(memory)
         return mapping.as_bytes() if mapping else bytes(memory)
 
     def check(self, roots: Roots, value: Any = None, repeater: Repeater | None = None) -> None:
-        """Raise if an input was written to, unless it is scratch space, whose content makes no difference to `value`."""
+        """Raise if an input was written to, unless it is scratch space whose content makes no difference."""
+        began = time.monotonic()
         # The first write to a page is always a page fault.
-        if not self._watched or self._faults == _page_faults():
+        if not self._watched or self._faults == _page_faults() or (self.read_only and began < self._next_look):
             return
         shares = [(mapping, mapping.written_share()) for mapping in self._watched]
+        self._next_look = began + (time.monotonic() - began) / _SHARE_OF_TIME
         for mapping, share in shares:
             if share and not (share >= _SCRATCH_SHARE and repeater and _is_scratch(mapping, value, repeater())):
-                for each in self._watched:
-                    each.undo_writes()
                 raise ImpureFunction(
-                    f"fn or op wrote to {self._name(mapping, roots)} ({mapping.nbytes:,} bytes), an input that a node's "
-                    "workers share, so the answer would depend on the schedule. Work on a copy of it."
+                    f"fn or op wrote to {self._name(mapping, roots)} ({mapping.nbytes:,} bytes), an input that a "
+                    "node's workers share, so the answer would depend on the schedule. Work on a copy of it."
                 )
         self._watched = [mapping for mapping, share in shares if not share]
         self._faults = _page_faults()
@@ -81,6 +92,8 @@ def _is_scratch(mapping: Mapping, value: Any, compute: Callable[[], Any]) -> boo
         return fingerprint(compute(), True) == expected
     except Exception:
         return False
+    finally:
+        mapping.undo_writes()
 
 
 def _page_faults() -> int:

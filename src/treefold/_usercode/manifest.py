@@ -5,6 +5,8 @@ from typing import Any, NamedTuple
 
 class Manifest(NamedTuple):
     threads: int
+    tolerates_read_only: bool
+    """Not if torch is used, which warns about such arrays, nor if `op` uses an input, as a merge cannot be repeated."""
     module_files: bytes | int
     """The user's modules, or the number of the buffer that holds them."""
     search_path: list[str]
@@ -13,8 +15,6 @@ class Manifest(NamedTuple):
     """The working directory. Like the variables, importing the user's modules may need it."""
     code: bytes
     code_buffers: list[int]
-    left_behind: dict[str, str]
-    """The module globals that could not be pickled, and why."""
     initial_types: dict[str, Any] | None
     inline_items: range | bytes | None
     """A range, or the one page of a job with a few tiny items."""

@@ -13,6 +13,7 @@ Extent = tuple[int, int, int]
 _PAGE = mmap.PAGESIZE
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _PROTECTION = mmap.PROT_READ | mmap.PROT_WRITE
+_HELD_ONLY_HERE = 2
 _BYTES_HEADER = bytes.__basicsize__ - 1
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -77,11 +78,11 @@ class Mapping:
 
     def release(self) -> bool:
         """Unmap it, unless something still uses it."""
-        if self._bytes is not None and sys.getrefcount(self._bytes) > self._idle_count:
+        # numpy keeps a reference to the region but no buffer, so `close` would succeed under a live array.
+        if sys.getrefcount(self._region) > _HELD_ONLY_HERE or (
+            self._bytes is not None and sys.getrefcount(self._bytes) > self._idle_count
+        ):
             return False
         self._bytes = None
-        try:
-            self._region.close()
-        except BufferError:
-            return False
+        self._region.close()
         return True

@@ -5,6 +5,8 @@ import sys
 from collections.abc import Iterator
 from typing import Any, ClassVar
 
+from treefold._usercode.caches import ONE_JOB_ONLY, clear_unless_stamped
+from treefold._usercode.left_behind import LeftBehind
 from treefold._usercode.process_state import State, swap_state, swap_variables
 from treefold._usercode.reach import Setting
 
@@ -19,6 +21,9 @@ class Overlay:
         self._state: State = {}
         self._settings: list[Setting] = []
         """The job's values while it is withdrawn, and those that they replaced while it is in force."""
+        self._caches: list[tuple[Any, bytes]] = []
+        self.left_behind: dict[str, str] = {}
+        """The globals that could not be pickled, and why."""
         sys.path += [entry for entry in search_path if entry not in sys.path]
 
     def apply(self) -> None:
@@ -27,6 +32,7 @@ class Overlay:
                 Overlay._in_force.withdraw()
             self._swap()
             Overlay._in_force = self
+            self.use_caches(self._caches)
 
     def withdraw(self) -> None:
         if Overlay._in_force is self:
@@ -38,12 +44,25 @@ class Overlay:
         self._state |= swap_state(state)
 
     def add_setting(self, setting: Setting) -> None:
+        if type(setting.value) is LeftBehind:
+            self.left_behind[setting.label] = setting.value.reason
+            setting = setting._replace(value=setting.value.stand_in(setting.label, _read(setting)))
         self._settings.append(_exchange(setting))
+
+    def use_caches(self, caches: list[tuple[Any, bytes]]) -> None:
+        self._caches = caches
+        for cached, stamp in caches:
+            clear_unless_stamped(cached, stamp)
+
+    def remove(self) -> None:
+        """Withdraw it for good. A cache that is of no use to a later job must not keep this job's inputs."""
+        self.withdraw()
+        self.use_caches([(cached, b"") for cached, stamp in self._caches if stamp.startswith(ONE_JOB_ONLY)])
 
     def add_class(self, kind: type) -> None:
         """Jobs that share a class each load their own methods into it, with their own globals."""
         self._settings += [
-            Setting(f"{kind.__name__}.{name}", kind, name, value)
+            Setting(None, f"{kind.__name__}.{name}", kind, name, value)
             for name, value in vars(kind).items()
             if callable(value) or not name.startswith("_") or isinstance(value, property | classmethod)
         ]

@@ -102,7 +102,7 @@ def _holds_only_private_parts(value: Any, widest: int) -> bool:
         if isinstance(value, np.ndarray):
             if value.dtype.hasobject or not _owns_its_memory(value):
                 return False
-            parts = [value.__dict__] if hasattr(value, "__dict__") else []
+            parts: list[Any] = [value.__dict__] if hasattr(value, "__dict__") else []
         elif _shows_all_its_state(type(value)):  # type: ignore[arg-type]
             parts = gc.get_referents(value)
         else:

@@ -10,16 +10,16 @@ import numpy as np
 
 from treefold._usercode import sources
 from treefold._usercode.arrays import LARGE_BYTES, Block
-from treefold._usercode.diagnose import unpicklable_function
 from treefold._usercode.failure import place_of
 from treefold._usercode.initial import NO_INITIAL, empty_result, final_result, initial_types
+from treefold._usercode.job_code import pickle_code
 from treefold._usercode.manifest import Manifest
 from treefold._usercode.ownership import private_copy
 from treefold._usercode.pages import Broadcast, Pages, copy_memory
-from treefold._usercode.pickling import Pickled, dump
-from treefold._usercode.process_state import capture_state, capture_variables, current_folder
-from treefold._usercode.reach import JobPickler, Reach
+from treefold._usercode.process_state import capture_variables, current_folder
+from treefold._usercode.reach import Reach
 from treefold._usercode.serial import check_arguments
+from treefold._values.elementwise import elementwise_name
 from treefold._values.encoding import decode
 
 
@@ -44,7 +44,7 @@ class PackedJob:
 
         reach, broadcast = Reach(), Broadcast()
         self._pages = Pages(items, reach, broadcast, workers, snapshot)
-        code, left_behind = _pickle_code(fn, op, reach)
+        code = pickle_code(fn, op, reach)
         self._classes = reach.classes  # results name them, so they must outlive the job
         shipment = sources.shipment(frozenset(reach.modules))
         files: bytes | int = shipment.files
@@ -52,13 +52,13 @@ class PackedJob:
             files = broadcast.add(Block.of(memoryview(shipment.files)))
         manifest = Manifest(
             threads=threads_per_worker,
+            tolerates_read_only="torch" not in reach.modules and not (broadcast.blocks and _uses_large_memory(op)),
             module_files=files,
             search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
             variables=capture_variables(reach.strings),
             folder=current_folder(),
             code=code.stream,
             code_buffers=[broadcast.add(block) for block in code.blocks],
-            left_behind=left_behind,
             initial_types=initial_types(op, initial),
             inline_items=self._pages.inline,
             page_items=self._pages.page_items,
@@ -97,47 +97,12 @@ class PackedJob:
 pack = PackedJob
 
 
+def _uses_large_memory(op: Any) -> bool:
+    return elementwise_name(op) is None and bool(pickle_code(op, None, Reach()).blocks)
+
+
 def _as_sequence(items: Iterable[Any]) -> Sequence[Any]:
     """Something whose slices iterate as `items` does."""
     if type(items) in (range, tuple) or (type(items) in (np.ndarray, np.memmap) and np.ndim(items)):  # type: ignore[arg-type]
         return items  # type: ignore[return-value]
     return list(items)
-
-
-class _Unpicklable(Exception):
-    """A setting cannot travel, and what has been pickled so far is spoiled."""
-
-
-def _pickle_code(fn: Any, op: Any, reach: Reach) -> tuple[Pickled, dict[str, str]]:
-    """A series of pickles with one memo: `(fn, op)`, settings and dicts of classes, None, and the process's state.
-
-    A global that cannot be pickled, such as a lock, is left as the worker's own import makes it.
-    """
-    left_behind: dict[str, str] = {}
-
-    def write(pickler: JobPickler) -> None:
-        pickler.dump((fn, op))
-        sent: set[tuple[str, str]] = set()
-        while True:
-            extent = reach.extent()
-            for setting in reach.settings():
-                if (setting.label, setting.name) not in sent and setting.label not in left_behind:
-                    sent.add((setting.label, setting.name))
-                    try:
-                        pickler.dump(tuple(setting))
-                    except Exception as error:
-                        left_behind[setting.label] = str(error)
-                        raise _Unpicklable from error
-            pickler.dump(dict(reach.classes))
-            if reach.extent() == extent:
-                break
-        pickler.dump(None)
-        pickler.dump(capture_state(reach.modules))
-
-    while True:
-        try:
-            return dump(JobPickler, write, reach), left_behind
-        except _Unpicklable:
-            continue
-        except Exception as error:
-            raise unpicklable_function(fn, op, error) from error

@@ -11,8 +11,9 @@ from treefold._core.tree import floor_power_of_two
 from treefold._errors import ImpureFunction, InputChanged
 from treefold._usercode.arrays import Block
 from treefold._usercode.diagnose import unpicklable_item
+from treefold._usercode.picklers import ItemPickler
 from treefold._usercode.pickling import Loader, Pickled, dump
-from treefold._usercode.reach import ItemPickler, Reach
+from treefold._usercode.reach import Reach
 
 PAGE_BYTES = 1 << 20
 _MOST_INLINE_ITEMS = 1024

@@ -48,7 +48,8 @@ def _category(module: str, name: str) -> type:
 
 
 def _get_warning_filters() -> list[tuple[Any, ...]]:
-    return [(action, text, (kind.__module__, kind.__name__), *rest) for action, text, kind, *rest in warnings.filters]
+    filters: Any = warnings.filters
+    return [(action, text, (kind.__module__, kind.__name__), *rest) for action, text, kind, *rest in filters]
 
 
 def _set_warning_filters(filters: list[tuple[Any, ...]]) -> None:
@@ -82,7 +83,9 @@ def _get_decimal_context() -> tuple[Any, ...]:
 
 
 def _set_decimal_context(fields: tuple[Any, ...]) -> None:
-    decimal.setcontext(decimal.Context(*fields[:-1], traps=[getattr(decimal, name) for name in fields[-1]]))
+    context = decimal.Context(*fields[:-1])
+    context.traps = {signal: signal.__name__ in fields[-1] for signal in context.traps}
+    decimal.setcontext(context)
 
 
 def _get_print_options() -> dict[str, Any]:

@@ -4,6 +4,7 @@ Each worker has its own copy of that state, so such answers would follow the sch
 buffer changes too, and is harmless. What tells them apart is to compute the same items again.
 """
 
+import functools
 import pickle
 import random
 import sys
@@ -16,8 +17,10 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._errors import ImpureFunction
+from treefold._usercode.arrays import LARGE_BYTES
+from treefold._usercode.caches import CACHED_FUNCTION
+from treefold._usercode.picklers import RANDOM_GENERATORS
 from treefold._usercode.pickling import DataPickler
-from treefold._usercode.reach import CACHED_FUNCTION, RANDOM_GENERATORS
 from treefold._usercode.variables import variables
 
 Roots = Callable[[], Iterable[tuple[str, Any]]]
@@ -43,7 +46,7 @@ class _Fingerprinter(DataPickler):
     """Its pickles are never loaded, so a name stands for a class or a function."""
 
     def reduce_other(self, obj: Any) -> Any:
-        if obj is not str and isinstance(obj, type | types.FunctionType | types.ModuleType | CACHED_FUNCTION):
+        if obj is not str and isinstance(obj, (type, types.FunctionType, types.ModuleType, CACHED_FUNCTION)):
             return str, (obj.__name__,)
         return NotImplemented
 
@@ -53,7 +56,8 @@ def fingerprint(value: Any, with_large_memory: bool) -> bytes | None:
     # Without a memo, it makes no difference which equal parts are one object. But a cycle needs the memo.
     for without_memo in (with_large_memory, False):
         hasher = blake3()
-        pickler = _Fingerprinter(types.SimpleNamespace(write=hasher.update))
+        write = hasher.update if with_large_memory else functools.partial(_update_unless_large, hasher)
+        pickler = _Fingerprinter(types.SimpleNamespace(write=write))
         pickler.fast = without_memo
         try:
             pickler.dump(value)
@@ -63,6 +67,11 @@ def fingerprint(value: Any, with_large_memory: bool) -> bytes | None:
             hasher.update(block.read())
         return hasher.digest()
     return None
+
+
+def _update_unless_large(hasher: blake3, data: Any) -> None:
+    if type(data) is not bytes or len(data) < LARGE_BYTES:  # such an object is a shared input, and never changes
+        hasher.update(data)
 
 
 class _Witness(NamedTuple):
@@ -76,7 +85,7 @@ class _Witness(NamedTuple):
 class Auditor:
     def __init__(self, roots: Roots) -> None:
         self._roots = roots
-        self._unset = {name for name, value in variables(roots()) if _is_unset(value)}
+        self._unset = {name for name, value in variables(roots()) if is_unset(value)}
         self._generators = {name for name, value in variables(roots()) if isinstance(value, RANDOM_GENERATORS)}
         self._state = self._look()
         self._credit_seconds = _FREE_SECONDS
@@ -102,7 +111,7 @@ class Auditor:
         return state | {name: get() for name, (library, get) in _GLOBAL_GENERATORS.items() if library in sys.modules}
 
     def _test(self, changed: list[str], latest: _Witness, is_first: bool) -> None:
-        draws = [name for name in changed if name in self._generators or name in _GLOBAL_GENERATORS]
+        draws = [name for name in changed if name in _GLOBAL_GENERATORS] or sorted(self._generators & {*changed})
         earlier, self._witness = self._witness, self._witness or latest
         witness = earlier or latest
         if witness.seconds > _LONG_SPAN_SECONDS + self._credit_seconds:
@@ -119,7 +128,7 @@ class Auditor:
         self._state = self._look()
 
 
-def _is_unset(value: Any) -> bool:
+def is_unset(value: Any) -> bool:
     return value is None or (isinstance(value, dict) and not value)
 
 

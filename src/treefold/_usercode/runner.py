@@ -4,13 +4,15 @@ import functools
 import pickle
 import time
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
+from treefold._errors import JobError
 from treefold._usercode import classes, importer
 from treefold._usercode.failure import note_place
 from treefold._usercode.floats import reset_float_state
 from treefold._usercode.fold import Folder
 from treefold._usercode.inputs import Inputs
+from treefold._usercode.job_code import load_code
 from treefold._usercode.manifest import Manifest
 from treefold._usercode.mapping import Extent, read_extents
 from treefold._usercode.overlay import Overlay
@@ -18,38 +20,63 @@ from treefold._usercode.pages import copy_memory, load_page
 from treefold._usercode.pickling import Loader
 from treefold._usercode.process_state import arithmetic_can_raise
 from treefold._usercode.purity import Auditor
-from treefold._usercode.reach import Setting
+from treefold._usercode.sources import is_user_module
 from treefold._usercode.threads import set_worker_threads
 from treefold._values.encoding import Encoded, decode, encode
+
+_T = TypeVar("_T")
 
 
 class Runner:
     def __init__(self, inputs: list[list[Extent]]) -> None:
         """`inputs` says where each of the job's buffers is."""
         self._inputs = Inputs(inputs[1:])
+        self._manifest: Manifest = pickle.loads(read_extents(inputs[0]))
+        self._inputs.read_only &= self._manifest.tolerates_read_only
         self._job: _LoadedJob | None = None
         try:
-            self._job = _LoadedJob(pickle.loads(read_extents(inputs[0])), self._inputs)
-        except BaseException as error:
-            note_place(error, "loading fn, op and the modules that they use")
+            self._run(lambda job: None)
+        except BaseException:
             self._inputs.release()
             raise
 
     def fold(self, start: int, stop: int, page: memoryview | None) -> Encoded:
         """The value of a span. `page` holds its items, unless the job has no pages."""
-        assert self._job
-        return self._job.fold(start, stop, page)
+        return self._run(lambda job: job.fold(start, stop, page))
 
     def merge(self, left: memoryview, right: memoryview) -> Encoded:
         """`op` of two encoded partials, which it may overwrite."""
-        assert self._job
-        return self._job.merge(left, right)
+        return self._loaded().merge(left, right)
 
-    def close(self) -> bool:
-        """Unload the job. False if user code has kept a reference to one of its inputs."""
+    def _run(self, action: Callable[["_LoadedJob"], _T]) -> _T:
+        if self._inputs.read_only:
+            try:
+                return action(self._loaded())
+            except JobError:
+                raise
+            except Exception:
+                # Perhaps it needs writable arrays, as Cython does. If it then really writes, that is found and named.
+                self._inputs.read_only = False
+                self._unload()
+        return action(self._loaded())
+
+    def _loaded(self) -> "_LoadedJob":
+        if self._job is None:
+            try:
+                self._job = _LoadedJob(self._manifest, self._inputs)
+            except BaseException as error:
+                note_place(error, "loading fn, op and the modules that they use")
+                raise
+        return self._job
+
+    def _unload(self) -> None:
         if self._job:
             self._job.unload()
             self._job = None
+
+    def close(self) -> bool:
+        """Unload the job. False if user code has kept a reference to one of its inputs."""
+        self._unload()
         return self._inputs.release()
 
 
@@ -58,7 +85,6 @@ class _LoadedJob:
         self._inputs = inputs
         self._page_items = manifest.page_items
         self._inline_items = manifest.inline_items
-        self._left_behind = manifest.left_behind
         self._page: Sequence[Any] = ()
         self._unused = range(0)
         """The items of `_page` that `fn` has not seen, and so cannot have changed."""
@@ -78,26 +104,19 @@ class _LoadedJob:
     def _load_code(self, manifest: Manifest) -> None:
         self._overlay.add_state({"folder": manifest.folder})
         loader = Loader(manifest.code, map(self._inputs.view, manifest.code_buffers), self._inputs.as_bytes)
-        fn, op = loader.load()
-        settings: list[Setting] = []
-        defined: dict[str, type] = {}
-        while (entry := loader.load()) is not None:
-            if isinstance(entry, dict):
-                defined |= entry
-            else:
-                settings.append(Setting(*entry))
-        state = loader.load()
+        code = load_code(loader)
         # Every import has run by now, and has seen the other modules as the caller's import did.
-        for setting in settings:
+        for setting in code.settings:
             self._overlay.add_setting(setting)
-        for token, kind in defined.items():
+        for token, kind in code.classes.items():
             classes.adopt_class(token, kind)
             self._overlay.add_class(kind)
-        self._overlay.add_state(state)
-        self._classes = defined
-        self._folder = Folder(fn, op, manifest.initial_types)
+        self._overlay.add_state(code.state)
+        self._overlay.use_caches(code.caches)
+        self._classes = code.classes  # pages and partials name them, so they must stay alive
+        self._folder = Folder(code.fn, code.op, manifest.initial_types)
         # Adding outside a worker would hide the exception that the caller has asked for.
-        self._op_name = None if arithmetic_can_raise(state) else self._folder.op_name
+        self._op_name = None if arithmetic_can_raise(code.state) else self._folder.op_name
 
     def fold(self, start: int, stop: int, page: memoryview | None) -> Encoded:
         self._overlay.apply()
@@ -106,7 +125,7 @@ class _LoadedJob:
             value = self._folder.fold(self._unused_items(start, stop, page), start)
         except Exception as error:
             self._inputs.check(self._roots)  # such a write may be the real cause
-            for label, reason in self._left_behind.items():
+            for label, reason in self._overlay.left_behind.items():
                 error.add_note(f"`{label}` was as its module's import makes it, not as the caller has it: {reason}")
             raise
         repeater = functools.partial(self._repeater, start, stop, page)
@@ -119,13 +138,14 @@ class _LoadedJob:
         self._overlay.apply()
         reset_float_state()
         stack = [decode(left), decode(right)]
-        self._folder.merge_last_two(stack, "op on two partial results")
+        self._folder.merge_last_two(stack)
         if self._folder.op_name is None:
             self._inputs.check(self._roots)
         return encode(stack.pop(), self._op_name)
 
     def unload(self) -> None:
-        self._overlay.withdraw()
+        self._overlay.remove()
+        importer.note_unshipped(is_user_module)
         vars(self).clear()  # the auditor refers back to this object
 
     def _roots(self) -> list[tuple[str, Any]]:

@@ -34,7 +34,10 @@ class CodeFacts(NamedTuple):
 
 @functools.lru_cache(maxsize=4096)
 def code_facts(code: types.CodeType) -> CodeFacts:
-    names, used, strings, imports = set(code.co_names), set(), set(), set()
+    names = set(code.co_names)
+    used: set[str] = set()
+    strings: set[str] = set()
+    imports: set[str] = set()
     instructions = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
     for index, instruction in enumerate(instructions):
         if instruction.opname in ("LOAD_GLOBAL", "STORE_GLOBAL", "LOAD_NAME"):
@@ -76,7 +79,8 @@ def is_user_module(name: str | None) -> bool:
 
 
 def is_library_module(name: str | None) -> bool:
-    return name != "__main__" and name in sys.modules and not is_user_module(name)
+    spec = getattr(sys.modules.get(name or ""), "__spec__", None)
+    return spec is not None and name != "__main__" and not is_user_spec(spec)
 
 
 def is_user_spec(spec: ModuleSpec) -> bool:
