@@ -6,6 +6,7 @@ import pytest
 from PIL import Image
 
 import treefold
+from testbed.cluster import BedCluster
 from treefold._cli import main
 from treefold._demo.kirchhoff import migrate_shot, plan_survey
 from treefold._demo.traveltimes import travel_times
@@ -46,6 +47,15 @@ def test_the_default_demo_matches_the_serial_bits_and_draws_a_picture(tmp_path, 
     assert "identical to the serial call's" in capsys.readouterr().out
     with Image.open("treefold-demo.png") as picture:
         assert np.asarray(picture.convert("L"))[-250:].std() > 20
+
+
+def test_the_demo_on_a_running_cluster_with_throttled_links(model, testbed, tmp_path):
+    nodes = BedCluster(testbed(hosts=4, mbit=100), tmp_path)
+    assert (
+        nodes.driver.run(main, ["demo", *model, "--cluster", nodes.address(1), "--output", str(tmp_path / "a.png")])
+        == 0
+    )
+    assert "on 3 nodes" in nodes.driver.log.read_text()
 
 
 def test_other_bits_fail_the_demo(model, tmp_path, monkeypatch, capsys):
