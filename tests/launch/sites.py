@@ -8,7 +8,8 @@ import time
 
 from testbed import Unavailable
 
-TREEFOLD = [sys.executable, "-m", "treefold"]
+# Tests that run under nohup or in the background would pass on their ignored signals.
+TREEFOLD = ["env", "--default-signal", sys.executable, "-m", "treefold"]
 
 
 def wait_until(condition):

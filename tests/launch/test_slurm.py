@@ -56,11 +56,11 @@ def test_a_job_survives_the_first_machine(site, tmp_path):
 def test_a_batch_job_survives_a_machine(site, tmp_path):
     bed, slurm = site
     log = tmp_path / "batch.log"
-    command = shlex.join([*TREEFOLD, "run", str(write_script(tmp_path))]) + '; echo "exit status $?"'
+    command = shlex.join([*TREEFOLD, "run", str(write_script(tmp_path))]) + '; echo "run returned $?"'
     sbatch = ["sbatch", "--no-kill", "--nodes=3", "--exclusive", "--mem=1000", f"--output={log}", "--wrap", command]
     output(bed, 0, [*slurm, *sbatch])
     wait_until((tmp_path / "mapping-on-host2").exists)
     lose_machine(bed, slurm, 2)
     (tmp_path / "go").touch()
-    wait_until(lambda: "exit status" in log.read_text())
-    assert "right answer: True" in log.read_text() and log.read_text().endswith("exit status 0\n")
+    wait_until(lambda: "run returned" in log.read_text())
+    assert "right answer: True" in log.read_text() and log.read_text().endswith("run returned 0\n")

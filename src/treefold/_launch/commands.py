@@ -21,7 +21,8 @@ from treefold._report.words import count
 
 
 def up(args: argparse.Namespace) -> int:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.default_int_handler)
     launches = _launches(args)
     with contextlib.suppress(KeyboardInterrupt), _cluster(launches, find_or_create_key()) as nodes:
         _say(f"the key is in {key_source()}. Ctrl-C stops the cluster. To use it from another shell:")

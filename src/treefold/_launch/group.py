@@ -101,7 +101,8 @@ class NodeProcess:
         if self.address is None:
             self._on_settled()
         elif not self._stopping:
-            self._on_exit(f"{self.name} at {self.address} has stopped ({_describe_exit(status)})")
+            cause = f" ({_describe_exit(status)})" if status else ""  # srun gives 0 even for a lost machine
+            self._on_exit(f"{self.name} at {self.address} has stopped{cause}")
         self.ended.set()
 
 

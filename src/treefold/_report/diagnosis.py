@@ -105,6 +105,6 @@ def _reduce_advice(report: Report) -> str:
     if report.reduction == "whole":
         return (
             "Partials were merged whole, one transfer a level. If op sums arrays, pass operator.add or treefold.add, "
-            "which use every link at once."
+            "which use every link at once. If not, make op faster or the partials smaller."
         )
     return "Make the result smaller (a narrower type, a smaller region), or give each call more items."
