@@ -1,0 +1,54 @@
+# Which operators may be cut into stripes or run in place
+
+Stripes keep all links busy, and a merge in place saves an allocation. Both replace the user's `op` with our own call,
+so both are allowed only where the bits are the same.
+
+## Recognising an operator
+
+Trying `op` on samples proves nothing: `lambda a, b: a + b if a.size < 100 else a` would pass. So there is a list, matched
+by identity: `operator.add`, `operator.iadd`, `np.add`, `np.maximum`, `np.minimum` and `treefold.add`. Two function bodies
+are matched by bytecode, `return a + b` and `a += b; return a`. They use no constant or global, so the bytecode is all
+that they do. It is compared with our own functions', which needs no table for each Python version. `b + a` is not matched.
+
+## Where two NaNs meet
+
+Adding arrays of `nan` and `-nan` on numpy 2.4 with AVX-512, the side that survived at each element:
+
+| dtype, length | `a + b` | `a += b` |
+|---|---|---|
+| float32 or float64, 1 | L | R |
+| float64, 8 | LLLLLLLL | the same |
+| float64, 9 | LLLLLLLLR | the same |
+| complex128, 3 | RRR | the same |
+| complex128, 5 | LLLLR | the same |
+
+So a cut must leave each element in the same part of the loop. Arrays are cut at multiples of 4,096 elements, and a
+shorter tail joins the run before it. One-element arrays are in place only if `op` is. This is observed, not promised by
+numpy. The property tests use random NaN payloads, signed zeros, subnormals and infinities, and pass on numpy 1.26 and
+2.4, and on 2.4 with AVX-512 off.
+
+## In place inside containers
+
+Owning an operand is not enough: `(x, x)` holds one array twice, and two adds in place would count twice. `add_owned`
+first walks the whole value and only lists the large writes. It does them if their targets do not overlap and nothing
+mutable passes through unadded; otherwise it has changed nothing, and allocates.
+
+`treefold.add` keeps a Counter's zero and negative counts. Counter's own `+` drops them, which makes a sum depend on
+its grouping.
+
+## A format that a node can read
+
+A node must not unpickle, so plain arrays and containers of them are stored as a typed index, an opaque skeleton,
+scalars and raw arrays. Python integers get 128-bit slots, so that `(image, count)` can be striped without overflow.
+
+A pickled class can differ in length between processes, which would move every chunk's bounds. The skeleton therefore
+gets a fixed, ample room, and the signature hashes a description of the structure instead of the pickle.
+
+| Small value | Encode and write | Decode |
+|---|---|---|
+| `float` | 6 µs | 1 µs |
+| 100-element array | 6 µs | 3 µs |
+| `(float, array)` | 17 µs | 8 µs |
+| `Counter` | 12 µs | 4 µs |
+
+Combining one small chunk takes 3 µs.
