@@ -1,0 +1,76 @@
+"""Holds a soak's records to each promise. Exits with 0 only if all were kept, and the run could have shown a break."""
+
+import argparse
+import statistics
+import sys
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from soak.history import History
+from soak.promises import PROMISES
+from soak.record import read
+
+LEAST_SUCCESSES = 20
+LEAST_SUCCESS_SHARE = 0.5
+SHOWN = 5
+
+
+@dataclass(frozen=True)
+class Verdict:
+    judged: dict[str, int]
+    broken: dict[str, list[str]]
+    refusals: list[str]
+    """Why the run proves too little."""
+
+    @property
+    def passed(self) -> bool:
+        return not self.broken and not self.refusals
+
+
+def judge(history: History) -> Verdict:
+    findings = {promise.__name__: list(promise(history)) for promise in PROMISES}
+    broken = {name: list(filter(None, found)) for name, found in findings.items() if any(found)}
+    refusals = []
+    if len(history.succeeded) < max(LEAST_SUCCESSES, LEAST_SUCCESS_SHARE * len(history.calls)):
+        refusals.append(f"only {len(history.succeeded)} of {len(history.calls)} calls gave a result")
+    if not any(call.was_hit for call in history.succeeded):
+        refusals.append("no job that gave a result was hit by a fault")
+    return Verdict({name: len(found) for name, found in findings.items()}, broken, refusals)
+
+
+def describe(history: History, verdict: Verdict) -> str:
+    endings = (call.error["types"][0] if call.error else "result" if call.result else "none" for call in history.calls)
+    lines = [
+        f"{len(history.calls)} calls by {len(history.by_driver)} drivers. Endings: {_tally(endings)}",
+        f"Results by kind: {_tally(call.spec['kind'] for call in history.succeeded)}",
+        f"Results by reduction: {_tally(call.report['reduction'] for call in history.succeeded if call.report)}",
+        f"Results of jobs that a fault hit, by their reports: {sum(call.was_hit for call in history.succeeded)}",
+        f"Faults: {_tally(fault['kind'] for fault in history.faults) or 'not recorded'}",
+    ]
+    if times := [call.stop - call.start for call in history.succeeded]:
+        lines.append(f"Seconds to a result: median {statistics.median(times):.2f}, longest {max(times):.1f}")
+    for name, cases in verdict.judged.items():
+        wrong = verdict.broken.get(name, [])
+        outcome = f"BROKEN in {len(wrong)} of {cases}" if wrong else f"kept in all {cases}" if cases else "not tried"
+        lines += [f"{name:<24}{outcome}", *(f"    {each}" for each in wrong[:SHOWN])]
+    lines += [f"Too weak a run: {refusal}" for refusal in verdict.refusals]
+    return "\n".join([*lines, "PASSED" if verdict.passed else "FAILED"])
+
+
+def check(paths: Iterable[Path]) -> bool:
+    history = History(event for path in paths for event in read(path))
+    verdict = judge(history)
+    print(describe(history, verdict))
+    return verdict.passed
+
+
+def _tally(names: Iterable[str]) -> str:
+    return ", ".join(f"{name} {count}" for name, count in Counter(names).most_common())
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(prog="python -m soak.check", description=__doc__)
+    parser.add_argument("files", nargs="+", type=Path, metavar="FILE", help="each driver's record, and the faults'")
+    sys.exit(not check(parser.parse_args().files))

@@ -1,0 +1,160 @@
+"""A driver that sends random jobs through the public API, and records what it sent and what came back."""
+
+import argparse
+import dataclasses
+import faulthandler
+import functools
+import itertools
+import os
+import random
+import secrets
+import socket
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from concurrent.futures import wait
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+import treefold
+from soak import jobs, work
+from soak.record import Recorder, fingerprint
+
+MOST_AT_ONCE = 3
+TICK_S = 0.5
+STATUS_S = 2.0
+METERED_GAP_S = 0.5
+BALLAST_BYTES = 256 * jobs.MIB
+
+
+class Client:
+    def __init__(self, cluster: treefold.Cluster, record: Recorder, seed: int, metered: bool) -> None:
+        self._cluster, self._record, self._metered = cluster, record, metered
+        self._rng = random.Random(seed)
+        self._numbers = itertools.count()
+        self._recipe: jobs.Spec | None = None
+        self._model = np.empty(0, np.uint64)
+        self._largest_node_bytes = 0
+        while not self._largest_node_bytes:
+            self.record_status()
+
+    def record_status(self) -> None:
+        asked_at, nodes = time.time(), self._cluster.status()
+        self._largest_node_bytes = max([self._largest_node_bytes, *(node.get("memory_bytes", 0) for node in nodes)])
+        self._record("status", asked_at=asked_at, nodes=nodes)
+
+    def run_batch(self) -> None:
+        """Start a few jobs, changing the model in place between them, and wait for all."""
+        waiters = []
+        for _ in range(1 if self._metered else self._rng.randint(1, MOST_AT_ONCE)):
+            spec = (jobs.draw_metered if self._metered else jobs.draw)(self._rng, self._recipe)
+            self._change_model(spec["model"])
+            waiters += self._call(spec)
+        np.invert(self._model, out=self._model)  # jobs that are still running have to use their snapshots
+        for waiter in waiters:
+            waiter.join()
+        np.invert(self._model, out=self._model)
+        time.sleep(METERED_GAP_S if self._metered else self._rng.uniform(0, 0.3))
+
+    def _change_model(self, recipe: jobs.Spec) -> None:
+        if recipe is not self._recipe and recipe["edits"]:
+            jobs.edit(self._model, recipe["edits"][-1])
+        elif recipe is not self._recipe:
+            self._model = jobs.make_model(recipe)
+        self._recipe = recipe
+
+    def _call(self, spec: jobs.Spec) -> list[threading.Thread]:
+        """Returns the thread that waits for the job, if it is still running."""
+        fn, op, items, initial = jobs.build(spec, self._model, add=treefold.add, window=treefold.Window)
+        if spec["trouble"] == "too large":  # pages that are never written cost this process nothing
+            ballast = [np.zeros(BALLAST_BYTES, np.uint8) for _ in range(self._largest_node_bytes // BALLAST_BYTES + 1)]
+            fn = functools.partial(work.hold, ballast, fn)
+        timeout = spec["stop_after_s"] if spec["trouble"] == "timeout" else None
+        options = {**initial, "timeout": timeout, "rebalance": spec["rebalance"]}
+        number = next(self._numbers)
+        self._record("call", call=number, spec=spec)
+        if spec["blocking"]:
+            updates: list[treefold.Progress] = []
+            call = functools.partial(self._cluster.map_reduce, fn, op, items, progress=updates.append, **options)
+            self._record_ending(number, call)
+            self._record("progress", call=number, updates=[(each.phase, each.items_done) for each in updates])
+            if spec["trouble"] != "too large":
+                self._record("report", call=number, report=dataclasses.asdict(self._cluster.last_report))
+            return []
+        try:
+            job = self._cluster.submit(fn, op, items, **options)
+        except Exception as error:
+            self._record("end", call=number, error=_describe(error))
+            return []
+        waiter = threading.Thread(target=self._follow, args=(number, spec, job), daemon=True)
+        waiter.start()
+        return [waiter]
+
+    def _follow(self, number: int, spec: jobs.Spec, job: "treefold.Job[Any]") -> None:
+        if spec["trouble"] == "cancel":
+            wait([job], timeout=spec["stop_after_s"])
+            self._record("cancel", call=number, accepted=job.cancel())
+        self._record_ending(number, job.result)
+        self._record("report", call=number, report=dataclasses.asdict(job.report))
+
+    def _record_ending(self, number: int, result: Callable[[], Any]) -> None:
+        try:
+            value = result()
+        except Exception as error:
+            self._record("end", call=number, error=_describe(error))
+        else:
+            self._record("end", call=number, result=fingerprint(value), writable=_is_writable(value))
+
+
+def _describe(error: Exception) -> dict[str, Any]:
+    kinds = [kind.__name__ for kind in type(error).__mro__]
+    return {"types": kinds, "message": str(error), "traceback": "".join(traceback.format_exception(error))}
+
+
+def _is_writable(value: Any) -> bool:
+    if isinstance(value, dict | list | tuple):
+        return all(map(_is_writable, value.values() if isinstance(value, dict) else value))
+    return not isinstance(value, np.ndarray) or value.flags.writeable
+
+
+def _repeat(action: Callable[[], None], every_s: float, stop: threading.Event) -> threading.Thread:
+    def loop() -> None:
+        while not stop.wait(every_s):
+            action()
+
+    thread = threading.Thread(target=loop, daemon=True)
+    thread.start()
+    return thread
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m soak.client", description=__doc__)
+    parser.add_argument("--cluster", required=True, metavar="ADDRESS", help="HOST:PORT,...; the key is $TREEFOLD_KEY")
+    parser.add_argument("--seconds", type=float, required=True, help="how long to start new jobs")
+    parser.add_argument("--seed", type=int, required=True, help="give each driver its own")
+    parser.add_argument("--record", type=Path, required=True, metavar="FILE")
+    parser.add_argument("--min-nodes", type=int, default=1, help="wait for this many nodes first")
+    parser.add_argument("--grace", type=float, default=180, help="seconds after which a last job counts as hung")
+    parser.add_argument("--metered", action="store_true", help="only jobs that broadcast a new model, one at a time")
+    options = parser.parse_args()
+    record = Recorder(options.record, driver=f"{options.seed}-{secrets.token_hex(2)}")
+    record("start", host=socket.gethostname(), pid=os.getpid())
+    with treefold.Cluster(options.cluster, min_nodes=options.min_nodes) as cluster:
+        deadline, stop = time.monotonic() + options.seconds, threading.Event()
+        faulthandler.dump_traceback_later(options.seconds + options.grace, exit=True)
+        client = Client(cluster, record, options.seed, options.metered)
+        # A gap between ticks tells the checker that this process was not running.
+        watchers = [_repeat(lambda: record("tick"), TICK_S, stop), _repeat(client.record_status, STATUS_S, stop)]
+        while time.monotonic() < deadline:
+            client.run_batch()
+        stop.set()
+        for watcher in watchers:
+            watcher.join()
+    record("exit")
+
+
+if __name__ == "__main__":
+    main()

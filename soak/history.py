@@ -1,0 +1,107 @@
+"""The records of all drivers, and of the faults if there is one, joined into calls."""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import pairwise
+
+from soak.jobs import Spec
+from soak.record import Event
+
+STALL_S = 1.5
+AFTERMATH_S = 5.0  # connections are made again, and suspicion ends, some time after a fault does
+
+
+@dataclass
+class Call:
+    driver: str
+    number: int
+    spec: Spec
+    start: float
+    later: dict[str, Event] = field(default_factory=dict)
+    """Its "cancel", "end", "progress" and "report" events."""
+
+    def __str__(self) -> str:
+        return f"driver {self.driver}, call {self.number} ({self.spec['kind']}, {self.spec['trouble'] or 'plain'})"
+
+    @property
+    def stop(self) -> float:
+        return self.later["end"]["at"] if "end" in self.later else float("inf")
+
+    @property
+    def result(self) -> str | None:
+        return self.later.get("end", {}).get("result")
+
+    @property
+    def error(self) -> Event | None:
+        return self.later.get("end", {}).get("error")
+
+    @property
+    def report(self) -> Event | None:
+        return self.later.get("report", {}).get("report")
+
+    @property
+    def nodes(self) -> list[Event]:
+        return self.report["nodes"] if self.report else []
+
+    def raised(self, name: str) -> bool:
+        return bool(self.error) and name in self.error["types"]
+
+    @property
+    def was_hit(self) -> bool:
+        """Whether the report shows a fault in mid-job. A node that was silent from the start doesn't count."""
+        return any(
+            (node["worker_crashes"] and self.spec["trouble"] != "crashes")
+            or (node["note"] and any(activity["kind"] != "silent" for activity in node["timeline"]))
+            for node in self.nodes
+        )
+
+
+class History:
+    def __init__(self, events: Iterable[Event]) -> None:
+        self.events: dict[str, list[Event]] = defaultdict(list)
+        self.by_driver: dict[str, list[Call]] = defaultdict(list)
+        self._times: dict[str, list[float]] = defaultdict(list)
+        calls: dict[tuple[str, int], Call] = {}
+        for event in events:
+            self.events[event["event"]].append(event)
+            if "driver" in event:
+                self._times[event["driver"]].append(event["at"])
+            if event["event"] == "call":
+                call = Call(event["driver"], event["call"], event["spec"], event["at"])
+                calls[call.driver, call.number] = call
+                self.by_driver[call.driver].append(call)
+            elif "call" in event:
+                calls[event["driver"], event["call"]].later[event["event"]] = event
+        self.calls = list(calls.values())
+        self.faults = self.events["fault"]
+
+    @cached_property
+    def succeeded(self) -> list[Call]:
+        return [call for call in self.calls if call.result]
+
+    def last_seen(self, driver: str) -> float:
+        return max(self._times[driver])
+
+    def was_killed(self, driver: str) -> bool:
+        (start,) = (event for event in self.events["start"] if event["driver"] == driver)
+        return any(fault["kind"] == "driver killed" and fault["pid"] == start["pid"] for fault in self.faults)
+
+    def stalled_s(self, driver: str, start: float, stop: float) -> float:
+        """For how much of this time the driver's process was not running."""
+        times = self._times[driver]
+        nearby = times[max(bisect_left(times, start) - 1, 0) : bisect_right(times, stop) + 1]
+        return sum(max(min(b, stop) - max(a, start), 0) for a, b in pairwise(nearby) if b - a > STALL_S)
+
+    def faults_during(self, start: float, stop: float) -> list[Event]:
+        return [fault for fault in self.faults if fault["start"] <= stop and start <= fault["at"] + AFTERMATH_S]
+
+    def was_healthy(self, call: Call) -> bool:
+        """By the record of faults, or without one by the call's own report."""
+        if self.stalled_s(call.driver, call.start, call.stop):
+            return False
+        if self.faults:
+            return not self.faults_during(call.start, call.stop)
+        return not any(node["note"] or node["worker_crashes"] for node in call.nodes)

@@ -1,0 +1,257 @@
+"""One function for each promise in promises.md. It yields, for each case that it judged, "" or what is wrong."""
+
+import re
+from bisect import bisect_left
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from itertools import pairwise
+
+from soak import reference
+from soak.history import Call, History
+from soak.jobs import MIB
+
+Findings = Iterator[str]
+
+LONGEST_CALL_S = 150.0
+PROMPT_S = 2.0
+FREED_S = 10.0
+CODE_BYTES = 64 << 10  # fn and op, which differ from job to job
+IN_FLIGHT_BYTES = 2 * MIB
+CHECKING_PROCESSES = 4
+IDLE_PROCESSES = 2  # the node, and the one that forks its workers
+IDLE_DESCRIPTORS = 64
+IDLE_BYTES = 200 * MIB
+
+
+def _unless(kept: object, subject: object, complaint: str) -> str:
+    return "" if kept else f"{subject}: {complaint}"
+
+
+def _ending(call: Call) -> str:
+    return f"{call.error['types'][0]}: {call.error['message']}" if call.error else "a result"
+
+
+def _ended_with(history: History, trouble: str) -> list[Call]:
+    return [call for call in history.calls if call.spec["trouble"] == trouble and "end" in call.later]
+
+
+def _running_s(history: History, call: Call, since: float) -> float:
+    stop = min(call.stop, history.last_seen(call.driver))
+    return stop - since - history.stalled_s(call.driver, since, stop)
+
+
+def same_bits(history: History) -> Findings:
+    calls = [call for call in history.succeeded if call.spec["bad_item"] is None]
+    with ProcessPoolExecutor(CHECKING_PROCESSES) as pool:
+        for call, right in zip(calls, pool.map(reference.expected, [call.spec for call in calls]), strict=True):
+            yield _unless(call.result == right, call, f"the result is {call.result}, but the tree gives {right}")
+
+
+def writable_result(history: History) -> Findings:
+    for call in history.succeeded:
+        yield _unless(call.later["end"]["writable"], call, "the result is read-only")
+
+
+def no_hang(history: History) -> Findings:
+    for call in history.calls:
+        took_s = _running_s(history, call, call.start)
+        if "end" in call.later or history.was_killed(call.driver):
+            yield _unless(took_s <= LONGEST_CALL_S, call, f"it took {took_s:.0f} s")
+        else:
+            yield f"{call}: it had not ended after {took_s:.0f} s, when the record stops"
+    exited = {event["driver"] for event in history.events["exit"]}
+    for driver in (event["driver"] for event in history.events["start"]):
+        yield _unless(driver in exited or history.was_killed(driver), f"driver {driver}", "it did not exit in order")
+
+
+def finishes(history: History) -> Findings:
+    for call in _ended_with(history, ""):
+        kills = sum(fault["kind"] == "worker killed" for fault in history.faults_during(call.start, call.stop))
+        yield _unless(call.result or (call.raised("WorkerCrashed") and kills >= 3), call, _ending(call))
+
+
+def exception_named(history: History) -> Findings:
+    for call in _ended_with(history, "raises"):
+        named = rf"(?s)in map_item.*\bitem {call.spec['bad_item']}\b.*\bnode \S+:\d+"
+        if call.raised("BadShot"):
+            yield _unless(re.search(named, call.error["traceback"]), call, "the traceback, item or node is missing")
+        else:
+            yield f"{call}: {_ending(call)}"
+
+
+def crash_named(history: History) -> Findings:
+    for call in _ended_with(history, "crashes"):
+        named = call.raised("WorkerCrashed") and re.search(rf"\bitem {call.spec['bad_item']}\b", call.error["message"])
+        yield _unless(named, call, f"item {call.spec['bad_item']} crashes, but it ended with {_ending(call)}")
+
+
+def refused_at_submit(history: History) -> Findings:
+    for call in _ended_with(history, "too large"):
+        took_s = _running_s(history, call, call.start)
+        at_once = took_s <= PROMPT_S or not history.was_healthy(call)  # it may first have to reach a node
+        yield _unless(call.raised("InputTooLarge") and at_once, call, f"{_ending(call)} after {took_s:.1f} s")
+
+
+def timeout_bounds(history: History) -> Findings:
+    for call in _ended_with(history, "timeout"):
+        limit_s = call.spec["stop_after_s"]
+        in_time = _running_s(history, call, call.start) <= limit_s + PROMPT_S
+        fair = call.result or (call.raised("JobTimeout") and call.stop - call.start >= limit_s)
+        yield _unless(in_time and fair, call, f"{_ending(call)} after {call.stop - call.start:.2f} s of {limit_s} s")
+
+
+def cancel_stops(history: History) -> Findings:
+    for call in _ended_with(history, "cancel"):
+        if (cancel := call.later.get("cancel")) and cancel["accepted"]:
+            took_s = _running_s(history, call, cancel["at"])
+            yield _unless(call.raised("CancelledError") and took_s <= PROMPT_S, call, f"{_ending(call)}, {took_s} s")
+        else:
+            yield _unless(call.result, call, f"not cancelled, but {_ending(call)}")
+
+
+def model_once_by_report(history: History) -> Findings:
+    for call in history.succeeded:
+        model = call.report["model_bytes"] if call.report else 0
+        limit = model if history.was_healthy(call) else max(1.1 * model, model + IN_FLIGHT_BYTES)
+        for node in call.nodes:
+            received = node["model_bytes_received"]
+            yield _unless(received <= limit, call, f"{node['address']} received {received} bytes of {model}")
+
+
+def model_once_by_kernel(history: History) -> Findings:
+    """A metered call runs alone, so all that a host received meanwhile is its."""
+    samples = history.events["counters"]
+    times = [sample["at"] for sample in samples]
+    for call in (call for call in history.succeeded if call.spec["metered"]):
+        first, last = bisect_left(times, call.start) - 1, bisect_left(times, call.stop)
+        if first < 0 or last == len(times):
+            continue
+        faults = history.faults_during(call.start, call.stop)
+        restarted = {node for fault in faults if fault["restarts"] for node in fault["nodes"]}
+        for node in sorted(samples[last]["received"].keys() - restarted):
+            models = (samples[last]["received"][node] - samples[first]["received"][node]) / call.spec["model"]["bytes"]
+            yield _unless(models <= 1.1, call, f"{node} received {models:.2f} models")
+
+
+def only_changes_travel(history: History) -> Findings:
+    """Needs the faults, because a restart between two calls shows in neither's report."""
+    for before, call in (pair for calls in history.by_driver.values() for pair in pairwise(calls)):
+        old, new = before.spec["model"], call.spec["model"]
+        edits = len(new["edits"]) - len(old["edits"])
+        if not (history.faults and before.result and call.result and new["seed"] == old["seed"] and edits in (0, 1)):
+            continue
+        if history.was_healthy(before) and history.was_healthy(call) and (not edits or new["bytes"] >= 16 * MIB):
+            had_it = {
+                node["address"]
+                for node in before.nodes
+                if node["model_bytes_received"] + node["model_bytes_cached"] >= before.report["model_bytes"]
+            }
+            for node in (node for node in call.nodes if node["address"] in had_it and before.stop < call.start):
+                received, limit = node["model_bytes_received"], CODE_BYTES + 0.05 * edits * new["bytes"]
+                yield _unless(received <= limit, call, f"{node['address']} received {received} after {edits} edits")
+
+
+def one_partial(history: History) -> Findings:
+    for call in history.succeeded:
+        if not call.spec["rebalance"] and history.was_healthy(call):
+            for node in call.nodes:
+                yield _unless(node["partials"] <= 1, call, f"{node['address']} gave {node['partials']} partials")
+                if call.spec["kind"] in ("striped", "maximum", "whole", "in place"):
+                    sent, limit = node["partial_bytes_sent"], 1.1 * call.report["result_bytes"] + 4096
+                    yield _unless(sent <= limit, call, f"{node['address']} sent {sent} bytes, over {limit:.0f}")
+
+
+def no_false_suspicion(history: History) -> Findings:
+    for call in history.succeeded:
+        if history.faults and history.was_healthy(call):
+            # A node that was restarted earlier may be listed, but it cannot have worked on this job.
+            lost = [node["address"] for node in call.nodes if node["outcome"] != "ok" and node["items_mapped"]]
+            yield _unless(not lost, call, f"{lost} lost with no fault")
+
+
+def report_adds_up(history: History) -> Findings:
+    for call in (call for call in history.succeeded if call.report):
+        report, count = call.report, call.spec["count"]
+        phases, mapped = report["phases_s"].values(), sum(node["items_mapped"] for node in call.nodes)
+        facts = {
+            f"it counts {report['items']} items": report["items"] == count,
+            f"its phases are {report['phases_s']}": min(phases) >= 0 and abs(sum(phases) - report["wall_s"]) < 1e-3,
+            f"its wall time is {report['wall_s']}": 0 < report["wall_s"] <= call.stop - call.start + 0.1,
+            f"its nodes mapped {mapped} of {count} items": mapped >= count or not history.was_healthy(call),
+            "no node gave a partial": any(node["partials"] for node in call.nodes),
+        }
+        yield _unless(all(facts.values()), call, "; ".join(text for text, true in facts.items() if not true))
+
+
+def progress_ends(history: History) -> Findings:
+    for call in (call for call in history.calls if "progress" in call.later):
+        updates, count = call.later["progress"]["updates"], call.spec["count"]
+        ends_right = (updates[-1:] == [["done", count]]) == bool(call.result)
+        yield _unless(ends_right and all(0 <= done <= count for _, done in updates), call, f"updates {updates[-3:]}")
+
+
+def within_memory(history: History) -> Findings:
+    for status in history.events["status"]:
+        for node in (node for node in status["nodes"] if "error" not in node):
+            used = node["memory_used_bytes"]
+            yield _unless(used <= node["memory_bytes"], node["address"], f"uses {used} bytes at {status['at']}")
+
+
+def ended_jobs_are_freed(history: History) -> Findings:
+    """Each job that a node lists must be a call of its owner that ended at most a moment ago."""
+    owners = {f"{start['host']}, pid {start['pid']}": start["driver"] for start in history.events["start"]}
+    seen = {
+        job["id"]: (status["asked_at"], node["address"], job)
+        for status in sorted(history.events["status"], key=lambda status: status["asked_at"])
+        for node in status["nodes"]
+        for job in node.get("jobs", ())
+    }
+    for at, address, job in seen.values():
+        driver = owners.get(job["owner"].partition("@")[2])
+        calls = [call for call in history.by_driver.get(driver, ()) if call.spec["count"] == job["items"]]
+        if stops := [min(call.stop, history.last_seen(driver)) for call in calls if call.start <= at]:
+            faults = history.faults_during(max(stops), at)
+            # A partition holds the news up, and only the record of faults would show one.
+            excused = faults or (not history.faults and any(call.was_hit for call in calls))
+            late_s = at - max(stops) - history.stalled_s(driver, max(stops), at)
+            yield _unless(late_s <= FREED_S or excused, address, f"held {job} for {late_s:.0f} s after it ended")
+
+
+def nothing_left(history: History) -> Findings:
+    for idle in history.events["idle"]:
+        node = idle["status"]
+        if "error" in node:
+            yield f"{node['address']}: {node['error']}"
+            continue
+        facts = {
+            f"it holds {node['jobs']}": not node["jobs"],
+            f"it has {idle['processes']} processes": idle["processes"] <= IDLE_PROCESSES + node["workers"],
+            f"it has {idle['descriptors']} descriptors": idle["descriptors"] <= IDLE_DESCRIPTORS,
+            f"it uses {idle['bytes']} bytes": idle["bytes"] <= node["cache_bytes"] + IDLE_BYTES,
+        }
+        yield _unless(all(facts.values()), node["address"], "; ".join(text for text, true in facts.items() if not true))
+    for death in history.events["node died"]:
+        yield f"{death['address']}: exited by itself with status {death['status']}"
+
+
+PROMISES: list[Callable[[History], Findings]] = [
+    same_bits,
+    writable_result,
+    no_hang,
+    finishes,
+    exception_named,
+    crash_named,
+    refused_at_submit,
+    timeout_bounds,
+    cancel_stops,
+    model_once_by_report,
+    model_once_by_kernel,
+    only_changes_travel,
+    one_partial,
+    no_false_suspicion,
+    report_adds_up,
+    progress_ends,
+    within_memory,
+    ended_jobs_are_freed,
+    nothing_left,
+]

@@ -1,0 +1,38 @@
+"""The right answer, from the contract's own words. Nothing here comes from treefold."""
+
+import numpy as np
+
+from soak import jobs
+from soak.record import fingerprint
+
+
+def tree(fn, op, items):
+    """A range of n > 1 items splits after the largest power of two below n."""
+    if len(items) == 1:
+        return fn(items[0])
+    split = 1
+    while 2 * split < len(items):
+        split *= 2
+    return op(tree(fn, op, items[:split]), tree(fn, op, items[split:]))
+
+
+def add_leaves(left, right):
+    if isinstance(left, dict):
+        return {key: add_leaves(left[key], right[key]) for key in left}
+    if isinstance(left, list | tuple):
+        return type(left)(map(add_leaves, left, right))
+    return left + right
+
+
+def dense_window(data, offset, shape):
+    image = np.zeros(shape, data.dtype)
+    image[tuple(slice(start, start + length) for start, length in zip(offset, data.shape, strict=True))] += data
+    return image
+
+
+def expected(spec: jobs.Spec) -> str:
+    """The fingerprint of the job's result."""
+    spec = {**spec, "item_s": 0}
+    job = jobs.build(spec, jobs.make_model(spec["model"]), add=add_leaves, window=dense_window)
+    root = tree(job.fn, job.op, list(job.items))
+    return fingerprint(job.op(job.initial["initial"], root) if job.initial else root)
