@@ -1,0 +1,41 @@
+"""`python -m simulator --seeds 1000` tries many seeds; `python -m simulator --seed 7 --trace` replays one."""
+
+import argparse
+import multiprocessing
+import pprint
+import sys
+import time
+
+from .scenario import draw
+from .seeds import try_seed
+from .world import World
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m simulator", description=__doc__)
+    which = parser.add_mutually_exclusive_group(required=True)
+    which.add_argument("--seed", type=int, help="replay this seed")
+    which.add_argument("--seeds", type=int, help="try this many seeds")
+    parser.add_argument("--first", type=int, default=0, help="the first of the seeds")
+    parser.add_argument("--processes", type=int, default=2)
+    parser.add_argument("--trace", action="store_true", help="with --seed: print the scenario and every message")
+    options = parser.parse_args()
+    if options.seed is not None:
+        scenario = draw(options.seed)
+        if options.trace:
+            pprint.pp(scenario, width=200)
+        World(scenario, tracing=options.trace).play()
+        print(f"seed {options.seed} keeps every promise")
+        return 0
+    began, failures = time.monotonic(), 0
+    with multiprocessing.Pool(options.processes) as pool:
+        for failure in pool.imap_unordered(try_seed, range(options.first, options.first + options.seeds), 4):
+            if failure:
+                failures += 1
+                print(failure, flush=True)
+    print(f"{failures} of {options.seeds} seeds failed, in {time.monotonic() - began:.0f} s")
+    return int(failures > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

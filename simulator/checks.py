@@ -1,0 +1,65 @@
+"""The promises that are checked when a job ends, and when all have. Bytes and memory are checked as they change."""
+
+from collections import Counter
+from typing import TYPE_CHECKING
+
+from treefold import _errors as errors
+
+from .node import Node
+from .run import Cancelled, Run, UserError
+from .values import Violation, reference
+
+if TYPE_CHECKING:
+    from .world import World
+
+
+def check_outcome(world: "World", run: Run, outcome: set[int] | Exception) -> None:
+    if isinstance(outcome, Exception):
+        if not _is_justified(world, run, outcome):
+            raise Violation(f"needless error: {run.id} ended with {outcome!r}")
+    elif outcome != {reference(world.salt(run.id), 0, run.spec.count)}:
+        raise Violation(f"wrong bits: {run.id}")
+    elif not run.spec.rebalance and _is_undisturbed(world):
+        partials = Counter(run.coordinator.holders.values())
+        if max(partials.values()) > 1:
+            raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.holders}")
+
+
+def check_nothing_is_left(node: Node) -> None:
+    """But for cached blocks."""
+    scheduler, cached_bytes = node.scheduler, sum(size for _, size in node.blocks)
+    left = {
+        "jobs": [*node.jobs, *scheduler.tenants],
+        "values": node.values,
+        "workers": [*node.workers.processes, *scheduler.crew.workers],
+        "drivers": node.clients,
+        "bytes": node.memory.used_bytes - cached_bytes,
+        "bytes in the ledger": scheduler.ledger.used_bytes - cached_bytes,
+        "pinned bytes": scheduler.ledger.pinned_bytes,
+    }
+    if any(left.values()):
+        raise Violation(f"left behind: {node.id} has { ({name: what for name, what in left.items() if what}) }")
+
+
+def _is_undisturbed(world: "World") -> bool:
+    """A node that is late, or that other jobs keep waiting, has its items done for it as if it had failed."""
+    scenario = world.scenario
+    return not scenario.faults and len(scenario.jobs) == 1 and not any(node.joins_at for node in scenario.nodes)
+
+
+def _is_justified(world: "World", run: Run, error: Exception) -> bool:
+    spec = run.spec
+    bad_item = spec.bad_item and spec.bad_item[0]
+    match error:
+        case Cancelled():
+            return True
+        case UserError():
+            return bad_item == "raises"
+        case errors.JobTimeout():
+            return spec.timeout_s is not None and world.clock.now >= spec.starts_at + spec.timeout_s
+        case errors.WorkerCrashed():
+            return bad_item == "crashes" or world.crashes[run.id] >= 3
+        case errors.InputTooLarge() | errors.OutOfMemory():
+            left = [world.hosts[member.id] for member in run.coordinator.members.values() if not member.gone]
+            return all(node.spec.memory < spec.enough_memory for node in left)
+    return False

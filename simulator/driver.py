@@ -1,0 +1,122 @@
+"""A driver's connections and jobs, after `_driver/links.py` and `_driver/session.py`."""
+
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from treefold._core.job.coordinator import ASSUMED_LINK_RATE
+from treefold._core.messages import DriverId, Goodbye, JobId, Message, NodeId, Ping, Status
+from treefold._driver.links import DIAL_S, REDIAL_S
+from treefold._driver.session import PING_S
+
+from .clock import Signal, Steps, Thread
+from .network import POLL_S, Control, Host, Machine
+from .node import Node
+from .run import Run
+
+if TYPE_CHECKING:
+    from .world import World
+
+_DECODER = msgspec.msgpack.Decoder(Status)
+
+
+@dataclass
+class Link:
+    node: Node
+    control: Control | None = None
+    heard_at: float = 0.0
+    silent: bool = False
+    wants_redial: bool = False
+    changed: Signal = field(default_factory=Signal)
+
+    def send(self, message: Message) -> None:
+        if self.control:
+            self.control.send(message)
+
+    def redial(self) -> None:
+        self.wants_redial = True
+        self.changed.notify()
+
+
+class Driver(Host):
+    def __init__(self, world: "World", machine: Machine, driver: DriverId) -> None:
+        super().__init__(world.network, machine)
+        self.world, self.id = world, driver
+        self.links: dict[NodeId, Link] = {}
+        self.runs: dict[JobId, Run] = {}
+        self.link_rate = ASSUMED_LINK_RATE
+        self.after(PING_S, self._ping)
+
+    def learn_of(self, machine: Machine) -> None:
+        Thread(self, self._keep_connected(machine))
+
+    def serve(self, job: JobId) -> None:
+        if job not in self.runs:
+            raise ConnectionResetError
+
+    def close(self) -> None:
+        for link in self.links.values():
+            link.send(Goodbye())
+        self.kill()
+
+    def _ping(self) -> None:
+        self.after(PING_S, self._ping)
+        for link in self.links.values():
+            link.send(Ping(list(self.runs)))
+
+    def _keep_connected(self, machine: Machine) -> Steps:
+        pause_s, link = 0.02, None
+        while True:
+            yield self.network.latency_s
+            answered = yield from self._dial(machine)
+            if answered and link and link.node is not machine.host:
+                self._forget(link)
+                link = None
+            if not (answered and machine.host):
+                yield pause_s
+                pause_s = min(2 * pause_s, REDIAL_S)
+                continue
+            link = self.links[machine.host.id] = link or Link(machine.host)
+            self._adopt(link)
+            while not link.wants_redial:
+                yield link.changed, 1e6
+            pause_s = 0.02
+
+    def _dial(self, machine: Machine) -> Steps:
+        """True if the machine accepts or refuses in time."""
+        for _ in range(round(DIAL_S / POLL_S)):
+            if not self.network.blocks(self.machine, machine) and not (machine.host and machine.host.paused):
+                return True
+            yield POLL_S
+        return False
+
+    def _adopt(self, link: Link) -> None:
+        def heard(status: Status) -> None:
+            link.heard_at, link.silent = self.clock.now, False
+            if run := self.runs.get(status.job):
+                run.heard(link.node.id, status)
+
+        def closed(control: Control, _: bool) -> None:
+            if link.control is control:
+                link.control = None
+                link.redial()
+                for run in self.runs.values():
+                    run.disconnected(link, gone=False)
+
+        earlier, ours, theirs = link.control, Control(self, _DECODER, heard, closed), link.node.accept(self.id)
+        ours.other, theirs.other = theirs, ours
+        link.control, link.heard_at, link.wants_redial = ours, self.clock.now, False
+        if earlier:
+            earlier.abort()
+        link.send(Ping(list(self.runs)))
+        for run in self.runs.values():
+            run.connected(link)
+
+    def _forget(self, link: Link) -> None:
+        del self.links[link.node.id]
+        control, link.control = link.control, None
+        if control:
+            control.abort()
+        for run in self.runs.values():
+            run.disconnected(link, gone=True)

@@ -1,0 +1,190 @@
+"""A node around the real `Scheduler`, after `_node/runtime.py` and `_node/daemon.py`."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Hashable
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from treefold._core.blocks import BlockKey
+from treefold._core.form import Form
+from treefold._core.messages import DriverId, JobId, NodeId, ToNode
+from treefold._core.node import commands as do
+from treefold._core.node.commands import Task, ValueId, WorkerId
+from treefold._core.node.ledger import DAEMON_BYTES
+from treefold._core.node.scheduler import Scheduler
+
+from .broadcast import Block
+from .clock import Signal
+from .network import Control, Host, Machine
+from .scenario import NodeSpec
+from .transfers import Transfers
+from .values import Violation, op
+from .workers import Workers
+
+if TYPE_CHECKING:
+    from .world import World
+
+BUSY_TICK_S, IDLE_TICK_S = 0.08, 0.5
+SPILL_S = 0.02
+_DECODER = msgspec.msgpack.Decoder(ToNode)
+
+
+class Memory:
+    """What is really allocated, whatever the scheduler's ledger says. What has been told to go counts as gone."""
+
+    def __init__(self) -> None:
+        self.users: dict[Hashable, int] = {}
+        self.used_bytes = 0
+
+    def set(self, user: Hashable, nbytes: int) -> None:
+        self.used_bytes += nbytes - self.users.pop(user, 0)
+        if nbytes:
+            self.users[user] = nbytes
+
+
+class Node(Host):
+    def __init__(self, world: "World", machine: Machine, node: NodeId, spec: NodeSpec) -> None:
+        super().__init__(world.network, machine)
+        self.world, self.id, self.spec = world, node, spec
+        self.scheduler = Scheduler(spec.workers, spec.memory)
+        self.free_bytes = self.scheduler.usable
+        self.clients: dict[DriverId, Control | None] = {}
+        self.jobs: dict[JobId, Transfers] = {}
+        self.values: dict[ValueId, int] = {}
+        self.blocks: dict[BlockKey, Block] = {}
+        self.memory = Memory()
+        self.workers = Workers(self)
+        self.model_received: dict[DriverId, Counter[JobId]] = defaultdict(Counter)
+        self.blocks_changed, self.pieces_changed = Signal(), Signal()
+        self._due = False
+        self._tick_at = float("inf")
+
+    def accept(self, driver: DriverId) -> Control:
+        def heard(message: ToNode) -> None:
+            self.world.trace(self.id, "hears", message)
+            if driver in self.clients:
+                self.scheduler.heard(driver, message, self.clock.now)
+                self.decide_soon()
+
+        def closed(control: Control, by_driver: bool) -> None:
+            if self.clients.get(driver) is control:
+                self.clients[driver] = None
+                if by_driver:
+                    self.scheduler.driver_closed(driver, self.clock.now)
+
+        earlier, self.clients[driver] = self.clients.get(driver), Control(self, _DECODER, heard, closed)
+        if earlier:
+            earlier.abort()
+        self.scheduler.driver_connected(driver, self.clock.now)
+        return self.clients[driver]
+
+    def post(self, event: Callable, *args) -> None:
+        self.after(0, event, *args)
+        self.decide_soon()
+
+    def inputs_ready(self, job: JobId) -> None:
+        self.scheduler.inputs_ready(job, self.clock.now)
+        self.decide_soon()
+
+    def fetched(self, job: JobId, value: ValueId, bits: int, nbytes: int, on_disk: bool) -> None:
+        if self.scheduler.fetched(job, value, nbytes, on_disk):
+            self.values[value] = bits
+            self.memory.set(value, 0 if on_disk else nbytes)
+        self.decide_soon()
+
+    def task_done(self, task: Task, worker: WorkerId | None, bits: int, seconds: float) -> bool:
+        spec = self.world.specs[task.job]
+        size = spec.partial_bytes
+        form = Form(size) if spec.kind == "whole" else Form(size, b"array", size, spec.kind == "sparse")
+        if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now):
+            self.values[task.id] = bits
+        self.decide_soon()
+        return keep
+
+    def decide_soon(self) -> None:
+        if not self._due:
+            self._due = True
+            self.after(0, self._decide)
+
+    def _decide(self) -> None:
+        self._due, now = False, self.clock.now
+        for command in self.scheduler.decide(now):
+            self.world.trace(self.id, "does", command)
+            self._carry_out(command)
+        self.free_bytes = self.scheduler.room.free_bytes()
+        if self.memory.used_bytes > max(self.spec.memory - DAEMON_BYTES, 0):
+            largest = Counter(self.memory.users).most_common(8)
+            raise Violation(f"memory: {self.id} uses {self.memory.used_bytes} of {self.spec}, most for {largest}")
+        tick_s = BUSY_TICK_S if self.scheduler.tenants else IDLE_TICK_S
+        if now + tick_s < self._tick_at:
+            self._tick_at = now + tick_s
+            self.after(tick_s, self._tick, self._tick_at)
+
+    def _tick(self, due: float) -> None:
+        if due == self._tick_at:
+            self._tick_at = float("inf")
+            self._decide()
+
+    def _carry_out(self, command: do.Command) -> None:
+        match command:
+            case do.Report(driver, status):
+                if control := self.clients.get(driver):
+                    control.send(status)
+            case do.Run(task, None):
+                self._add(task)
+            case do.Run(task, worker):
+                self.workers.run(task, worker)
+            case do.Discard(values, blocks):
+                for value in values:
+                    self.values.pop(value, None)
+                    self.memory.set(value, 0)
+                for key in blocks:
+                    del self.blocks[key]
+                    self.memory.set(key, 0)
+            case do.Open(driver, admit, traffic):
+                self.jobs[admit.job] = Transfers(self, driver, admit, traffic)
+            case do.AddBlocks(job, keys):
+                for key in keys:
+                    if key not in self.blocks:
+                        self.blocks[key] = Block(key)
+                        self.memory.set(key, key[1])
+                self.jobs[job].broadcast.add([self.blocks[key] for key in keys])
+            case do.FetchBlocks(job, sources):
+                self.jobs[job].broadcast.pull_from(sources)
+            case do.FetchPage():
+                self.jobs[command.job].fetch_page(command)
+            case do.FetchPiece():
+                self.jobs[command.job].fetch_piece(command)
+            case do.Publish(job, span, value):
+                self.jobs[job].publish(span, value)
+            case do.SetRound(job, plan):
+                self.jobs[job].set_round(plan)
+            case do.EndWorker(worker):
+                self.workers.kill(worker)
+            case do.Spill(values, blocks):
+                for user in [*(value for _, value in values), *blocks]:
+                    self.memory.set(user, 0)
+                self.after(SPILL_S, self.post, self.scheduler.spilled)
+            case do.Close(job):
+                self.jobs.pop(job).close()
+                for worker in self.workers.processes.values():
+                    self.workers.unload_ended_jobs(worker)
+            case do.ForgetDriver(driver):
+                self.model_received.pop(driver, None)  # the contract counts this as a restart
+                if control := self.clients.pop(driver, None):
+                    control.abort()
+            case _:
+                raise NotImplementedError(f"the simulator does not know {command}")
+
+    def _add(self, task: Task) -> None:
+        """In place, so that doing it twice counts the right operand twice."""
+        left, right = task.operands
+        bits = self.values[left] = op(self.values[left], self.values[right])
+        seconds = self.world.specs[task.job].merge_s * self.machine.cpu_slowdown
+
+        def done() -> None:
+            if self.task_done(task, None, self.values.get(left, bits), seconds):
+                self.memory.set(task.id, self.memory.users.get(left, 0))
+
+        self.after(seconds, done)

@@ -1,0 +1,158 @@
+"""One job in a driver, around the real `Coordinator`, after `_driver/run.py` and `_driver/collector.py`."""
+
+import hashlib
+from typing import TYPE_CHECKING
+
+from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
+from treefold._core.job.coordinator import TICK_S, Collect, Fail, Reraise, Send, beat_s
+from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Round, Status
+from treefold._driver.run import DECIDE_S_PER_NODE, STALE_S
+
+from .clock import Scope, Steps
+from .network import Route
+from .stripes import pull_stripes
+from .transfers import await_piece
+
+if TYPE_CHECKING:
+    from .driver import Driver, Link
+
+HASH_RATE = 2e9
+
+
+class UserError(Exception):
+    """What a bad item raises."""
+
+
+class Cancelled(Exception):
+    pass
+
+
+class Run:
+    def __init__(self, driver: "Driver", job: JobId) -> None:
+        self._driver, self._world, self._clock, self.id = driver, driver.world, driver.clock, job
+        spec = self.spec = driver.world.specs[job]
+        sizes = (spec.buffer_sizes, spec.page_items, spec.page_bytes, spec.private_bytes)
+        admit = Admit(job, spec.count, *sizes, bytes([spec.threads]), spec.threads, beat_s(len(driver.links)))
+        now = self._clock.now
+        deadline = None if spec.timeout_s is None else now + spec.timeout_s
+        self.coordinator = driver.world.coordinator_type(
+            admit, now, rebalance=spec.rebalance, deadline=deadline, link_rate=driver.link_rate
+        )
+        self._scope = Scope(driver)
+        self._chunks: dict[int, int] = {}
+        self._prefix = (b"", 0)
+        self._flows_left = 0
+        self._due = float("inf")
+        driver.runs[job] = self
+        for link in driver.links.values():
+            self.connected(link)
+        self._decide_in(0)
+        self._name_blocks()
+
+    def connected(self, link: "Link") -> None:
+        node, silent = link.node, link.silent or not link.control
+        facts = (node.id, node.machine.address, node.spec.workers, node.spec.memory)
+        self.coordinator.node_connected(*facts, self._clock.now, silent=silent)
+        self._decide_soon()
+
+    def disconnected(self, link: "Link", *, gone: bool) -> None:
+        self._world.trace(self.id, "has lost" if gone else "is disconnected from", link.node.id)
+        self.coordinator.node_disconnected(link.node.id, self._clock.now, gone=gone)
+        self._decide_soon()
+
+    def heard(self, node: NodeId, status: Status) -> None:
+        self.coordinator.heard(node, status, self._clock.now)
+        if status.state == "ready":
+            self._world.reached("map")
+        self._decide_soon()
+
+    def end(self, outcome: set[int] | Exception) -> None:
+        """The outcome is an error, or the values that the root's chunks came with."""
+        driver = self._driver
+        if driver.runs.pop(self.id, None):
+            self._world.job_ended(self, outcome)
+            self.coordinator.end(self._clock.now)
+            self._scope.cancel()
+            driver.link_rate = self.coordinator.link_rate
+            for node in self.coordinator.members:
+                if link := driver.links.get(node):
+                    link.send(End(self.id))
+
+    def _name_blocks(self) -> None:
+        sizes, first = all_block_sizes(self.spec.buffer_sizes), 0
+        names = [f"{self.spec.model} {number}".encode() for number in range(len(sizes))]
+        digests = [hashlib.blake2b(name, digest_size=DIGEST_BYTES).digest() for name in names]
+        for stop in sorted({len(sizes) // 4 + 1, len(sizes)}):
+            instalment = Names(self.id, first, b"".join(digests[first:stop]))
+            self._driver.after(sum(sizes[:stop]) / HASH_RATE, self._named, instalment)
+            first = stop
+
+    def _named(self, names: Names) -> None:
+        self.coordinator.named(names)
+        self._decide_soon()
+
+    def _decide_soon(self) -> None:
+        self._decide_in(DECIDE_S_PER_NODE * max(len(self.coordinator.members) - 20, 0))
+
+    def _decide_in(self, delay_s: float) -> None:
+        if self._clock.now + delay_s < self._due:
+            self._due = self._clock.now + delay_s
+            self._driver.after(delay_s, self._decide, self._due)
+
+    def _decide(self, due: float) -> None:
+        if due != self._due or self.id not in self._driver.runs:
+            return
+        self._due = float("inf")
+        self._decide_in(TICK_S)
+        self.coordinator.collected(*self._prefix)
+        for command in self.coordinator.decide(self._clock.now):
+            match command:
+                case Send(node, message):
+                    if link := self._driver.links.get(node):
+                        link.send(message)
+                case Collect(part, form):
+                    self._world.trace(self.id, "collects", part)
+                    self._world.reached("round")
+                    self._collect(part, form.signature)
+                case Fail(error):
+                    self.end(error)
+                case Reraise():
+                    self.end(UserError())
+        self._redial_the_silent()
+
+    def _redial_the_silent(self) -> None:
+        for member in self.coordinator.members.values():
+            if member.suspected and (link := self._driver.links.get(member.id)):
+                link.silent |= link.heard_at <= member.heard_at
+                if self._clock.now - max(link.heard_at, member.heard_at) > STALE_S:
+                    link.redial()
+
+    def _collect(self, part: Round, signature: bytes) -> None:
+        self._scope.cancel()
+        self._prefix, self._flows_left = (signature, self._prefix[1]), len(part.inbound)
+        for flow in part.inbound:
+            self._scope.start(self._receive(part, flow))
+
+    def _receive(self, part: Round, flow: Flow) -> Steps:
+        def deliver(flow: Flow, numbers: range, values: dict[int, int]) -> None:
+            self._chunks.update({n: values[n % part.period] for n in numbers if n % part.period in values})
+            while self._prefix[1] in self._chunks:
+                self._prefix = (self._prefix[0], self._prefix[1] + 1)
+
+        route, nbytes = Route([self._driver, self._world.hosts[flow.peer.id]], part.patience_s), self.spec.partial_bytes
+        try:
+            yield from route.answer()
+            if part.chunk_bytes:
+                yield from pull_stripes(route, self.id, part, flow, nbytes, deliver)
+            else:
+                bits = yield from await_piece(route, self.id, flow.span)
+                yield from route.carry(nbytes)
+                self._chunks = {0: bits}
+            self._flows_left -= 1
+            if not self._flows_left and part.chunk_bytes and len(self._chunks) * part.chunk_bytes < nbytes:
+                raise ConnectionError("the round ended with chunks missing")
+        except OSError:
+            self.coordinator.collection_broke(part.id, self._clock.now)
+            return
+        if not self._flows_left:
+            self._driver.after(0, self.end, set(self._chunks.values()))

@@ -1,0 +1,178 @@
+"""What a seed stands for: a cluster, its jobs and its faults."""
+
+import itertools
+import math
+from dataclasses import dataclass, field, replace
+from random import Random
+from typing import Literal
+
+from treefold._core.node.ledger import DAEMON_BYTES, HEADROOM, WORKER_BYTES
+
+KB, MB = 1 << 10, 1 << 20
+NODE_FAULTS = ("kill", "power_off", "pause", "slow_node", "slow_link", "hang", "crash_map", "crash_merge")
+NETWORK_FAULTS = ("partition", "isolate", "reach_only_driver", "cut_pair", "break_control", "break_transfers")
+DRIVER_FAULTS = ("pause_driver", "kill_driver", "power_off_driver", "cancel")
+Phase = Literal["start", "map", "round"]
+
+
+@dataclass(frozen=True)
+class NodeSpec:
+    workers: int
+    memory: int
+    joins_at: float = 0.0
+
+
+@dataclass(frozen=True)
+class JobSpec:
+    count: int
+    elapsed_s: list[float] = field(repr=False)
+    """What the first 0, 1, ... `count` items cost together."""
+    buffer_sizes: list[int]
+    partial_bytes: int
+    kind: Literal["striped", "sparse", "whole"] = "striped"
+    scratch_bytes: int = 0
+    """What a worker allocates while it computes, its own partial included."""
+    private_bytes: int = 0
+    page_items: int = 0
+    page_bytes: int = 0
+    merge_s: float = 1e-4
+    threads: int = 1
+    rebalance: bool = True
+    driver: int = 0
+    starts_at: float = 0.05
+    model: int = 0
+    """Jobs with the same number and sizes share their inputs."""
+    timeout_s: float | None = None
+    bad_item: tuple[Literal["raises", "crashes"], int] | None = None
+
+    @property
+    def enough_memory(self) -> int:
+        """A node with this much has room for the inputs, a worker and one merge, so it has to be able to run the job."""
+        in_worker = WORKER_BYTES + self.private_bytes + self.scratch_bytes
+        need = sum(self.buffer_sizes) + in_worker + 2 * self.page_bytes + 3 * self.partial_bytes
+        return math.ceil((need + DAEMON_BYTES + KB) / (1 - HEADROOM))
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    phase: Phase
+    delay_s: float
+    """After any job first reaches that phase."""
+    lasts_s: float | None
+    nodes: tuple[int, ...]
+    job: int
+    """The job, or whose driver, it strikes."""
+
+
+@dataclass(frozen=True)
+class Scenario:
+    seed: int
+    nodes: list[NodeSpec]
+    jobs: list[JobSpec]
+    link_rate: float
+    latency_s: float = 1e-4
+    faults: list[Fault] = field(default_factory=list)
+    heal_at: float = 0.0
+    """Then the faults stop, and the drivers and the first node are mended. The rest stay as they are."""
+
+
+def item_costs(random: Random, count: int, mean_s: float, shape: str) -> list[float]:
+    """Running totals. "clustered" gives runs of neighbouring items one heavy-tailed cost."""
+    run = {"even": count, "noisy": 1, "clustered": max(count // 1000, 1 + count // 20 % 50)}[shape]
+    levels = [random.lognormvariate(0, 1) for _ in range(-(-count // run))]
+    costs = [levels[item // run] for item in range(count)]
+    scale = mean_s * count / sum(costs)
+    return [0.0, *itertools.accumulate(cost * scale for cost in costs)]
+
+
+def draw(seed: int) -> Scenario:
+    random = Random(seed)
+    (fewest, most), *_ = random.choices(
+        [(1, 1), (2, 4), (5, 9), (10, 24), (25, 100), (101, 999), (1000, 1000)], [100, 480, 320, 90, 9, 0.8, 0.2]
+    )
+    size = round(_between(random, fewest, most))
+    usual_workers = random.choice([1, 2, 2, 3, 4, 8] if size < 25 else [1, 2])
+    uneven = random.random() < 0.3
+    workers = [random.randint(1, 2 * usual_workers) if uneven else usual_workers for _ in range(size)]
+    jobs = [_draw_job(random, workers, 0)]
+    for number in range(1, random.choice([1, 1, 1, 1, 2, 2, 3, 5]) if size < 10 else 1):
+        job = replace(_draw_job(random, workers, number), driver=random.randint(0, number))
+        job = replace(job, starts_at=0.05 + random.choice([0, 0.1, 3]) * random.random())
+        jobs.append(replace(job, model=0, buffer_sizes=jobs[0].buffer_sizes) if random.random() < 0.4 else job)
+    healthy = random.random() < 0.12
+    largest = max(max(sum(job.buffer_sizes), job.partial_bytes) for job in jobs)
+    return Scenario(
+        seed,
+        _draw_nodes(random, workers, max(job.enough_memory for job in jobs), healthy),
+        jobs,
+        link_rate=largest / _between(random, 0.005, 1.5),
+        latency_s=_between(random, 5e-5, 0.02),
+        faults=[] if healthy else _draw_faults(random, size, len(jobs)),
+        heal_at=_between(random, 1, 25 if size < 25 else 5),
+    )
+
+
+def _between(random: Random, low: float, high: float) -> float:
+    return low * (high / low) ** random.random()
+
+
+def _draw_job(random: Random, workers: list[int], number: int) -> JobSpec:
+    around = round(_between(random, 1, 12) * sum(workers))
+    power = 1 << around.bit_length() - 1
+    count = max(
+        random.choice([around, around, around, power, power + 1, power - 1, random.randint(1, len(workers))]), 1
+    )
+    partial_bytes = round(random.choice([_between(random, 8, 64 * KB), _between(random, 64 * KB, 400 * MB)]))
+    if partial_bytes < MB and len(workers) < 10 and random.random() < 0.2:
+        count = count * 16 + random.randrange(16)
+    map_s = _between(random, 0.01, 4)
+    mean_s = min(map_s * sum(workers) / count, map_s, 40 * workers[0] / count)
+    most_model = 200 * MB if len(workers) < 10 and random.random() < 0.2 else 3 * MB
+    paged = random.random() < 0.25
+    return JobSpec(
+        count,
+        item_costs(random, count, mean_s, random.choice(["even", "noisy", "clustered"])),
+        buffer_sizes=[random.randint(1, 4 * KB), round(_between(random, 20 * KB, most_model))][: random.randint(1, 5)],
+        partial_bytes=partial_bytes,
+        kind=random.choice(["striped", "striped", "sparse", "whole", "whole"]),
+        scratch_bytes=partial_bytes + random.choice([0, 0, round(_between(random, MB, 100 * MB))]),
+        private_bytes=random.choice([0, 0, 20 * MB]),
+        page_items=random.choice([1, 2, 4, 16]) * (1 << (count // sum(workers) // 8).bit_length()) if paged else 0,
+        page_bytes=round(_between(random, KB, max(partial_bytes / 16, 2 * KB))) if paged else 0,
+        merge_s=min(_between(random, 1e-4, 0.1), mean_s),
+        threads=random.choice([1, 1, 1, 1, 2, 3]),
+        rebalance=random.random() < 0.7,
+        model=number,
+        timeout_s=_between(random, 0.1, 10) if random.random() < 0.03 else None,
+        bad_item=(random.choice(["raises", "crashes"]), random.randrange(count)) if random.random() < 0.05 else None,
+    )
+
+
+def _draw_nodes(random: Random, workers: list[int], enough: int, healthy: bool) -> list[NodeSpec]:
+    tight, latecomers = random.random() < 0.35, not healthy and random.random() < 0.2
+    nodes = []
+    for index, cores in enumerate(workers):
+        share = _between(random, 1, 3) if tight else 1000
+        if tight and index and not healthy and random.random() < 0.15:
+            share = random.random()
+        joins_at = _between(random, 0.05, 4) if latecomers and index and random.random() < 0.5 else 0.0
+        nodes.append(NodeSpec(cores, DAEMON_BYTES + math.ceil(share * (enough - DAEMON_BYTES)), joins_at))
+    return nodes
+
+
+def _draw_faults(random: Random, size: int, jobs: int) -> list[Fault]:
+    """Each seed has a mix of its own, because some bugs need one kind of fault many times over."""
+    kinds = random.sample([*NODE_FAULTS, *NETWORK_FAULTS, "pause_driver"], random.randint(1, 6))
+    kinds += random.sample(DRIVER_FAULTS, random.random() < 0.15)
+    return [
+        Fault(
+            kind=random.choice(kinds),
+            phase=random.choice(["start", "map", "round"]),
+            delay_s=_between(random, 0.001, random.choice([0.3, 8])),
+            lasts_s=_between(random, 0.05, 15) if random.random() < 0.7 else None,
+            nodes=tuple(random.sample(range(size), random.choice([1, 1, 1, random.randint(1, size)]))),
+            job=random.randrange(jobs),
+        )
+        for _ in range(round(_between(random, 1, 14)))
+    ]

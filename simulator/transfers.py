@@ -1,0 +1,114 @@
+"""Everything that moves over the network for one job on one node, after `_node/job_transfers.py`."""
+
+from collections.abc import Generator
+from typing import TYPE_CHECKING
+
+from treefold._core.job.coordinator import MOST_PATIENCE_S
+from treefold._core.messages import DRIVER, Admit, DriverId, Flow, JobId, Peer, Round, Traffic
+from treefold._core.node.commands import FetchPage, FetchPiece, ValueId
+from treefold._core.tree import Span
+
+from .broadcast import Broadcast
+from .clock import Scope, Steps
+from .network import POLL_S, Route
+from .stripes import Stripes, pull_stripes
+
+if TYPE_CHECKING:
+    from .node import Node
+
+
+def await_piece(route: Route, job: JobId, span: Span) -> Generator:
+    source = route.source
+    while not (theirs := source.jobs.get(job)) or span not in theirs.pieces:
+        yield from route.wait(source.pieces_changed)
+    return source.values[theirs.pieces[span]]
+
+
+class Transfers:
+    def __init__(self, node: "Node", driver: DriverId, admit: Admit, traffic: Traffic) -> None:
+        self.node, self.driver, self.admit, self.traffic, self.id = node, driver, admit, traffic, admit.job
+        self.spec = node.world.specs[admit.job]
+        self.scope, self._round_scope = Scope(node), Scope(node)
+        self.pieces: dict[Span, ValueId] = {}
+        self.stripes: Stripes | None = None
+        self.broadcast = Broadcast(self, lambda: node.post(node.inputs_ready, self.id))
+
+    def connect(self, peer: Peer, patience_s: float) -> Generator:
+        node, hosts = self.node, [self.node]
+        if peer.id == DRIVER or peer.via_driver:
+            waited_s = 0.0
+            while not node.clients.get(self.driver):  # it is the driver that dials, when the node asks
+                if waited_s >= patience_s:
+                    raise TimeoutError
+                waited_s += POLL_S
+                yield POLL_S
+            hosts.append(node.world.hosts[self.driver])
+        if peer.id != DRIVER:
+            hosts.append(node.world.hosts[peer.id])
+        route = Route(hosts, patience_s)
+        yield node.network.latency_s
+        yield from route.answer()
+        return route
+
+    def broke(self, peer: Peer, round_id: int, *, unreachable: bool) -> None:
+        self.node.post(self.node.scheduler.transfer_broke, self.id, peer.id, round_id, unreachable)
+
+    def publish(self, span: Span, value: ValueId) -> None:
+        self.pieces[span] = value
+        self.node.pieces_changed.notify()
+
+    def set_round(self, plan: Round | None) -> None:
+        self._round_scope.cancel()
+        self.stripes = None
+        if plan and plan.chunk_bytes and all(span in self.pieces for span in plan.pieces):
+            self.stripes = Stripes(plan, {span: self.node.values[self.pieces[span]] for span in plan.pieces})
+            for flow in plan.inbound:
+                self._round_scope.start(self._in_round(plan, flow.peer, self._receive_stripes, plan, flow))
+        self.node.pieces_changed.notify()
+
+    def fetch_page(self, command: FetchPage) -> None:
+        self.scope.start(self._fetch_page(command))
+
+    def fetch_piece(self, command: FetchPiece) -> None:
+        self._round_scope.start(self._in_round(command.round, command.source, self._receive_piece, command))
+
+    def close(self) -> None:
+        self.scope.cancel()
+        self.set_round(None)
+
+    def _in_round(self, plan: Round, peer: Peer, receive, *args) -> Steps:
+        try:
+            yield from receive((yield from self.connect(peer, plan.patience_s)), *args)
+        except OSError as error:
+            self.broke(peer, plan.id, unreachable=not isinstance(error, ConnectionResetError))
+
+    def _receive_stripes(self, route: Route, plan: Round, flow: Flow) -> Steps:
+        def deliver(*batch) -> None:
+            self.stripes.deliver(*batch)
+            self.node.pieces_changed.notify()
+
+        yield from pull_stripes(route, self.id, plan, flow, self.spec.partial_bytes, deliver)
+
+    def _receive_piece(self, route: Route, command: FetchPiece) -> Steps:
+        bits = yield from await_piece(route, self.id, command.span)
+        yield from self._fetch(route, command.value, bits, self.spec.partial_bytes, 0)
+
+    def _fetch_page(self, command: FetchPage) -> Steps:
+        while True:
+            try:
+                route = yield from self.connect(Peer(DRIVER), MOST_PATIENCE_S / 4)
+                route.source.serve(self.id)
+                yield from self._fetch(route, command.value, command.page, self.spec.page_bytes, self.spec.page_bytes)
+                return
+            except OSError:
+                yield 0.1
+
+    def _fetch(self, route: Route, value: ValueId, bits: int, nbytes: int, reserved: int) -> Steps:
+        node = self.node
+        on_disk = nbytes - reserved > max(node.free_bytes, 0)
+        node.memory.set(("arriving", value), 0 if on_disk else nbytes)
+        try:
+            yield from route.carry(nbytes)
+        finally:
+            node.memory.set(("arriving", value), 0)
+        node.post(node.fetched, self.id, value, bits, nbytes, on_disk)

@@ -1,0 +1,130 @@
+"""Plays a scenario from start to end, and raises `Violation` if a promise is broken."""
+
+from collections import Counter
+from random import Random
+
+from treefold._core.job.coordinator import Coordinator
+from treefold._core.messages import JobId
+from treefold._core.node.scheduler import FORGET_S
+
+from . import faults
+from .checks import check_nothing_is_left, check_outcome
+from .clock import Clock
+from .driver import Driver
+from .network import LAST_RETRY_S, POLL_S, Host, Machine, Network
+from .node import Node
+from .run import Run
+from .scenario import Fault, Phase, Scenario
+from .values import Violation
+
+LONGEST_S = 900.0
+"""After the healing. One node could do any drawn scenario's work several times over in this long."""
+TIDY_S = 3 * LAST_RETRY_S
+
+
+class World:
+    def __init__(
+        self, scenario: Scenario, *, tracing: bool = False, coordinator_type: type[Coordinator] = Coordinator
+    ) -> None:
+        self.scenario, self._tracing, self.coordinator_type = scenario, tracing, coordinator_type
+        self.random, self.clock = Random(scenario.seed), Clock()
+        self.network = Network(self.clock, scenario.latency_s)
+        self.specs = {f"job{number}": spec for number, spec in enumerate(scenario.jobs)}
+        self.machines = [Machine(f"host{index}", scenario.link_rate) for index in range(len(scenario.nodes))]
+        self._node_specs = dict(zip(self.machines, scenario.nodes, strict=True))
+        self.drivers = {
+            number: Driver(self, Machine(f"driver{number}", scenario.link_rate), f"driver{number}")
+            for number in sorted({spec.driver for spec in scenario.jobs})
+        }
+        self.hosts: dict[str, Host] = {driver.id: driver for driver in self.drivers.values()}
+        """Every node and driver that there has been."""
+        self.crashes: Counter[JobId] = Counter()
+        self.ended: dict[JobId, Run | None] = {}
+        self._phases: set[Phase] = set()
+        self._healed = False
+
+    def play(self) -> None:
+        self.run_jobs()
+        self._tidy_up()
+
+    def run_jobs(self) -> None:
+        for machine, spec in self._node_specs.items():
+            self.clock.after(spec.joins_at, self._join, machine)
+        for job, spec in self.specs.items():
+            self.drivers[spec.driver].after(spec.starts_at, Run, self.drivers[spec.driver], job)
+        self.clock.after(self.scenario.jobs[0].starts_at - 0.002, self.reached, "start")
+        self.clock.run(self.scenario.heal_at, until=self._all_ended)
+        self._healed = True
+        faults.heal(self, self.machines[:1])
+        self.clock.run(LONGEST_S, until=self._all_ended)
+        if not self._all_ended():
+            raise Violation(f"hang: {sorted(self.specs.keys() - self.ended.keys())} did not end")
+
+    def boot(self, machine: Machine) -> None:
+        if not machine.host:
+            machine.powered = True
+            node = f"{self.random.getrandbits(24):06x}@{machine.address}"  # ids decide the trees' order
+            self.hosts[node] = Node(self, machine, node, self._node_specs[machine])
+
+    def salt(self, job: JobId) -> int:
+        return int(job.removeprefix("job"))
+
+    def reached(self, phase: Phase) -> None:
+        if phase not in self._phases:
+            self._phases.add(phase)
+            for fault in self.scenario.faults:
+                if fault.phase == phase:
+                    self.clock.after(fault.delay_s, self._strike, fault)
+
+    def job_ended(self, run: Run, outcome: set[int] | Exception) -> None:
+        self.trace(run.id, "ends with", outcome)
+        check_outcome(self, run, outcome)
+        self.ended[run.id] = run
+
+    def abandon_jobs_of(self, driver: Driver) -> None:
+        for job, spec in self.specs.items():
+            if self.drivers[spec.driver] is driver:
+                self.ended.setdefault(job, None)
+
+    def trace(self, who: str, verb: str, what: object) -> None:
+        if self._tracing:
+            print(f"{self.clock.now:9.4f} {who} {verb} {what!r}")
+
+    def _join(self, machine: Machine) -> None:
+        self.boot(machine)
+        for driver in self.drivers.values():
+            driver.learn_of(machine)
+
+    def _strike(self, fault: Fault) -> None:
+        if not self._healed:
+            faults.strike(self, fault)
+
+    def _all_ended(self) -> bool:
+        return len(self.ended) == len(self.specs)
+
+    def _tidy_up(self) -> None:
+        """Nodes drop a job once they hear that it is over, and a driver that they never hear from after a day."""
+        faults.heal(self, [machine for machine in self.machines if machine.host])
+        nodes = [machine.host for machine in self.machines if machine.host]
+        drivers = [driver for driver in self.drivers.values() if driver.alive]
+        living = {driver.id for driver in drivers}
+
+        def keeping() -> list[str]:
+            return [node.id for node in nodes if any(job.driver in living for job in node.jobs.values())]
+
+        deadline = self.clock.now + TIDY_S
+        while keeping():
+            if self.clock.now > deadline:
+                raise Violation(f"left behind: {keeping()} keep a job that is over")
+            self.clock.run(POLL_S)
+        for driver in drivers:
+            driver.close()
+        self.clock.run(0.1)
+        for node in nodes:
+            node.paused = True
+        self.clock.run(FORGET_S)
+        for node in nodes:
+            node.resume()
+        self.clock.run(0.6)
+        for node in nodes:
+            check_nothing_is_left(node)
