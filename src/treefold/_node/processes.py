@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import mmap
 import os
 import signal
 import socket
@@ -16,22 +15,18 @@ import msgspec
 
 from .._core.messages import JobId, Message
 from .._core.node.commands import Task, WorkerId
+from .._core.node.ledger import WORKER_BYTES
 from .._wire.protocol import Logged, Output
 from .._worker.protocol import LENGTH, Exited, Fork, Forked, FromWorker, Kill, Log, framed
 from .arena import Segment
 from .client import Client
+from .footprint import family_bytes, own_bytes
 
 THREAD_VARIABLES = ("OMP", "OPENBLAS", "MKL", "BLIS", "NUMEXPR", "NUMBA")
 LONGEST_LINE = 64 << 10
 TAIL_BYTES = 2000
+IDLE_MEASURE_S = 0.5
 _DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
-
-
-def _anonymous_bytes(pid: int) -> int:
-    with contextlib.suppress(OSError), open(f"/proc/{pid}/statm", "rb", buffering=0) as file:
-        _, resident, shared, *_ = file.read(256).split()
-        return (int(resident) - int(shared)) * mmap.PAGESIZE
-    return 0
 
 
 class WorkerProcess:
@@ -39,7 +34,8 @@ class WorkerProcess:
         self, worker: WorkerId, client: Client, on_message: Callable[["WorkerProcess", FromWorker], None]
     ) -> None:
         self.id, self.client, self._on_message = worker, client, on_message
-        self.pid = self.inherited_bytes = 0
+        self.pid = self.inherited_bytes = self._private_bytes = 0
+        self._measure_at = 0.0
         self.task: Task | None = None
         self.result: Segment | None = None
         self.loaded: dict[JobId, list[Segment]] = {}
@@ -59,7 +55,12 @@ class WorkerProcess:
             self._loop.add_reader(pipe, self._read_output, stream)
 
     def private_bytes(self) -> int:
-        return max(_anonymous_bytes(self.pid) - self.inherited_bytes, 1) if self.pid else 0
+        """The pages that a fork has copied look like those it shares, so they are allowed for and not measured."""
+        now = time.monotonic()
+        if self.pid and (self.task or now >= self._measure_at):
+            self._private_bytes = WORKER_BYTES + family_bytes(self.pid, self.inherited_bytes)
+            self._measure_at = now + IDLE_MEASURE_S
+        return self._private_bytes
 
     def send(self, message: Message) -> None:
         waiting = bool(self._unsent)
@@ -110,6 +111,7 @@ class WorkerProcess:
             if isinstance(message, Log):
                 self.client.forward(Logged(message.record))
             else:
+                self._measure_at = 0.0
                 self._on_message(self, message)
 
     def _read_output(self, stream: int, flush: bool = False) -> None:
@@ -183,7 +185,7 @@ class Nursery:
         message = msgspec.msgpack.decode(data, type=Forked | Exited)
         if isinstance(message, Forked):
             process = self.processes[message.worker]
-            process.pid, process.inherited_bytes = message.pid, _anonymous_bytes(self._zygote.pid)
+            process.pid, process.inherited_bytes = message.pid, own_bytes(self._zygote.pid)
         else:
             self._exited(message.worker, message.code)
 
@@ -191,7 +193,7 @@ class Nursery:
         self.close()
         # Its workers have been sent SIGKILL. Until they are gone, they may still write to their results.
         deadline = time.monotonic() + 1
-        while time.monotonic() < deadline and any(_anonymous_bytes(p.pid) for p in self.processes.values()):
+        while time.monotonic() < deadline and any(own_bytes(p.pid) for p in self.processes.values()):
             time.sleep(0.001)
         self._start_zygote()
         for worker in list(self.processes):

@@ -9,6 +9,7 @@ import signal
 import socket
 import sys
 import traceback
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -81,6 +82,7 @@ class Zygote:
             for fd in (self._woken, self._waker, fds[1], fds[2]):
                 os.close(fd)
             os.nice(NICENESS)
+            Path("/proc/self/oom_score_adj").write_text("1000")  # if the kernel must kill, let it spare the node
             if os.getppid() == parent:
                 Worker(socket.socket(fileno=fds[0]), fds[3:], f"{self._folder}/{worker}").run()
         except BaseException:

@@ -19,7 +19,11 @@ class Worker:
     task: Task | None = None
     tenant: Tenant | None = None
     private_bytes: int = 0
+    growth_bytes: int = 0
+    """Between its last two measurements, beyond what it was promised."""
     bytes_before_task: int = 0
+    promised_bytes: int = 0
+    """What its task was expected to reach when it began."""
     ending: bool = False
 
     @property
@@ -52,6 +56,7 @@ class Crew:
                 self.end(surplus)
             worker = Worker(next(self._ids), tenant.driver, tenant.admit.environment, now)
         worker.task, worker.tenant, worker.since, worker.bytes_before_task = task, tenant, now, worker.private_bytes
+        worker.promised_bytes, worker.growth_bytes = worker.expected_bytes, 0
         self.workers[worker.id] = self.busy[worker.id] = worker
         return worker
 

@@ -13,7 +13,9 @@ from .crew import Crew, Worker
 from .ledger import Ledger
 from .tenant import Tenant
 
-ALLOCATION_RATE = 4e9  # bytes a second: about the most that one worker can touch
+ALLOCATION_RATE = 8e9  # bytes a second: about the most that one worker can touch
+COASTING_TICKS = 3  # measurements from the last one that looks safe until a stopped worker's memory is back
+MOST_COASTING_BYTES = 128 << 20
 
 
 class Room:
@@ -32,8 +34,9 @@ class Room:
         return self._usable - self._ledger.used_bytes - unnamed - in_workers
 
     def measure_in_s(self) -> float:
-        """How soon the workers could fill the memory."""
-        return (self._usable - self.used_bytes()) / (ALLOCATION_RATE * max(len(self._crew.busy), 1))
+        """Soon enough to see the workers coming before they could fill the memory."""
+        rate = ALLOCATION_RATE * max(len(self._crew.busy), 1)
+        return (self._usable - self.used_bytes()) / rate / COASTING_TICKS
 
     def make(self, nbytes: int, tenant: Tenant, silent: list[Tenant], warm: Worker | None = None) -> bool:
         """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
@@ -64,21 +67,29 @@ class Room:
         return short <= 0
 
     def stop_overflow(self) -> tuple[Tenant, str] | None:
-        """Stop the largest task if the memory is overfull. Returns a job that can never fit here, and why."""
-        if self.spills or self._overflow() <= 0 or self.reclaim(self._overflow()) or self._overflow() <= 0:
+        """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
+        if self.spills or self._overflow() <= 0:
             return None
+        self.reclaim(self._overflow())
         running = [worker for worker in self._crew.busy.values() if not worker.ending]
-        hog = max(running, key=lambda worker: worker.private_bytes, default=None)
-        if hog is None or hog.tenant is None or hog.task is None:
-            return None
+        # A task that keeps to its estimate is not made to pay for one that does not.
+        running.sort(key=lambda worker: (worker.private_bytes - worker.promised_bytes, worker.private_bytes))
+        while running and self._overflow() > 0:
+            if hopeless := self._stop(running.pop(), running):
+                return hopeless
+        return None
+
+    def _stop(self, hog: Worker, others: list[Worker]) -> tuple[Tenant, str] | None:
         self._crew.end(hog)
         tenant, grown = hog.tenant, hog.private_bytes - hog.bytes_before_task
-        had_it_all = len(running) == 1 and not hog.bytes_before_task and tenant.worker_bytes >= self._usable
+        assert tenant is not None and hog.task is not None
+        had_it_all = hog.promised_bytes >= self._usable and not others and not hog.bytes_before_task
         if had_it_all or sum(tenant.admit.buffer_sizes) + grown > self._usable:
             return tenant, self.explain(tenant, hog.task, grown)
-        tenant.worker_bytes = max(tenant.worker_bytes, int(1.5 * grown))
-        if len(running) == 1 and not hog.bytes_before_task:
+        if not others and not hog.bytes_before_task:
             tenant.worker_bytes = self._usable  # so that all else is spilled before its last try
+        elif all(other.tenant is not tenant for other in others):  # else those will show what it needs
+            tenant.worker_bytes = max(tenant.worker_bytes, int(1.5 * grown))
         return None
 
     def explain(self, tenant: Tenant, task: Task, nbytes: int) -> str:
@@ -89,8 +100,12 @@ class Room:
         )
 
     def _overflow(self) -> int:
-        leaving = sum(worker.private_bytes for worker in self._crew.workers.values() if worker.ending)
-        return self.used_bytes() - leaving - self._usable
+        """Once the workers that are ending have gone, and before those that are growing could be stopped."""
+        staying = [worker for worker in self._crew.workers.values() if not worker.ending]
+        ahead = [min(COASTING_TICKS * worker.growth_bytes, MOST_COASTING_BYTES) for worker in staying if worker.task]
+        # The node's headroom covers one of them, so a task that runs alone is judged by its real size.
+        coasting = sum(ahead) - min(ahead, default=0)
+        return self._ledger.used_bytes + sum(worker.private_bytes for worker in staying) + coasting - self._usable
 
     def _spill(self, nbytes: int, resting: list[Tenant], needy: Tenant) -> bool:
         values = [value for tenant in resting for value in tenant.folding.resting_values()]

@@ -92,6 +92,7 @@ class Scheduler:
 
     def measured(self, worker_id: WorkerId, private_bytes: int) -> None:
         worker = self.crew.workers[worker_id]
+        worker.growth_bytes = max(private_bytes - max(worker.private_bytes, worker.promised_bytes), 0)
         worker.private_bytes = private_bytes
         if worker.tenant:
             worker.tenant.worker_bytes = max(worker.tenant.worker_bytes, private_bytes - worker.bytes_before_task)

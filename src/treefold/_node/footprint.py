@@ -1,0 +1,31 @@
+"""The memory that a process has to itself, from /proc. These reads take microseconds whatever its size."""
+
+import re
+
+_PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
+_PF_FORKNOEXEC = 0x40
+
+
+def own_bytes(pid: int) -> int:
+    """Its anonymous pages and its page tables, or 0 once it has ended."""
+    return 1024 * sum(map(int, _PRIVATE.findall(_read(f"/proc/{pid}/status"))))
+
+
+def family_bytes(pid: int, inherited_bytes: int) -> int:
+    """With the programs that its main thread has started, and without what a fork shares with its parent."""
+    own = own_bytes(pid)
+    children = map(int, _read(f"/proc/{pid}/task/{pid}/children").split())
+    return max(own - inherited_bytes, 0) + sum(family_bytes(child, own if _is_fork(child) else 0) for child in children)
+
+
+def _is_fork(pid: int) -> bool:
+    fields = _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()
+    return not fields or bool(int(fields[6]) & _PF_FORKNOEXEC)
+
+
+def _read(path: str) -> bytes:
+    try:
+        with open(path, "rb", buffering=0) as file:
+            return file.read(1 << 16)
+    except OSError:
+        return b""
