@@ -16,7 +16,11 @@ _REMEDY = (
 
 
 def unpicklable_function(fn: Any, op: Any, reach: Reach, error: Exception) -> NotSerializable:
-    for role, function in (("fn", fn), ("op", op), *(("fn", each.__wrapped__) for each in reach.caches.values())):
+    for role, function in (
+        ("fn", fn),
+        ("op", op),
+        *(("fn", each.cached.__wrapped__) for each in reach.caches.values()),
+    ):
         if found := _culprit([(role, function)]):
             return NotSerializable(f"{role} uses {found}. {_REMEDY}")
     return NotSerializable(f"fn or op cannot be pickled: {error}. {_REMEDY}")

@@ -11,7 +11,7 @@ import msgspec
 from tblib import pickling_support
 
 from treefold._errors import RemoteError
-from treefold._usercode.classes import ResultPickler
+from treefold._values.classes import ResultPickler
 
 _LARGEST_PICKLE_BYTES = 64 << 10
 _LONGEST_MESSAGE_BYTES = 16 << 10
@@ -36,7 +36,7 @@ class _ExceptionPickler(ResultPickler):
             if isinstance(type(obj).__init__, types.FunctionType):
                 return pickling_support.pickle_exception(obj)
             # tblib skips `__init__`, which is what fills in a built-in exception such as UnicodeDecodeError.
-            kind, arguments, *state = obj.__reduce__()
+            kind, arguments, *state = tuple(obj.__reduce__())
             chain = obj.__cause__, obj.__traceback__, obj.__context__, obj.__suppress_context__
             return pickling_support.unpickle_exception, (kind, arguments, *chain), *state
         if isinstance(obj, types.TracebackType):
@@ -56,12 +56,19 @@ def note_place(error: BaseException, place: str) -> None:
     vars(error)[_PLACE] = place
 
 
-def place_of(error: BaseException) -> str:
-    return str(vars(error).pop(_PLACE, ""))
+def add_note(error: BaseException, note: str) -> None:
+    """Unlike the method, this also works on a frozen dataclass."""
+    vars(error)["__notes__"] = [*getattr(error, "__notes__", ()), note]
+
+
+def show_place(error: BaseException) -> None:
+    """For an exception that was raised in the caller's own process."""
+    if place := vars(error).pop(_PLACE, ""):
+        add_note(error, f"Raised by {place}.")
 
 
 def capture(error: BaseException) -> bytes:
-    place = place_of(error)
+    place = vars(error).pop(_PLACE, "")
     message = text = "<the exception could not be printed>"
     with contextlib.suppress(BaseException):
         message = str(error)
@@ -90,8 +97,7 @@ def rebuild(data: bytes, node: str) -> BaseException:
     if not isinstance(error, Exception) or isinstance(error, StopIteration | StopAsyncIteration):
         cause, error = error, RemoteError(f"{failure.type_name}: {failure.message}")
         error.__cause__ = cause
-    # Unlike `add_note`, this also works on a frozen dataclass.
-    vars(error)["__notes__"] = [*getattr(error, "__notes__", ()), where]
+    add_note(error, where)
     return error
 
 

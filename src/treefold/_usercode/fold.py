@@ -11,13 +11,15 @@ import numpy as np
 from treefold._usercode.failure import note_place
 from treefold._usercode.floats import SMALLEST, reset_float_state
 from treefold._usercode.initial import check_widening
-from treefold._usercode.ownership import ATOMS, make_private
+from treefold._usercode.ownership import ATOMS, make_private, memo_type
 from treefold._values.elementwise import combine_owned, elementwise_name
+from treefold._values.window import Window
 
 _WIDEST_RECHECKED = 64
 """Looking through every long list that `op` joins, at every level, would cost more than the joins."""
 _BLOCK_ITEMS = 64
 _NUMBERS = ATOMS - {str, bytes, np.str_, np.bytes_}
+_MERGED_WITHOUT_USER_CODE = ATOMS | {np.ndarray, Window, tuple, list, dict}
 _SMALL_ARRAY_BYTES = 4096
 """Below this, finding out whether an array can be overwritten takes longer than allocating another."""
 
@@ -29,6 +31,7 @@ class Folder:
         self.op_name = elementwise_name(op)
         self._op_in_place = functools.partial(combine_owned, self.op_name) if self.op_name else op
         self._initial_types = initial_types
+        self._memo = memo_type(op)
 
     def fold(self, items: Iterable[Any], start: int) -> Any:
         """The value of the span that begins at `start`. `items` is not empty."""
@@ -44,7 +47,7 @@ class Folder:
                 if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
                     reset_float_state()
                 if type(stack[-1]) not in ATOMS:
-                    make_private(stack, -1)
+                    make_private(stack, -1, self._memo())
             except BaseException as error:
                 note_place(error, f"fn on item {start + done}")
                 raise
@@ -69,11 +72,11 @@ class Folder:
             is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < _SMALL_ARRAY_BYTES)
             del right
             stack.append((self.op if is_small else self._op_in_place)(stack.pop(-2), stack.pop()))
-            if self.op_name is None:
+            if self.op_name is None or type(stack[-1]) not in _MERGED_WITHOUT_USER_CODE:
                 if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
                     reset_float_state()
                 if type(stack[-1]) not in ATOMS:
-                    make_private(stack, -1, _WIDEST_RECHECKED)
+                    make_private(stack, -1, self._memo(), _WIDEST_RECHECKED)
         except BaseException as error:
             note_place(error, _merge_place(*bounds) if bounds else "op on two partial results")
             raise
@@ -100,7 +103,7 @@ class Folder:
                         continue
                     last = [value]
                     del value
-                    make_private(last, 0)
+                    make_private(last, 0, self._memo())
                 except BaseException as error:
                     note_place(error, f"fn on item {start + done + len(values)}")
                     raise

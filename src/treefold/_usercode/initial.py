@@ -1,5 +1,6 @@
 """`initial`: used once, at the very end, so it must not be what gives the reduction its type."""
 
+import contextlib
 import dataclasses
 import enum
 from collections.abc import Callable, Iterator, Mapping
@@ -10,7 +11,8 @@ import numpy as np
 from treefold._usercode.arrays import is_plain_tensor
 from treefold._usercode.failure import note_place
 from treefold._usercode.floats import default_float_state
-from treefold._usercode.ownership import private_copy
+from treefold._usercode.ownership import memo_type, private_copy
+from treefold._usercode.threads import one_thread
 from treefold._values.elementwise import combine_owned, elementwise_name
 from treefold._values.window import Window, densify
 
@@ -38,9 +40,9 @@ def final_result(op: Callable[[Any, Any], Any], initial: Any, root: Any) -> Any:
     """`op(initial, root)` as a dense value. `root` is consumed and `initial` is left as it is."""
     if initial is not NO_INITIAL:
         name = elementwise_name(op)
-        left = private_copy(initial)
+        left = private_copy(initial, memo_type(op)())
         try:
-            with default_float_state():
+            with default_float_state(), contextlib.nullcontext() if name else one_thread():
                 root = combine_owned(name, left, root) if name else op(left, root)
         except BaseException as error:
             note_place(error, "op on `initial` and the value of all the items")
@@ -57,14 +59,21 @@ def initial_types(op: Callable[[Any, Any], Any], initial: Any) -> dict[str, Any]
 
 def check_widening(types: dict[str, Any], value: Any, op: Callable[[Any, Any], Any], index: int) -> None:
     """Refuse items that a serial loop would accumulate in the wider type of `initial`, and the tree in their own."""
-    # `op` may widen its operands itself, and then the tree is as wide as the loop.
-    if _first_widened(types, value) and (found := _first_widened(types, op(private_copy(value), private_copy(value)))):
+    if not _first_widened(types, value):
+        return
+    merged = op(private_copy(value, memo_type(op)()), private_copy(value, memo_type(op)()))
+    # `op` may widen its operands itself, or join them end to end. Either way the tree loses nothing.
+    if _size(merged) == _size(value) and (found := _first_widened(types, merged)):
         path, narrow, wide = found
         raise TypeError(
             f"`initial{path}` would make a serial loop accumulate in {wide}, but fn's result{path} for item {index} is "
             f"{narrow}. Items are combined with each other first and with `initial` last, so they would be combined as "
             f"{narrow}. Convert in fn, as in `result{path}.astype('{wide}')`, or give `initial` the type {narrow}."
         )
+
+
+def _size(value: Any) -> Any:
+    return len(value) if isinstance(value, list | tuple) else getattr(value, "shape", None)
 
 
 def _first_widened(types: dict[str, Any], value: Any) -> tuple[str, np.dtype[Any], np.dtype[Any]] | None:

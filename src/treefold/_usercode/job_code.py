@@ -1,5 +1,7 @@
 """`fn`, `op` and all that they can reach, as a series of pickles that share one memo, so that aliases stay aliases."""
 
+import contextlib
+import operator
 import secrets
 from collections.abc import Hashable
 from typing import Any, NamedTuple
@@ -9,7 +11,7 @@ from blake3 import blake3
 from treefold._usercode.caches import ONE_JOB_ONLY, times_cleared
 from treefold._usercode.diagnose import unpicklable_function
 from treefold._usercode.left_behind import LeftBehind
-from treefold._usercode.picklers import JobPickler
+from treefold._usercode.picklers import Explorer, JobPickler
 from treefold._usercode.pickling import Loader, Pickled, dump
 from treefold._usercode.process_state import State, capture_state, capture_variables, current_folder
 from treefold._usercode.reach import Reach, Setting
@@ -21,6 +23,7 @@ class JobCode(NamedTuple):
     settings: list[Setting]
     state: State
     classes: dict[str, type]
+    captured_in_items: dict[int, Any]
     caches: list[tuple[Any, bytes]]
     """Each cached function, with a stamp that changes when what it has cached may be out of date."""
 
@@ -62,12 +65,14 @@ def _pickle(fn: Any, op: Any, reach: Reach, with_stamps: bool) -> Pickled:
                         # A script's cached function has no import to fall back on.
                         if place in left_behind or identity in reach.caches:
                             raise
+                        with contextlib.suppress(Exception):  # the code inside it still needs its globals
+                            dump(Explorer, operator.methodcaller("dump", value), reach)
                         left_behind[place] = LeftBehind.describe(label, value, error)
                         raise _StartAgain from error
             if reach.classes:
                 pickler.dump(dict(reach.classes))
-        caches = [(cached, _stamp(cached)) for cached in reach.caches.values() if with_stamps]
-        pickler.dump([capture_state(reach.modules), dict(reach.classes), caches])
+        caches = [(cache.in_worker, _stamp(cache.outermost)) for cache in reach.caches.values() if with_stamps]
+        pickler.dump([capture_state(reach.modules), dict(reach.classes), reach.captured_in_items, caches])
 
     while True:
         try:
@@ -80,7 +85,7 @@ def _stamp(cached: Any) -> bytes:
     reach = Reach()
     code = _pickle(cached, None, reach, with_stamps=False)
     context = (
-        [times_cleared(each) for each in reach.caches.values()],
+        [times_cleared(each.cached) for each in reach.caches.values()],
         current_folder(),
         capture_variables(reach.strings),
     )

@@ -42,7 +42,7 @@ class LeftBehind(NamedTuple):
 def _parts(label: str, value: Any) -> Iterator[tuple[str, Any]]:
     if isinstance(value, contextvars.ContextVar):
         return variables([(f"{label}.get()", value.get(None))])
-    return variables([(label, vars(value) if isinstance(value, threading.local) else value)])
+    return variables([(label, vars(value) if isinstance(value, threading.local) else value)], with_globals=False)
 
 
 def _mark(value: Any) -> Any:

@@ -21,6 +21,7 @@ import numpy as np
 
 from treefold._errors import NotSerializable
 from treefold._usercode.arrays import is_plain_tensor
+from treefold._values.add import add
 
 ATOMS = frozenset(
     {int, float, complex, bool, str, bytes, range, type(None), decimal.Decimal, fractions.Fraction}
@@ -32,12 +33,33 @@ ATOMS = frozenset(
 _CONSTANTS = (type, enum.Enum, np.dtype, pathlib.PurePath, types.FunctionType, types.ModuleType, np.ufunc)
 _TRANSPARENT = {object, dict, list, tuple, set, frozenset, bytearray, types.SimpleNamespace, collections.deque}
 _TRANSPARENT |= {collections.defaultdict, collections.OrderedDict}
+_COLLECTIONS = {tuple, list, dict, collections.Counter}
 _ONE_HOLDER = 2
 """What `getrefcount(container[key])` gives when only the container holds the value."""
 _DEEPEST = 32
 
 
-def make_private(container: Any, key: Any, widest: int = 1 << 62, depth: int = 0) -> None:
+class _Memo(dict[int, Any]):
+    """A memo for `deepcopy` that keeps a graph's shape, but gives each mention of an array its own copy."""
+
+    separate: type = np.ndarray
+
+    def __setitem__(self, key: int, value: Any) -> None:
+        if key == id(self) or not isinstance(value, self.separate):
+            super().__setitem__(key, value)
+
+
+class _TreeMemo(_Memo):
+    """For an `op` that adds leaf by leaf in place, no part at all may be mentioned twice."""
+
+    separate = object
+
+
+def memo_type(op: Any) -> type[_Memo]:
+    return _TreeMemo if op is add else _Memo
+
+
+def make_private(container: Any, key: Any, memo: _Memo, widest: int = 1 << 62, depth: int = 0) -> None:
     """Leave in `container[key]` an equal value that shares nothing mutable with anything else.
 
     The contents of collections with more than `widest` entries are taken to be private.
@@ -47,36 +69,32 @@ def make_private(container: Any, key: Any, widest: int = 1 << 62, depth: int = 0
     if kind is np.ndarray and not container[key].dtype.hasobject:
         if not (alone and _owns_its_memory(container[key])):
             container[key] = container[key].copy(order="K")
-    elif kind is tuple and depth < _DEEPEST:
-        if len(container[key]) <= widest and not ATOMS.issuperset(map(type, container[key])):
-            parts = list(container[key])
-            container[key] = None
-            _make_parts_private(parts, range(len(parts)), widest, depth)
-            container[key] = tuple(parts)
-    elif (kind is list or kind is dict or kind is collections.Counter) and depth < _DEEPEST:
-        if not alone:
-            container[key] = container[key].copy()
+    elif kind in _COLLECTIONS and depth < _DEEPEST:
         value = container[key]
-        if len(value) <= widest and not ATOMS.issuperset(map(type, value if kind is list else value.values())):
-            _make_parts_private(value, range(len(value)) if kind is list else value, widest, depth)
+        if len(value) > widest or ATOMS.issuperset(map(type, value if kind in (tuple, list) else value.values())):
+            if not alone and kind is not tuple:
+                container[key] = value.copy()
+        elif not alone:
+            container[key] = private_copy(value, memo)
+        else:
+            container[key] = None
+            value = list(value) if kind is tuple else value
+            for part in range(len(value)) if kind in (tuple, list) else value:
+                if type(value[part]) not in ATOMS:
+                    make_private(value, part, memo, widest, depth + 1)
+            container[key] = tuple(value) if kind is tuple else value
     elif not issubclass(kind, _CONSTANTS) and not (alone and _holds_only_private_parts(container[key], widest)):
-        container[key] = private_copy(container[key])
+        container[key] = private_copy(container[key], memo)
 
 
-def private_copy(value: Any) -> Any:
+def private_copy(value: Any, memo: _Memo) -> Any:
     if is_plain_tensor(value):
         # A deep copy of a view would copy all the storage behind it.
         return value.clone()
     try:
-        return copy.deepcopy(value)
+        return copy.deepcopy(value, memo)
     except (TypeError, copy.Error) as error:
         raise NotSerializable(f"a result of type {type(value).__qualname__} cannot be copied: {error}") from error
-
-
-def _make_parts_private(parts: Any, keys: Any, widest: int, depth: int) -> None:
-    for key in keys:
-        if type(parts[key]) not in ATOMS:
-            make_private(parts, key, widest, depth + 1)
 
 
 def _owns_its_memory(array: Any) -> bool:

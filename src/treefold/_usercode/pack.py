@@ -10,15 +10,16 @@ import numpy as np
 
 from treefold._usercode import sources
 from treefold._usercode.arrays import LARGE_BYTES, Block
-from treefold._usercode.failure import place_of
+from treefold._usercode.failure import show_place
 from treefold._usercode.initial import NO_INITIAL, empty_result, final_result, initial_types
 from treefold._usercode.job_code import pickle_code
 from treefold._usercode.manifest import Manifest
-from treefold._usercode.ownership import private_copy
+from treefold._usercode.ownership import memo_type, private_copy
 from treefold._usercode.pages import Broadcast, Pages, copy_memory
-from treefold._usercode.process_state import capture_variables, current_folder
+from treefold._usercode.process_state import capture_arithmetic, capture_variables, current_folder, swap_state
 from treefold._usercode.reach import Reach
 from treefold._usercode.serial import check_arguments
+from treefold._usercode.snapshot import copy_function
 from treefold._values.elementwise import elementwise_name
 from treefold._values.encoding import decode
 
@@ -39,12 +40,20 @@ class PackedJob:
         check_arguments(fn, op)
         items = _as_sequence(items)
         self.count = len(items)
-        self._op = op
-        self._initial = private_copy(initial) if snapshot else initial
 
         reach, broadcast = Reach(), Broadcast()
-        self._pages = Pages(items, reach, broadcast, workers, snapshot)
         code = pickle_code(fn, op, reach)
+        extent, libraries = reach.extent(), len(reach.modules)
+        self._pages = Pages(items, reach, broadcast, workers, snapshot)
+        if (extent, libraries) != (reach.extent(), len(reach.modules)):  # the items refer to more
+            del code
+            code = pickle_code(fn, op, reach)
+        reach.captured = {}
+        self._op, self._initial, self._arithmetic = op, initial, {}
+        if initial is not NO_INITIAL:
+            self._arithmetic = capture_arithmetic()
+            if snapshot:
+                self._op, self._initial = copy_function(op), private_copy(initial, memo_type(op)())
         self._classes = reach.classes  # results name them, so they must outlive the job
         shipment = sources.shipment(frozenset(reach.modules))
         files: bytes | int = shipment.files
@@ -83,12 +92,14 @@ class PackedJob:
 
     def finish(self, root: memoryview) -> Any:
         """The job's result. It keeps using the memory of `root` if that is writable."""
+        replaced = swap_state(self._arithmetic)  # this is not the thread that called
         try:
             return final_result(self._op, self._initial, decode(copy_memory(root) if root.readonly else root))
-        except Exception as error:
-            if place := place_of(error):
-                error.add_note(f"Raised by {place}.")
+        except BaseException as error:
+            show_place(error)
             raise
+        finally:
+            swap_state(replaced)
 
     def empty_result(self) -> Any:
         return empty_result(self._initial)

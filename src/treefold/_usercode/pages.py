@@ -12,7 +12,7 @@ from treefold._errors import ImpureFunction, InputChanged
 from treefold._usercode.arrays import Block
 from treefold._usercode.diagnose import unpicklable_item
 from treefold._usercode.picklers import ItemPickler
-from treefold._usercode.pickling import Loader, Pickled, dump
+from treefold._usercode.pickling import Pickled, dump
 from treefold._usercode.reach import Reach
 
 PAGE_BYTES = 1 << 20
@@ -65,7 +65,7 @@ class Pages:
     def page(self, number: int) -> list[memoryview]:
         """A table, the pickle, and the large buffers that are not broadcast."""
         start = number * self.page_items
-        page = self._kept.get(number) or self._pickle(start, start + self.page_items, Reach())
+        page = self._kept.get(number) or self._pickle(start, start + self.page_items, self._reach.for_one_page())
         parts = self._parts(page)
         if sum(part.nbytes for part in parts) > self.largest_bytes:
             raise InputChanged(f"an item from {start} to {start + self.page_items - 1} grew while the job was running")
@@ -169,10 +169,10 @@ def copy_memory(memory: memoryview) -> memoryview:
     return np.frombuffer(memory, np.uint8).copy().data
 
 
-def load_page(page: memoryview, broadcast: Callable[[int], memoryview], as_bytes: Callable[[memoryview], bytes]) -> Any:
-    """The items of a page. They keep no reference to its memory."""
+def split_page(page: memoryview, broadcast: Callable[[int], memoryview]) -> tuple[memoryview, list[memoryview]]:
+    """The pickle of a page's items and its buffers. What is loaded from them keeps no reference to the page."""
     at = _LENGTH.size + _LENGTH.unpack_from(page)[0]
     stream_bytes, own_sizes, order = pickle.loads(page[_LENGTH.size : at])
     stream = page[at : (at := at + stream_bytes)]
     own = [copy_memory(page[at : (at := at + size)]) for size in own_sizes]
-    return Loader(stream, [broadcast(number) if number > 0 else own[-number] for number in order], as_bytes).load()
+    return stream, [broadcast(number) if number > 0 else own[-number] for number in order]

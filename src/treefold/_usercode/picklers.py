@@ -1,8 +1,10 @@
 """Pickles the user's functions and classes, and notes in a `Reach` what they refer to."""
 
+import enum
 import functools
 import importlib
 import io
+import marshal
 import os
 import random
 import sys
@@ -13,9 +15,9 @@ import numpy as np
 
 from treefold._usercode import classes
 from treefold._usercode.caches import CACHED_FUNCTION, reduce_script_cache
-from treefold._usercode.pickling import DataPickler
-from treefold._usercode.reach import Reach, is_importable, is_in_user_module
-from treefold._usercode.sources import is_user_module
+from treefold._usercode.pickling import DataPickler, captured_object
+from treefold._usercode.reach import Reach, home_of, is_importable
+from treefold._usercode.sources import is_library_module, is_user_module
 from treefold._usercode.variables import closure_values
 
 RANDOM_GENERATORS = (np.random.Generator, np.random.RandomState, random.Random)
@@ -30,6 +32,12 @@ class ItemPickler(DataPickler):
         self._reach = reach
 
     def reduce_other(self, obj: Any) -> Any:
+        if id(obj) in self._reach.captured:
+            self._reach.captured_in_items[id(obj)] = obj
+            return captured_object, (id(obj),)
+        return self._reduce_anew(obj)
+
+    def _reduce_anew(self, obj: Any) -> Any:
         kind, reach = type(obj), self._reach
         if issubclass(kind, type):
             if is_importable(obj):
@@ -42,13 +50,20 @@ class ItemPickler(DataPickler):
                 reach.add_importable(obj)
                 return NotImplemented
             reach.add_code(obj)
-            if is_in_user_module(obj):
+            if home := home_of(obj):
+                reach.add_module(home)
                 state = {name: getattr(obj, name) for name in _FUNCTION_FIELDS}, closure_values(obj)
-                return _new_function, (obj.__code__, obj.__globals__["__name__"]), state, None, None, _fill_function
+                return _new_function, (obj.__code__, home), state, None, None, _fill_function
+        elif kind is types.CodeType:
+            return marshal.loads, (_marshalled(obj, obj.co_filename),)
         elif issubclass(kind, types.ModuleType):
             reach.add_module(obj.__name__, as_object=True)
         elif issubclass(kind, RANDOM_GENERATORS):
+            if obj is np.random.mtrand._rand:  # scipy's distributions hold it
+                return getattr, (np.random.mtrand, "_rand")
             reach.generators.append(obj)
+        elif _is_marker(obj) and (place := _library_markers(len(sys.modules)).get(id(obj))):
+            return _import, place
         elif obj is os.environ:  # a copy would hold the cluster key
             return getattr, (os, "environ")
         elif issubclass(kind, io.IOBase):
@@ -59,7 +74,7 @@ class ItemPickler(DataPickler):
             return self._reduce_callable(obj)
         else:
             return NotImplemented
-        return super().reduce_other(obj)
+        return DataPickler.reduce_other(self, obj)
 
     def reduce_class(self, kind: type, token: str) -> Any:
         return classes.class_named, (token,)
@@ -82,7 +97,7 @@ class ItemPickler(DataPickler):
             if is_user_module(obj.__module__):
                 return _import, (obj.__module__, obj.__qualname__)
         elif type(obj) is CACHED_FUNCTION:
-            self._reach.add_cache(obj, is_in_script=True)
+            self._reach.add_script_cache(obj)
             return reduce_script_cache(obj)
         return NotImplemented
 
@@ -90,8 +105,53 @@ class ItemPickler(DataPickler):
 class JobPickler(ItemPickler):
     keep_aliases = True
 
+    def reduce_other(self, obj: Any) -> Any:
+        is_named = isinstance(obj, type | types.ModuleType | enum.Enum) or (callable(obj) and is_importable(obj))
+        kind: Any = type(obj)
+        if kind.__eq__ is object.__eq__ and not is_named:
+            self._reach.captured[id(obj)] = obj
+        return self._reduce_anew(obj)
+
     def reduce_class(self, kind: type, token: str) -> Any:
         return DataPickler.reduce_other(self, kind)
+
+
+class Explorer(JobPickler):
+    """Finds what a value refers to although it cannot be pickled. Its output is of no use."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        try:
+            reduction = super().reducer_override(obj)
+            if reduction is NotImplemented and not callable(obj) and type(obj) not in self.dispatch_table:
+                return obj.__reduce_ex__(5)
+        except Exception:
+            return tuple, ()
+        return reduction
+
+
+@functools.lru_cache(maxsize=4096)
+def _marshalled(code: types.CodeType, filename: str) -> bytes:
+    """cloudpickle would drop the file's name, and with it the source lines of tracebacks. Equality ignores it too."""
+    return marshal.dumps(code)
+
+
+def _is_marker(obj: Any) -> bool:
+    """Whether an object has nothing but its identity."""
+    kind: Any = type(obj)
+    return kind is object or (
+        kind.__base__ is object and kind.__new__ is object.__new__ and getattr(obj, "__dict__", None) == {}
+    )
+
+
+@functools.lru_cache(maxsize=1)
+def _library_markers(modules_loaded: int) -> dict[int, tuple[str, str]]:
+    """Where to find the objects that libraries compare by identity, such as the default of an argument."""
+    return {
+        id(value): (module, name)
+        for module in filter(is_library_module, list(sys.modules))
+        for name, value in list(vars(sys.modules[module]).items())
+        if type(value).__module__ in (module, "builtins") and _is_marker(value)
+    }
 
 
 def _reduce_file(file: Any) -> Any:

@@ -127,10 +127,22 @@ def dump(pickler_type: type[DataPickler], write: Callable[[Any], None], *argumen
     return Pickled(file.getvalue(), pickler.buffers.blocks)
 
 
+def captured_object(key: int) -> Any:
+    """How a page names an object that came with `fn`. Only that job's `Loader` can look it up."""
+    raise pickle.UnpicklingError(f"captured object {key} is unknown outside its job")
+
+
 class Loader(pickle.Unpickler):
-    def __init__(self, stream: Any, buffers: Iterable[Any], as_bytes: Callable[[memoryview], bytes]) -> None:
+    def __init__(
+        self, stream: Any, buffers: Iterable[Any], as_bytes: Callable[[memoryview], bytes], captured: dict[int, Any]
+    ) -> None:
         super().__init__(io.BytesIO(stream), buffers=buffers)
         self._as_bytes = as_bytes
+        self._captured = captured
 
     def persistent_load(self, pid: Any) -> bytes:
         return self._as_bytes(memoryview(pid))
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return self._captured.__getitem__ if found is captured_object else found

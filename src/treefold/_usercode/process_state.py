@@ -146,6 +146,11 @@ def capture_state(modules: set[str]) -> State:
     return {name: aspect.get() for name, aspect in _ASPECTS.items() if aspect.library in libraries and name != "folder"}
 
 
+def capture_arithmetic() -> State:
+    """The part of the state that belongs to the calling thread."""
+    return {name: _ASPECTS[name].get() for name in ("numpy errors", "numpy error callback", "decimal")}
+
+
 def swap_state(state: State) -> State:
     """Put `state` in force, and return the state that undoes this."""
     replaced = {name: _ASPECTS[name].get() for name in state}

@@ -31,6 +31,7 @@ Repeater = Callable[[], Callable[[], Any]]
 _SHARE_OF_TIME = 0.03
 """After the first, looks and tests may take this share of the time that the job's spans take."""
 _FREE_SECONDS = 0.005
+_SHORT_SPAN_SECONDS = 0.05
 _LONG_SPAN_SECONDS = 0.25
 _TRIES_WITH_A_GENERATOR = 20
 """One coin toss comes out the same half of the time."""
@@ -112,13 +113,15 @@ class Auditor:
 
     def _test(self, changed: list[str], latest: _Witness, is_first: bool) -> None:
         draws = [name for name in changed if name in _GLOBAL_GENERATORS] or sorted(self._generators & {*changed})
-        earlier, self._witness = self._witness, self._witness or latest
-        witness = earlier or latest
-        if witness.seconds > _LONG_SPAN_SECONDS + self._credit_seconds:
-            # A long span is repeated once a job, and not at all for what looks like a cache being filled.
+        is_first_test, self._witness = self._witness is None, self._witness or latest
+        witness = self._witness
+        if witness.seconds > _SHORT_SPAN_SECONDS + self._credit_seconds:
+            # One worker pays for a repeat, unless it would be slow and the change looks like a cache being filled.
             fills_a_cache = all(name.partition("[")[0] in self._unset or name in self._unset for name in changed)
-            if earlier or fills_a_cache or not is_first:
+            is_due = is_first and not (fills_a_cache and latest.seconds > _LONG_SPAN_SECONDS)
+            if not (is_due or (is_first_test and self._generators.intersection(changed))):
                 return
+            witness = latest
         deadline = time.perf_counter() + _FREE_SECONDS
         for _ in range(_TRIES_WITH_A_GENERATOR if draws else 1):
             if fingerprint(witness.compute(), True) != witness.expected:

@@ -19,6 +19,7 @@ from treefold._usercode.ownership import ATOMS
 from treefold._usercode.sources import absolute_imports, code_facts, is_library_module, is_user_module
 from treefold._usercode.variables import closure_values
 
+_MOST_DECORATORS = 20
 _MADE_BY_IMPORT = {
     f"__{name}__" for name in ("name", "doc", "file", "cached", "package", "path", "spec", "loader", "builtins")
 }
@@ -31,6 +32,14 @@ class Setting(NamedTuple):
     owner: Any
     name: str
     value: Any
+
+
+class Cache(NamedTuple):
+    cached: Any
+    in_worker: Any
+    """What to pickle to get the worker's own."""
+    outermost: Any
+    """The function with all its decorators."""
 
 
 class _Call:
@@ -47,12 +56,16 @@ class Reach:
     """What the pickles of one job refer to."""
 
     def __init__(self) -> None:
+        self.captured: dict[int, Any] = {}
+        """What `fn` and `op` hold that is compared by identity, by id."""
+        self.captured_in_items: dict[int, Any] = {}
+        """Those that items hold too. They must be the same objects in a worker."""
         self.modules: set[str] = set()
         self.strings: set[str] = set()
         self.classes: dict[str, type] = {}
         """Those that cannot be imported, by token."""
         self.generators: list[Any] = []
-        self.caches: dict[int, Any] = {}
+        self.caches: dict[int, Cache] = {}
         self._names: set[str] = set()
         """Any of these may be read from a class, a function, or a module that is used as an object."""
         self._globals: set[tuple[str, str]] = set()
@@ -60,13 +73,19 @@ class Reach:
         self._script_caches: dict[int, Any] = {}
         self._namespaces: dict[str, Any] = {}
         """The user's modules and importable classes."""
-        self._functions: dict[str, tuple[Any, types.FunctionType]] = {}
+        self._functions: dict[int, tuple[str, Any, types.FunctionType]] = {}
         self._visited: set[tuple[str, types.CodeType]] = set()
+
+    def for_one_page(self) -> "Reach":
+        """A scratch copy, to pickle items again in any thread."""
+        reach = Reach()
+        reach.captured = self.captured_in_items
+        return reach
 
     def extent(self) -> int:
         """A number that grows whenever more comes into reach."""
         parts: list[Sized] = [self._names, self._globals, self._used_as_objects, self._namespaces, self._functions]
-        return sum(map(len, [*parts, self.classes, self.caches]))
+        return sum(map(len, [*parts, self.classes, self.caches, self.captured_in_items]))
 
     def add_module(self, name: str, as_object: bool = False) -> None:
         if as_object:
@@ -78,10 +97,9 @@ class Reach:
         if parent := name.rpartition(".")[0]:
             self.add_module(parent, as_object)
 
-    def add_cache(self, cached: Any, is_in_script: bool) -> None:
-        self.caches[id(cached)] = cached
-        if is_in_script:
-            self._script_caches[id(cached)] = cached
+    def add_script_cache(self, cached: Any) -> None:
+        self.caches[id(cached)] = Cache(cached, cached, cached)
+        self._script_caches[id(cached)] = cached
 
     def add_code(self, function: types.FunctionType) -> None:
         module = function.__globals__.get("__name__") or "__main__"
@@ -108,32 +126,31 @@ class Reach:
                     self.add_importable(base)
             return
         owner = obj
-        while not is_in_user_module(obj) and hasattr(obj, "__wrapped__"):
-            if type(obj) is CACHED_FUNCTION and owner is obj:
-                self.add_cache(obj, is_in_script=False)
-            owner, obj = _Call(getattr, owner, "__wrapped__"), obj.__wrapped__
-        if is_in_user_module(obj):
-            self._functions[label] = owner, obj
-            self.add_code(obj)
+        for layer in _layers(obj):
+            if type(layer) is CACHED_FUNCTION:
+                self.caches[id(layer)] = Cache(layer, owner, obj)
+            if is_user_module(home_of(layer)):
+                self._functions[id(layer)] = label, owner, layer
+                self.add_code(layer)
+            owner = _Call(getattr, owner, "__wrapped__")
 
     def settings(self) -> Iterator[Setting]:
         """All that are known so far. Pickling their values can bring more into reach."""
         for key, cached in list(self._script_caches.items()):
             label = getattr(cached, "__name__", str(key))
             yield Setting(key, label, _Call(getattr, cached, "__wrapped__"), "function", cached.__wrapped__)
-        for label, (owner, function) in list(self._functions.items()):
+        for label, owner, function in list(self._functions.values()):
             yield Setting(id(function), label, owner, "__code__", function.__code__)
             for name in ("__defaults__", "__kwdefaults__"):
                 if getattr(function, name):
                     yield Setting(id(function), label, owner, name, getattr(function, name))
             for name, value in vars(function).items():
-                if name in self._names:
+                if name in self._names and name != "__wrapped__":
                     yield Setting(id(function), f"{label}.{name}", owner, name, value)
             for index, value in enumerate(closure_values(function)):
-                variable = function.__code__.co_freevars[index]
-                yield Setting(
-                    (id(function), index), f"{variable} in {label}", _Call(_cell, owner, index), "cell_contents", value
-                )
+                if id(value) not in map(id, _layers(function)):  # what a decorator wraps has settings of its own
+                    variable = f"{function.__code__.co_freevars[index]} in {label}"
+                    yield Setting((id(function), index), variable, _Call(_cell, owner, index), "cell_contents", value)
         for label, namespace in list(self._namespaces.items()):
             wanted = self._is_wanted_member if isinstance(namespace, type) else self._is_wanted_global
             for name, value in list(vars(namespace).items()):
@@ -157,7 +174,7 @@ class Reach:
     def _is_wanted_member(self, kind: type, name: str, value: Any) -> bool:
         inner: Any = value.fget if isinstance(value, property) else value
         inner = inner.func if isinstance(inner, functools.cached_property) else inner
-        inner = getattr(inner, "__wrapped__", inner) if hasattr(type(value), "__get__") else inner
+        inner = _layers(inner)[-1] if hasattr(type(value), "__get__") else inner
         if isinstance(inner, types.FunctionType):
             if is_library_module(inner.__globals__.get("__name__")) or inner.__code__.co_filename.startswith("<"):
                 return False
@@ -169,24 +186,36 @@ class Reach:
 
 def is_importable(obj: Any) -> bool:
     module, name = getattr(obj, "__module__", None), getattr(obj, "__qualname__", None)
-    if not (isinstance(module, str) and isinstance(name, str)) or module == "__main__":
+    if not (_can_import(module) and isinstance(name, str)):
         return False
-    found = sys.modules.get(module)
-    if (
-        getattr(found, "__spec__", None) is None
-        or module.partition(".")[0] in cloudpickle.list_registry_pickle_by_value()
-    ):
-        return False
+    found: Any = sys.modules[obj.__module__]
     for part in name.split("."):
         found = getattr(found, part, None)
     return found is obj
 
 
-def is_in_user_module(function: Any) -> bool:
+def home_of(function: Any) -> str | None:
+    """The name of the importable module whose globals a function uses."""
     if type(function) is not types.FunctionType:
-        return False
+        return None
     name = function.__globals__.get("__name__")
-    return is_user_module(name) and vars(sys.modules[name or ""]) is function.__globals__
+    return name if _can_import(name) and vars(sys.modules[name or ""]) is function.__globals__ else None
+
+
+def _can_import(module: object) -> bool:
+    return (
+        isinstance(module, str)
+        and module != "__main__"
+        and getattr(sys.modules.get(module), "__spec__", None) is not None
+        and module.partition(".")[0] not in cloudpickle.list_registry_pickle_by_value()
+    )
+
+
+def _layers(decorated: Any) -> list[Any]:
+    layers = [decorated]
+    while len(layers) < _MOST_DECORATORS and hasattr(layers[-1], "__wrapped__"):
+        layers.append(layers[-1].__wrapped__)
+    return layers
 
 
 def _cell(function: Any, index: int) -> Any:

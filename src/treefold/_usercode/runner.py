@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from treefold._errors import JobError
 from treefold._usercode import classes, importer
-from treefold._usercode.failure import note_place
+from treefold._usercode.failure import add_note, note_place
 from treefold._usercode.floats import reset_float_state
 from treefold._usercode.fold import Folder
 from treefold._usercode.inputs import Inputs
@@ -16,7 +16,7 @@ from treefold._usercode.job_code import load_code
 from treefold._usercode.manifest import Manifest
 from treefold._usercode.mapping import Extent, read_extents
 from treefold._usercode.overlay import Overlay
-from treefold._usercode.pages import copy_memory, load_page
+from treefold._usercode.pages import copy_memory, split_page
 from treefold._usercode.pickling import Loader
 from treefold._usercode.process_state import arithmetic_can_raise
 from treefold._usercode.purity import Auditor
@@ -103,7 +103,7 @@ class _LoadedJob:
 
     def _load_code(self, manifest: Manifest) -> None:
         self._overlay.add_state({"folder": manifest.folder})
-        loader = Loader(manifest.code, map(self._inputs.view, manifest.code_buffers), self._inputs.as_bytes)
+        loader = Loader(manifest.code, map(self._inputs.view, manifest.code_buffers), self._inputs.as_bytes, {})
         code = load_code(loader)
         # Every import has run by now, and has seen the other modules as the caller's import did.
         for setting in code.settings:
@@ -114,6 +114,7 @@ class _LoadedJob:
         self._overlay.add_state(code.state)
         self._overlay.use_caches(code.caches)
         self._classes = code.classes  # pages and partials name them, so they must stay alive
+        self._captured = code.captured_in_items
         self._folder = Folder(code.fn, code.op, manifest.initial_types)
         # Adding outside a worker would hide the exception that the caller has asked for.
         self._op_name = None if arithmetic_can_raise(code.state) else self._folder.op_name
@@ -126,7 +127,7 @@ class _LoadedJob:
         except Exception as error:
             self._inputs.check(self._roots)  # such a write may be the real cause
             for label, reason in self._overlay.left_behind.items():
-                error.add_note(f"`{label}` was as its module's import makes it, not as the caller has it: {reason}")
+                add_note(error, f"`{label}` was as its module's import makes it, not as the caller has it: {reason}")
             raise
         repeater = functools.partial(self._repeater, start, stop, page)
         seconds = time.perf_counter() - began
@@ -177,7 +178,7 @@ class _LoadedJob:
         try:
             data = memoryview(self._inline_items) if self._inline_items else page
             assert data is not None
-            return load_page(data, self._inputs.view, self._inputs.as_bytes)  # type: ignore[no-any-return]
+            return Loader(*split_page(data, self._inputs.view), self._inputs.as_bytes, self._captured).load()  # type: ignore[no-any-return]
         except BaseException as error:
             note_place(error, f"loading item {index} or one near it")
             raise

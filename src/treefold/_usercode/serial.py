@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from treefold._usercode.failure import place_of
+from treefold._usercode.failure import show_place
 from treefold._usercode.floats import default_float_state
 from treefold._usercode.fold import Folder
 from treefold._usercode.initial import NO_INITIAL, empty_result, final_result, initial_types
@@ -44,9 +44,8 @@ def serial_map_reduce(
             except _NewThreadPool:
                 continue
             return final_result(op, initial, root)
-    except Exception as error:
-        if place := place_of(error):
-            error.add_note(f"Raised by {place}.")
+    except BaseException as error:
+        show_place(error)
         raise
 
 

@@ -12,7 +12,7 @@ _MOST_PARTS = 32
 _MOST_VARIABLES = 500
 
 
-def variables(roots: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, Any]]:
+def variables(roots: Iterable[tuple[str, Any]], with_globals: bool = True) -> Iterator[tuple[str, Any]]:
     """Take the user's functions and objects, and small containers, apart into named leaves."""
     pending = deque(roots)
     seen: dict[int, Any] = {}
@@ -20,7 +20,7 @@ def variables(roots: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, Any]]:
         name, value = pending.popleft()
         if id(value) in seen:
             continue
-        parts = _parts(name, value) if len(seen) < _MOST_VARIABLES else None
+        parts = _parts(name, value, with_globals) if len(seen) < _MOST_VARIABLES else None
         if parts is None:
             yield name, value
         else:
@@ -28,10 +28,10 @@ def variables(roots: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, Any]]:
             pending.extend(parts)
 
 
-def _parts(name: str, value: Any) -> list[tuple[str, Any]] | None:
+def _parts(name: str, value: Any, with_globals: bool) -> list[tuple[str, Any]] | None:
     kind = type(value)
     if kind is types.FunctionType:
-        return _captured(value)
+        return _captured(value, with_globals)
     if kind is types.MethodType:
         return [(name, value.__func__), ("self", value.__self__)]
     if kind is functools.partial:
@@ -55,7 +55,7 @@ def _is_plain_user_object(value: Any) -> bool:
     )
 
 
-def _captured(function: types.FunctionType) -> list[tuple[str, Any]]:
+def _captured(function: types.FunctionType, with_globals: bool) -> list[tuple[str, Any]]:
     code, defaults = function.__code__, function.__defaults__ or ()
     if is_library_module(function.__globals__.get("__name__")) and not function.__closure__:
         return []
@@ -63,7 +63,7 @@ def _captured(function: types.FunctionType) -> list[tuple[str, Any]]:
     found += (function.__kwdefaults__ or {}).items()
     found += [(f"{function.__name__}.{key}", value) for key, value in vars(function).items()]
     found += zip(code.co_freevars, closure_values(function), strict=True)
-    if not is_library_module(function.__globals__.get("__name__")):
+    if with_globals and not is_library_module(function.__globals__.get("__name__")):
         found += [
             (name, function.__globals__[name]) for name in code_facts(code).globals if name in function.__globals__
         ]

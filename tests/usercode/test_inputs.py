@@ -1,0 +1,275 @@
+import array
+import mmap
+import operator
+import os
+import threading
+import tracemalloc
+
+import in_process
+import numpy as np
+import pandas as pd
+import pytest
+import scipy.sparse
+
+from treefold._errors import InputChanged, NotSerializable
+from treefold._usercode.pages import PAGE_BYTES
+from treefold._usercode.runner import Runner
+
+
+class Tagged(np.ndarray):
+    pass
+
+
+def tagged(values):
+    values = values.view(Tagged)
+    values.unit = "m/s"
+    return values
+
+
+def read_only(values):
+    values.flags.writeable = False
+    return values
+
+
+def memory_mapped(values):
+    with open(os.memfd_create("model"), "w+b") as file:
+        file.write(values.tobytes())
+        file.flush()
+        return np.memmap(file, values.dtype, "r", shape=values.shape)
+
+
+LAYOUTS = {
+    "plain": lambda m: m,
+    "fortran": np.asfortranarray,
+    "permuted": lambda m: m.transpose(1, 0, 2),
+    "interior": lambda m: m[1:-1, 1:-1, 1:-1],
+    "reversed": lambda m: m[::-1, :, ::-1],
+    "sparse rows": lambda m: m[::3],
+    "sparse columns": lambda m: m[:, ::-1, ::3],
+    "broadcast": lambda m: np.broadcast_to(m, (2, *m.shape)),
+    "read-only": read_only,
+    "big-endian": lambda m: m.astype(">f4"),
+    "field": lambda m: m.view("f4,f4")["f1"],
+    "subclass": tagged,
+    "matrix": lambda m: m.reshape(len(m), -1).view(np.matrix),
+    "masked": lambda m: np.ma.masked_less(m, 0.1),
+    "memmap": memory_mapped,
+}
+
+
+def describe(values):
+    sums = values.sum().tobytes(), values.sum(axis=-1).tobytes()
+    flags = values.flags.writeable, values.flags.c_contiguous, values.flags.f_contiguous
+    return type(values), values.dtype, values.shape, flags, getattr(values, "unit", None), values.tobytes(), sums
+
+
+def is_shared(values):
+    """Whether the array lies in a mapping of the node's memory."""
+    address = np.asarray(values).ctypes.data
+    with open("/proc/self/maps") as maps:
+        ranges = [[int(end, 16) for end in line.split()[0].split("-")] for line in maps if "memfd:" in line]
+    return any(low <= address < high for low, high in ranges)
+
+
+@pytest.mark.parametrize("side", [12, 96])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_arrays_keep_their_type_and_bits_and_large_ones_are_shared(remotely, layout, side):
+    model = LAYOUTS[layout](np.random.default_rng(0).random((side, side, side), np.float32))
+    expected = describe(model)
+    assert remotely(lambda i: (describe(model), is_shared(model)), max, range(1)) == (expected, side == 96)
+    assert remotely(describe, max, [model]) == expected
+
+
+def frame():
+    count = 100_000
+    return pd.DataFrame({"x": np.arange(count) / 7, "when": pd.date_range("2020", periods=count, freq="s", tz="UTC")})
+
+
+OTHERS = {
+    "bytes": (lambda: os.urandom(1_000_001), lambda v: np.frombuffer(v, np.uint8)),
+    "bytes of whole pages": (lambda: os.urandom(1 << 20), lambda v: np.frombuffer(v, np.uint8)),
+    "memoryview": (lambda: memoryview(np.arange(100_000.0)), np.asarray),
+    "dates": (lambda: np.arange(100_000).astype("M8[s]"), lambda v: v),
+    "records": (lambda: np.rec.fromarrays([np.arange(100_000)] * 2), lambda v: v.f1),
+    "frame": (frame, lambda v: v["x"].to_numpy()),
+    "frame dates": (frame, lambda v: v["when"].array.asi8),
+    "csr": (lambda: scipy.sparse.random(1000, 1000, 0.1, "csr"), lambda v: v.data),
+    "coo": (lambda: scipy.sparse.random(1000, 1000, 0.1, "coo"), lambda v: v.row),
+}
+
+
+@pytest.mark.parametrize("kind", OTHERS)
+def test_other_large_values_are_shared(remotely, kind):
+    make, inside = OTHERS[kind]
+    value = make()
+    expected = type(value), inside(value).tobytes(), True
+
+    def look(value):
+        return type(value), inside(value).tobytes(), is_shared(inside(value))
+
+    assert remotely(lambda i: look(value), max, range(1)) == expected
+    assert remotely(lambda item: look(item[1]), lambda a, b: b, [(i, value) for i in range(40)]) == expected
+
+
+def test_shared_bytes_behave_as_bytes(remotely):
+    text = b"1" + b" " * 999_999
+
+    def fn(i):
+        return text[:2], len(text), int(text), text == bytes(bytearray(text)), hash(text) == hash(text[:1] + text[1:])
+
+    assert remotely(fn, max, range(2)) == (b"1 ", 10**6, 1, True, True)
+
+
+@pytest.mark.parametrize("value", [bytearray(10**6), array.array("i", range(10**5)), "é" * 10**6], ids=type)
+def test_values_that_cannot_be_shared_arrive_whole(remotely, value):
+    assert remotely(lambda i: value, max, range(1)) == value
+
+
+def test_tensors(remotely):
+    torch = pytest.importorskip("torch")
+    whole = torch.rand(600, 600)
+    for model in (whole, whole.T, whole[5:-5, 5:-5], whole.bfloat16(), whole > 0.5, torch.nn.Parameter(whole)):
+
+        def look(i, model=model):
+            raw = model.detach().view(torch.uint8 if model.element_size() == 1 else model.dtype)
+            first = raw.view({1: torch.uint8, 2: torch.int16, 4: torch.int32}[model.element_size()]).numpy()
+            return type(model), model.dtype, model.stride(), model.requires_grad, first.tobytes(), is_shared(first)
+
+        assert remotely(look, max, range(1)) == (*look(0)[:-1], True)
+    assert torch.equal(remotely(lambda i: whole[i], operator.iadd, range(2)), whole[0] + whole[1])
+    with torch.no_grad():
+        assert not remotely(lambda i: torch.is_grad_enabled(), max, range(2))
+
+
+def test_views_of_one_model_and_repeats_in_items_travel_once():
+    model, others = np.ones((600, 600)), [np.full(50_000, i) for i in range(3)]
+    inner = model[4:-4]
+    job = in_process.packed(lambda item: model[0, 0] + inner[0, 0], max, [(model, others[i % 3]) for i in range(999)])
+    assert sorted(buffer.nbytes for buffer in job.buffers[1:]) == [400_000] * 3 + [model.nbytes]
+    assert job.page_items == 64
+    assert job.largest_page_bytes < 20_000
+
+
+class CopiesWhenPickled:
+    def __init__(self, values):
+        self.values = values
+
+    def __getstate__(self):
+        return {"values": self.values.copy()}
+
+
+@pytest.mark.parametrize("wrap", [lambda row: row, lambda row: row[::3], CopiesWhenPickled])
+def test_the_driver_does_not_hold_a_copy_of_the_items(wrap):
+    items = [wrap(row) for row in np.zeros((400, 125_000))]
+    tracemalloc.start()
+    try:
+        job = in_process.packed(id, max, items)
+        sizes = [sum(part.nbytes for part in job.page(k)) for k in range(400 // job.page_items)]
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert len(job.buffers) == 1
+    assert max(sizes) <= job.largest_page_bytes < 2 * PAGE_BYTES
+    assert peak < 50e6
+
+
+def test_pages_shrink_when_later_items_are_larger():
+    job = in_process.packed(len, operator.add, [b""] * 2000 + [os.urandom(50_000) for _ in range(400)])
+    assert job.largest_page_bytes < 3 * PAGE_BYTES
+    with in_process.Loaded(job) as loaded:
+        assert loaded.result(most=1024) == 400 * 50_000
+
+
+def test_an_item_that_grows_during_a_blocking_call_is_named():
+    items = [[np.zeros(125_000)] for _ in range(50)]
+    job = in_process.packed(len, max, items)
+    items[49].append(np.zeros(125_000))
+    with pytest.raises(InputChanged, match="49"):
+        job.page(49)
+
+
+@pytest.mark.parametrize("size", [2, 100_000])
+def test_a_snapshot_does_not_see_later_edits(size):
+    model, initial, items = np.ones(size), np.ones(size), [np.ones(size) for _ in range(5)]
+    gain = np.ones(size)
+    job = in_process.packed(lambda item: item * model, lambda a, b: gain * (a + b), items, initial, snapshot=True)
+    for values in (model, gain, initial, *items):
+        values[:] = 9
+    items.clear()
+    with in_process.Loaded(job) as loaded:
+        assert (loaded.result() == 6).all()
+
+
+def test_a_model_edited_between_calls_is_seen(cluster):
+    model = np.zeros(500_000)
+    for step in range(3):
+        model[-1] = step
+        assert cluster.map_reduce(lambda i: model[-1], operator.add, range(4)) == 4 * step
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: range(50, 3, -2),
+        lambda: (i for i in range(5000)),
+        lambda: dict.fromkeys("abc"),
+        lambda: "text",
+        lambda: np.arange(5000, dtype=np.int16),
+        lambda: np.arange(60.0).reshape(6, 10).T,
+        lambda: pd.Series([3, 1], index=[1, 0]),
+    ],
+)
+def test_any_iterable_serves_as_items(remotely, make):
+    assert remotely(lambda item: [repr(item)], operator.add, make()) == [repr(item) for item in make()]
+
+
+def test_scattered_extents_are_mapped_in_order():
+    model = np.arange(100_001.0)
+    job = in_process.packed(lambda i: model, max, range(1))
+    cut = 20 * mmap.PAGESIZE
+    with open(os.memfd_create("store"), "wb") as file:
+        fd = file.fileno()
+        extents = [[(fd, 0, job.buffers[0].nbytes)], [(fd, 5 << 30, cut), (fd, 1 << 20, model.nbytes - cut)]]
+        os.pwrite(fd, job.buffers[0], 0)
+        os.pwrite(fd, job.buffers[1][:cut], 5 << 30)
+        os.pwrite(fd, job.buffers[1][cut:], 1 << 20)
+        runner = Runner(extents)
+    encoded = runner.fold(0, 1, None)
+    encoded.write_into(root := memoryview(bytearray(encoded.form.nbytes)))
+    assert runner.close()
+    assert (job.finish(root.toreadonly()) == model).all()
+
+
+class Survey:
+    def __init__(self):
+        self.name, self.guard = "north", threading.Lock()
+
+    def migrate(self, shot):
+        return shot
+
+
+class Station:
+    pass
+
+
+@pytest.mark.parametrize("repeats", [1, 2000])
+def test_an_object_that_both_fn_and_the_items_hold_is_one_object(remotely, repeats):
+    skip, stations = object(), [Station() for _ in range(3)]
+    weights = {station: index + 1 for index, station in enumerate(stations)}
+    total = remotely(lambda item: 10 * (item is skip) + weights.get(item, 0), operator.add, [skip, *stations] * repeats)
+    assert total == 16 * repeats
+
+
+def test_what_cannot_be_pickled_is_named(remotely):
+    with open(__file__, "rb") as traces, open(__file__) as notes:
+        cases = [
+            (lambda i: traces.read(), max, range(3), "fn uses `traces`"),
+            (lambda i: notes.read(), max, range(3), "fn uses `notes`"),
+            (int, lambda a, b, log={"file": traces}: a, range(3), r"op uses `log\['file'\]`"),
+            (Survey().migrate, max, range(3), "fn uses `self.guard`"),
+            (str, max, [*range(3000), (1, traces), 5], r"item 3000 holds `items\[3000\]\[1\]`"),
+            (lambda i: threading.Lock(), max, range(1), "a result of type lock"),
+        ]
+        for fn, op, items, message in cases:
+            with pytest.raises(NotSerializable, match=message):
+                remotely(fn, op, items)

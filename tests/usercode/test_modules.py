@@ -1,0 +1,286 @@
+"""The user's own modules. A test that deletes or rewrites their files shows that workers do not read them."""
+
+import _bisect
+import importlib
+import operator
+import os
+import shutil
+import sys
+
+import in_process
+import numpy as np
+import pandas as pd
+import pytest
+
+from treefold._errors import NotSerializable
+
+
+def each(cluster, fn):
+    """The one value that `fn` has on every worker."""
+    (value,) = cluster.map_reduce(lambda i: {fn()}, operator.or_, range(16))
+    return value
+
+
+def test_packages_and_lazy_imports_reach_nodes_without_the_files(cluster, write_module, tmp_path):
+    write_module("survey/__init__.py", "from .geometry import spacing")
+    write_module("survey/geometry.py", "from survey_units import METRE\nspacing = 20 * METRE")
+    write_module("survey_units.py", "METRE = 1")
+    write_module("survey/kernels/fast.py", "from ..geometry import spacing\nvalue = spacing + 1")
+    write_module("survey/plugin_a.py", "value = 300")
+    write_module("late_import.py", "value = 4000")
+    write_module(
+        "survey/main.py",
+        """
+        import importlib
+
+        def compute(letter):
+            from .kernels import fast
+            return fast.value + importlib.import_module(f"survey.plugin_{letter}").value
+        """,
+    )
+    from survey.main import compute
+
+    def fn(i):
+        import late_import
+
+        return compute("a") + late_import.value
+
+    def hide_the_files(i):
+        shutil.rmtree(tmp_path, ignore_errors=True)
+        return fn(i)
+
+    assert cluster.map_reduce(hide_the_files, max, range(4)) == 4321
+    assert "late_import" not in sys.modules
+
+
+def test_workers_run_what_the_caller_has_loaded(cluster, write_module):
+    write_module("edited.py", "OFFSET = 0\ndef version(): return 1 + OFFSET")
+    import edited
+
+    write_module("edited.py", "OFFSET = 50\ndef version(): return 2 + OFFSET")
+    assert each(cluster, edited.version) == 1
+    write_module("edited.py", "OFFSET = 0\ndef version(): return 3 + OFFSET")
+    assert each(cluster, edited.version) == 1
+    old = edited.version
+    importlib.reload(edited)
+    assert (each(cluster, edited.version), each(cluster, old)) == (3, 1)
+
+
+def test_a_module_that_only_workers_import_is_read_again_when_edited(cluster, write_module):
+    def fn():
+        import only_there
+
+        return only_there.VALUE
+
+    def through_a_library():
+        import pydoc
+
+        return pydoc.locate("by name.VALUE".replace(" ", "_"))
+
+    for value in (1, 22):
+        write_module("only_there.py", f"VALUE = {value}")
+        assert each(cluster, fn) == value
+    for value in (1, 22):
+        write_module("by_name.py", f"VALUE = {value}")
+        assert each(cluster, through_a_library) == value
+
+
+def test_only_an_edit_or_a_thread_count_replaces_workers(write_module):
+    before = in_process.packed(int, max, range(2)).environment
+    write_module("another.py", "def fn(i): return i")
+    import another
+
+    assert in_process.packed(another.fn, max, range(2)).environment == before
+    assert in_process.packed(another.fn, max, range(2), threads=2).environment != before
+    write_module("another.py", "def fn(i): return -i")
+    assert in_process.packed(importlib.reload(another).fn, max, range(2)).environment != before
+
+
+SETTINGS = """
+    import dataclasses, enum, functools
+    import numpy as np
+
+    SCALE, MODEL, OPTIONS, UNUSED = 1, None, {"gain": 1}, np.zeros(10**6)
+    MISSING = object()
+
+    class Mode(enum.Enum):
+        FAST = 1
+
+        def factor(self):
+            return SCALE
+
+    @dataclasses.dataclass
+    class Base:
+        shots: int = 1
+        damping = 1
+
+    class Solver(Base):
+        @property
+        def strength(self):
+            return self.damping
+
+        @classmethod
+        def make(cls):
+            return cls()
+
+    def doubled(function):
+        @functools.wraps(function)
+        def wrapper():
+            return 2 * function()
+        return wrapper
+
+    def taper(width=MISSING):
+        return 1 if width is MISSING else width
+
+    @doubled
+    @np.errstate(all="ignore")
+    def product():
+        return Mode.FAST.factor() * OPTIONS["gain"] * Solver.make().strength * taper() * int(MODEL[-1])
+"""
+
+
+def test_values_assigned_at_run_time_travel(cluster, write_module):
+    write_module("settings.py", SETTINGS)
+    import settings
+
+    settings.MODEL = np.ones(100_000)
+    assert each(cluster, settings.product) == 2
+    settings.SCALE, settings.OPTIONS["gain"], settings.Base.damping, settings.MODEL[-1] = 3, 5, 7, 11
+    settings.taper = lambda: 13
+    assert each(cluster, settings.product) == settings.product() == 30030
+    assert each(cluster, lambda: getattr(settings, "scale".upper())) == 3
+    assert [buffer.nbytes for buffer in in_process.packed(settings.product, max, range(1)).buffers[1:]] == [800_000]
+
+
+def test_two_jobs_alternate_in_one_worker_each_with_its_own_state(write_module):
+    write_module("shared_by_jobs.py", "SCALE = 0\ndef fn(i): return SCALE")
+    import shared_by_jobs
+
+    class Local:
+        offset = 0
+
+    def fn(i):
+        return shared_by_jobs.fn(i) + Local.offset + np.getbufsize()
+
+    jobs = []
+    for scale in (1, 2):
+        shared_by_jobs.SCALE, Local.offset, usual = scale, 10 * scale, np.setbufsize(1600 * scale)
+        jobs.append(in_process.packed(fn, max, range(2)))
+        np.setbufsize(usual)
+    shared_by_jobs.SCALE = 0
+    with in_process.Loaded(jobs[0]) as first, in_process.Loaded(jobs[1]) as second:
+        assert [loaded.result() for loaded in (first, second, first, second)] == [1611, 3222, 1611, 3222]
+    assert (shared_by_jobs.SCALE, np.getbufsize()) == (0, usual)
+
+
+RESOURCES = """
+    import contextvars, threading
+
+    LOCK, FILES, HANDLE = threading.Lock(), {}, None
+    UNITS = contextvars.ContextVar("units", default="m")
+
+    class Reader:
+        def __init__(self):
+            self.lock, self.gain, self.file = threading.Lock(), 1, None
+
+    READER = Reader()
+
+    def first_letter():
+        global HANDLE
+        with LOCK:
+            if "data" not in FILES:
+                HANDLE = READER.file = FILES["data"] = open("/dev/zero", "rb")
+            return len(HANDLE.read(1)) * READER.gain * UNITS.get()
+"""
+
+
+def test_a_global_that_cannot_travel_comes_from_the_import_unless_the_caller_changed_it(cluster, write_module):
+    write_module("resources.py", RESOURCES)
+    import resources
+
+    assert each(cluster, resources.first_letter) == "m"
+    assert resources.first_letter() == "m"
+    with resources.HANDLE:
+        assert each(cluster, resources.first_letter) == "m"
+        resources.READER.gain = 2
+        with pytest.raises(NotSerializable, match=r"`resources\.READER\.gain`"):
+            each(cluster, resources.first_letter)
+        resources.READER.gain = 1
+        resources.UNITS.set("ft")
+        with pytest.raises(NotSerializable, match=r"resources\.UNITS"):
+            each(cluster, resources.first_letter)
+
+
+CACHED = """
+    import functools, os, pathlib
+    SCALE, MODEL = 1, [1]
+
+    @functools.cache
+    def load(path):
+        with open(path + ".log", "a") as log:
+            print(os.getpid(), file=log)
+        return int(pathlib.Path(path).read_text()) * SCALE * MODEL[0]
+"""
+
+
+@pytest.mark.parametrize("place", ["module", "script"])
+def test_a_functools_cache_lasts_until_it_could_be_out_of_date(cluster, write_module, tmp_path, place):
+    source = write_module("cached.py", CACHED)
+    if place == "module":
+        namespace = vars(importlib.import_module("cached"))
+    else:
+        exec(source.read_text(), namespace := {"__name__": "__main__"})
+    load, path = namespace["load"], tmp_path / "value"
+
+    def loaded():
+        return each(cluster, lambda name=str(path): load(name))
+
+    path.write_text("1")
+    assert [loaded() for _ in range(4)] == [1] * 4
+    pids = path.with_suffix(".log").read_text().split()
+    assert len(pids) == len(set(pids))
+    namespace["SCALE"] = 2
+    assert loaded() == 2
+    path.write_text("3")
+    load.cache_clear()
+    assert loaded() == 6
+    namespace["MODEL"] = np.ones(100_000, int)
+    for value in (5, 7):
+        namespace["MODEL"][0] = value
+        assert loaded() == 6 * value
+
+
+def test_a_failing_import_names_the_module_and_the_node(cluster, write_module):
+    write_module("needs_the_driver.py", f"import os\nassert os.getpid() == {os.getpid()}, 'no licence'\ndef fn(i): ...")
+    import needs_the_driver
+
+    with pytest.raises(AssertionError, match=r"no licence\nRaised by loading .* on node") as caught:
+        cluster.map_reduce(needs_the_driver.fn, max, range(4))
+    assert "needs_the_driver.py" in str(caught.traceback[-1].path)
+    assert cluster.map_reduce(int, max, range(4)) == 3
+
+
+@pytest.mark.skipif(not hasattr(_bisect, "__file__"), reason="needs an extension module to copy")
+def test_a_compiled_module_travels(cluster, write_module, tmp_path):
+    folder = write_module("native/__init__.py").parent
+    shutil.copy(_bisect.__file__, folder)
+
+    def fn(i):
+        shutil.rmtree(folder, ignore_errors=True)
+        from native import _bisect
+
+        return _bisect.bisect_left([1, 2, 3], 3)
+
+    assert cluster.map_reduce(fn, max, range(4)) == 2
+
+
+def test_requirements_name_the_libraries_that_functions_and_items_use():
+    def fn(item):
+        import scipy.linalg
+        from dateutil import parser
+
+        return scipy.linalg, parser
+
+    requirements = in_process.packed(fn, max, [pd.Series([1])]).requirements
+    assert requirements.keys() == {"pandas", "scipy", "python-dateutil"}
+    assert requirements["pandas"] == pd.__version__
