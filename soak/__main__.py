@@ -1,0 +1,60 @@
+"""Runs a soak on the test bed, and checks its record."""
+
+import argparse
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+from soak.check import check
+from soak.faults import Nemesis
+from soak.history import AFTERMATH_S
+from soak.promises import FREED_S
+from soak.site import Site
+from testbed import Testbed
+
+LINK_MBIT = 1000
+METERED_SHARE = 0.15
+COUNTERS_S = 0.1
+
+
+def soak(folder: Path, minutes: float, seed: int, nodes: int, drivers: int) -> None:
+    with ThreadPoolExecutor(1) as pool, Testbed(drivers + nodes, LINK_MBIT) as bed:
+        site = Site(bed, drivers, folder, seed)
+        nemesis = Nemesis(site, seed)
+        site.start_clients(range(drivers), 60 * minutes * (1 - METERED_SHARE))
+        nemesis.run()
+        site.wait_for_clients()
+        time.sleep(AFTERMATH_S)
+
+        # One job at a time, so that the kernel's counters can be put down to it.
+        site.record_counters()
+        site.start_clients(range(1), 60 * minutes * METERED_SHARE, "--metered")
+        running = pool.submit(lambda: (nemesis.run(), site.wait_for_clients()))
+        while wait([running], timeout=COUNTERS_S).not_done:
+            site.record_counters()
+        running.result()
+
+        time.sleep(FREED_S)
+        site.restart_dead_nodes()
+        site.record_idle_nodes()
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(prog="python -m soak", description=__doc__)
+    parser.add_argument("--minutes", type=float, required=True)
+    parser.add_argument("--seed", type=int, required=True, help="fixes the jobs and the faults, but not their timing")
+    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--drivers", type=int, default=4)
+    parser.add_argument("--out", type=Path, metavar="FOLDER", help="a new folder for the records and logs")
+    options = parser.parse_args()
+    if options.nodes < 2 or options.drivers < 1:
+        parser.error("a soak needs at least two nodes and one driver")
+    if options.out and options.out.exists():
+        parser.error(f"{options.out} exists")
+    out = options.out or Path(tempfile.mkdtemp(prefix="soak-"))
+    out.mkdir(parents=True, exist_ok=True)
+    print(f"Records and logs are in {out}", flush=True)
+    soak(out.resolve(), options.minutes, options.seed, options.nodes, options.drivers)
+    sys.exit(not check(sorted(out.glob("*.jsonl"))))

@@ -1,0 +1,166 @@
+"""Random faults, in episodes: a few begin one after another, all are undone, and a calm follows."""
+
+import contextlib
+import os
+import random
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import psutil
+
+from soak.site import Site
+
+LONG_EPISODE_S = (25.0, 70.0)
+
+
+@dataclass
+class Fault:
+    nodes: list[int]
+    undo: Callable[[], object] = lambda: None
+    """Called after the network has been healed."""
+    restarts: bool = False
+    details: dict[str, object] = field(default_factory=dict)
+
+
+class Nemesis:
+    def __init__(self, site: Site, seed: int) -> None:
+        self._site, self._bed, self._rng = site, site.bed, random.Random(seed)
+        self._spare_nodes: list[int] = []
+        self._spare_drivers: list[int] = []
+        self._kinds: dict[str, Callable[[], Fault]] = {
+            "killed": lambda: self._kill(self._nodes(1)),
+            "many killed": lambda: self._kill(self._nodes(self._rng.choice([3, len(self._spare_nodes)]))),
+            "powered off": self._power_off,
+            "restarted": self._restart,
+            "terminated": self._terminate,
+            "paused": self._pause,
+            "isolated": self._isolate,
+            "partition": self._partition,
+            "only drivers reachable": self._cut_from_nodes,
+            "one-way loss": self._lose,
+            "slow link": self._slow_down,
+            "worker killed": self._kill_worker,
+            "driver paused": self._pause_driver,
+            "driver killed": self._kill_driver,
+        }
+        if os.geteuid() == 0:  # Linux lets nobody else rewrite packets
+            self._kinds["corruption"] = self._corrupt
+        self._deck: list[str] = []
+
+    def run(self) -> None:
+        """Until the clients stop starting jobs."""
+        while self._site.seconds_left() > 0:
+            self._sleep(self._rng.choice([1, 2, 3, 14]))
+            self._site.restart_dead_nodes()
+            if self._site.seconds_left() > 0:
+                self._episode()
+
+    def _episode(self) -> None:
+        rng, hosts = self._rng, self._site.nodes.hosts
+        self._spare_nodes = rng.sample(hosts, len(hosts) - 1)  # the promise needs one node to survive
+        self._spare_drivers = rng.sample(list(self._site.clients), len(self._site.clients))
+        begun = []
+        for _ in range(rng.randint(1, 3)):
+            if self._spare_nodes and self._spare_drivers:
+                self._deck = self._deck or rng.sample(list(self._kinds), len(self._kinds))
+                kind = self._deck.pop()
+                begun.append((kind, time.time(), self._kinds[kind]()))
+                self._sleep(rng.uniform(0, 1.5))
+        self._sleep(rng.uniform(*LONG_EPISODE_S) if rng.random() < 0.02 else rng.choice([0.2, 1, 2.5, 4, 8]))
+        self._bed.heal()
+        for *_, fault in begun:
+            fault.undo()
+        for kind, start, fault in begun:
+            nodes = list(map(self._site.nodes.address, fault.nodes))
+            self._site.record("fault", kind=kind, start=start, nodes=nodes, restarts=fault.restarts, **fault.details)
+
+    def _sleep(self, seconds: float) -> None:
+        time.sleep(max(min(seconds, self._site.seconds_left()), 0))
+
+    def _nodes(self, count: int) -> list[int]:
+        """Nodes that no other fault of this episode has."""
+        taken, self._spare_nodes = self._spare_nodes[:count], self._spare_nodes[count:]
+        return taken
+
+    def _kill(self, hosts: list[int]) -> Fault:
+        for host in hosts:
+            self._bed.kill(host)
+        return Fault(hosts, lambda: [self._site.nodes.start_node(host) for host in hosts], restarts=True)
+
+    def _power_off(self) -> Fault:
+        return self._kill(self._isolate().nodes)
+
+    def _restart(self) -> Fault:
+        fault = self._kill(self._nodes(1))
+        fault.undo()
+        return Fault(fault.nodes, restarts=True)
+
+    def _terminate(self) -> Fault:
+        (host,) = self._nodes(1)
+        process = self._site.nodes.processes[host]
+        process.terminate()
+        return Fault([host], lambda: (process.wait(timeout=60), self._site.nodes.start_node(host)), restarts=True)
+
+    def _pause(self) -> Fault:
+        (host,) = self._nodes(1)
+        self._bed.pause(host)
+        return Fault([host], lambda: self._bed.resume(host))
+
+    def _isolate(self) -> Fault:
+        (host,) = self._nodes(1)
+        self._bed.isolate(host)
+        return Fault([host])
+
+    def _partition(self) -> Fault:
+        """Sometimes with a driver on the small side."""
+        hosts = self._nodes(self._rng.randint(2, 4))
+        side = hosts + self._spare_drivers[: self._rng.randrange(2)]
+        self._cut(side, range(self._bed.hosts))
+        return Fault(hosts)
+
+    def _cut_from_nodes(self) -> Fault:
+        hosts = self._nodes(self._rng.randint(1, 2))
+        self._cut(hosts, self._site.nodes.hosts)
+        return Fault(hosts)
+
+    def _cut(self, side: list[int], others: range | list[int]) -> None:
+        for outside in set(others) - set(side):
+            for inside in side:
+                self._bed.cut(inside, outside)
+
+    def _one_way(self, harm: Callable[[int | None, int | None, float], None], rates: list[float]) -> Fault:
+        (host,) = self._nodes(1)
+        other, rate = self._rng.choice([None, None, self._spare_drivers[0]]), self._rng.choice(rates)
+        source, target = self._rng.sample([host, other], 2)
+        harm(source, target, rate)
+        return Fault([host], details={"source": source, "target": target, "rate": rate})
+
+    def _lose(self) -> Fault:
+        return self._one_way(self._bed.lose, [1, 1, 0.3, 0.03])
+
+    def _corrupt(self) -> Fault:
+        return self._one_way(self._bed.corrupt, [0.002, 0.02, 0.5])
+
+    def _slow_down(self) -> Fault:
+        (host,) = self._nodes(1)
+        mbit = self._bed.mbit // self._rng.choice([10, 100])
+        self._bed.set_rate(host, mbit)
+        return Fault([host], lambda: self._bed.set_rate(host, self._bed.mbit), details={"mbit": mbit})
+
+    def _kill_worker(self) -> Fault:
+        (host,) = self._nodes(1)
+        for worker in self._site.workers(host):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                worker.kill()
+        return Fault([host])
+
+    def _pause_driver(self) -> Fault:
+        host = self._spare_drivers.pop()
+        self._bed.pause(host)
+        return Fault([], lambda: self._bed.resume(host))
+
+    def _kill_driver(self) -> Fault:
+        host = self._spare_drivers.pop()
+        self._bed.kill(host)
+        return Fault([], lambda: self._site.start_client(host), details={"pid": self._site.clients[host].pid})

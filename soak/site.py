@@ -1,0 +1,78 @@
+"""The nodes and drivers of a soak, on the test bed. Drivers have the first hosts, and nodes the rest."""
+
+import itertools
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+from soak.record import Recorder
+from testbed import Testbed
+from testbed.cluster import BedCluster, connection
+from testbed.driver import start_logged
+
+WORKERS = 2
+MEMORY = "1GB"
+SEED_NODES = 2
+
+
+class Site:
+    def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int) -> None:
+        self.bed, self.folder = bed, folder
+        self.record = Recorder(folder / "faults.jsonl")
+        self.nodes = BedCluster(bed, folder, workers=WORKERS, memory=MEMORY, hosts=range(drivers, bed.hosts))
+        self.nodes.driver.process.kill()  # it has seen every node join, and its host is a client's
+        self.clients: dict[int, subprocess.Popen[bytes]] = {}
+        self._seeds = itertools.count(seed * 10_000)
+        self._stop_at, self._options = 0.0, []
+
+    def start_clients(self, hosts: range, seconds: float, *options: str) -> None:
+        self.clients, self._stop_at, self._options = {}, time.monotonic() + seconds, list(options)
+        for host in hosts:
+            self.start_client(host)
+
+    def start_client(self, host: int) -> None:
+        seed, addresses = next(self._seeds), ",".join(map(self.nodes.address, self.nodes.hosts[:SEED_NODES]))
+        argv = [sys.executable, "-m", "soak.client", "--cluster", addresses, "--seed", seed, *self._options]
+        argv += ["--seconds", max(self.seconds_left(), 0), "--record", self.folder / f"client{seed}.jsonl"]
+        self.clients[host] = start_logged(self.bed, host, argv, self.folder / f"client{seed}.log", self.nodes.env)
+
+    def seconds_left(self) -> float:
+        return self._stop_at - time.monotonic()
+
+    def wait_for_clients(self) -> None:
+        for client in self.clients.values():
+            client.wait()
+
+    def workers(self, host: int) -> list[psutil.Process]:
+        """A node's child forks them."""
+        node = psutil.Process(self.nodes.processes[host].pid)
+        return [process for process in node.children(recursive=True) if process not in node.children()]
+
+    def restart_dead_nodes(self) -> None:
+        """Between faults every node should be running."""
+        for host, process in self.nodes.processes.items():
+            if process.poll() is not None:
+                self.record("node died", address=self.nodes.address(host), status=process.returncode)
+                self.nodes.start_node(host)
+
+    def record_counters(self) -> None:
+        self.record("counters", received={self.nodes.address(h): self.bed.bytes(h)[0] for h in self.nodes.hosts})
+
+    def record_idle_nodes(self) -> None:
+        """What each node says that it holds, and what the kernel says."""
+        addresses = {self.nodes.address(host): host for host in self.nodes.hosts}
+        held = {address: self._held(host) for address, host in addresses.items()}
+        for status in self.nodes.start_driver().run(lambda: connection().status()):
+            self.record("idle", status=status, **held[status["address"]])
+
+    def _held(self, host: int) -> dict[str, int]:
+        processes = [psutil.Process(pid) for pid in self.bed.pids(host)]
+        node = psutil.Process(self.nodes.processes[host].pid)
+        files = [path for path in Path(f"/proc/{node.pid}/fd").iterdir() if path.is_file()]
+        shared = {status.st_ino: status.st_blocks * 512 for status in map(os.stat, files) if not status.st_nlink}
+        private = sum(mapping.anonymous for process in processes for mapping in process.memory_maps())
+        return {"processes": len(processes), "descriptors": node.num_fds(), "bytes": private + sum(shared.values())}

@@ -1,0 +1,70 @@
+"""The examples, on a small layered model: several nodes, one killed in mid-job, give the serial run's digests."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from testbed.cluster import BedCluster
+
+EXAMPLES = Path(__file__).parent.parent / "examples"
+SHAPE = (80, 50)
+REFLECTOR = 30
+VICTIM = 2
+
+
+@pytest.fixture
+def small_survey(tmp_path):
+    pytest.importorskip("devito")
+    pytest.importorskip("segyio")
+    velocity = np.full(SHAPE, 1500, "<f4")
+    velocity[:, 8:] = 1600
+    velocity[:, REFLECTOR:] = 2200
+    velocity.tofile(tmp_path / "velocity.bin")
+    return ["--velocity", tmp_path / "velocity.bin", "--shape", *SHAPE, "--seconds", 1.4, "--out", tmp_path]
+
+
+def run_serially(script, options):
+    argv = [sys.executable, EXAMPLES / script, *map(str, options), "--serial"]
+    return subprocess.run(argv, check=True, text=True, stdout=subprocess.PIPE).stdout
+
+
+def run_and_kill_a_node(nodes, script, options):
+    """Once the script has printed a line, and so has written its survey, kill a node that is running its items."""
+
+    def victim_is_working(cluster):
+        return any(job["running"] for node in cluster.status() if node["address"] == victim for job in node["jobs"])
+
+    victim, addresses = nodes.address(VICTIM), ",".join(map(nodes.address, nodes.hosts))
+    env = {**os.environ, **nodes.env, "TREEFOLD_CLUSTER": addresses, "TREEFOLD_MIN_NODES": str(len(nodes.hosts))}
+    argv = [sys.executable, EXAMPLES / script, *options]
+    with nodes.bed.popen(0, argv, env=env, text=True, stdout=subprocess.PIPE) as process:
+        first_line = process.stdout.readline()
+        while not nodes.run(victim_is_working):
+            assert process.poll() is None, "the script ended before the node could be killed"
+        nodes.bed.kill(VICTIM)
+        output = first_line + process.stdout.read()
+    assert process.returncode == 0
+    return output
+
+
+def test_migration_survives_a_killed_node_and_finds_the_reflector(small_survey, testbed, tmp_path):
+    options = [*small_survey, "--shots", 48]
+    output = run_and_kill_a_node(BedCluster(testbed(4), tmp_path), "rtm.py", options)
+    picture = np.asarray(Image.open(tmp_path / "rtm.png"), float)
+    assert abs(np.abs(picture - 127).mean(axis=1).argmax() / 2 - REFLECTOR) <= 3
+    assert "image digest" in output
+    assert output == run_serially("rtm.py", options)
+
+
+def test_inversion_survives_a_killed_node_and_lowers_the_misfit(small_survey, testbed, tmp_path):
+    options = [*small_survey, "--shots", 12, "--iterations", 5]
+    output = run_and_kill_a_node(BedCluster(testbed(4), tmp_path), "inversion.py", options)
+    misfits = [float(number) for number in re.findall(r"misfit (\S+),", output)]
+    assert misfits[-1] < misfits[0] / 2
+    assert output == run_serially("inversion.py", options)

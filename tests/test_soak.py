@@ -1,0 +1,221 @@
+"""A short soak keeps every promise, and the checker finds each violation planted in a sound record."""
+
+import copy
+import functools
+import json
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from soak import jobs, reference
+from soak.__main__ import soak
+from soak.check import describe, judge
+from soak.history import History
+from soak.promises import PROMISES
+from soak.record import fingerprint, read
+
+ROOT = Path(__file__).parent.parent
+NODE = "10.0.0.1:7420"
+MODEL_BYTES = 16 * jobs.MIB
+SPEC = {
+    **jobs.draw(random.Random(0), None),
+    **{"kind": "striped", "count": 7, "size": 1000, "item_words": 0, "item_s": 0, "initial": False},
+    **{"trouble": "", "bad_item": None, "stop_after_s": None, "rebalance": False, "metered": False},
+    "model": {"seed": 1, "bytes": MODEL_BYTES, "edits": []},
+}
+RIGHT = reference.expected(SPEC)
+
+
+@pytest.mark.timeout(600)
+def test_a_short_soak_keeps_every_promise(tmp_path):
+    soak(tmp_path, minutes=1, seed=1, nodes=4, drivers=2)
+    history = History(event for path in tmp_path.glob("*.jsonl") for event in read(path))
+    verdict = judge(history)
+    assert verdict.passed, describe(history, verdict)
+
+
+def test_the_checker_imports_nothing_of_treefold():
+    script = "import sys, soak.check; sys.exit('treefold' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", script], cwd=ROOT).returncode == 0
+
+
+def test_the_reference_splits_after_the_largest_power_of_two():
+    assert reference.tree(str, lambda left, right: f"({left}{right})", range(7)) == "(((01)(23))((45)6))"
+
+
+def test_each_promise_is_listed():
+    listing = (ROOT / "soak" / "promises.md").read_text()
+    assert [promise.__name__ for promise in PROMISES if f"`{promise.__name__}`" not in listing] == []
+
+
+@pytest.mark.parametrize("kind", jobs.KINDS)
+def test_one_wrong_bit_in_the_model_changes_the_result(kind):
+    spec, model = {**SPEC, "kind": kind}, jobs.make_model(SPEC["model"])
+    model[-1] ^= np.uint64(1)
+    job = jobs.build(spec, model, add=reference.add_leaves, window=reference.dense_window)
+    assert fingerprint(reference.tree(job.fn, job.op, job.items)) != reference.expected(spec)
+
+
+def error(name, message="", traceback=""):
+    return {"types": [name], "message": message, "traceback": traceback}
+
+
+class SoundRecord:
+    """What one driver and one node would record. A call a second, and the last one is hit by a fault."""
+
+    def __init__(self):
+        self.events, self.now = [], 0
+        self.add("start", host="host0", pid=7)
+        self.first, self.plain = self.call(received=MODEL_BYTES), self.call()
+        place = "in map_item\nRaised by fn on item 3, on node 10.0.0.1:7420."
+        self.raises = self.call(error("BadShot", traceback=place), trouble="raises", bad_item=3)
+        self.crashes = self.call(error("WorkerCrashed", "item 3 killed a worker"), trouble="crashes", bad_item=3)
+        self.too_large = self.call(error("InputTooLarge"), trouble="too large")
+        self.timeout = self.call(error("JobTimeout"), trouble="timeout", stop_after_s=0.4)
+        self.cancel = self.call(error("CancelledError"), trouble="cancel")
+        self.add("cancel", call=self.cancel["call"]["call"], accepted=True)
+        self.add("counters", received={NODE: 0})
+        self.now += 1
+        self.call(metered=True)
+        self.counters = self.add("counters", received={NODE: MODEL_BYTES})
+        for _ in range(20):
+            self.call(count=1, model={"seed": 2, "bytes": 800, "edits": []})
+        empty = {"address": NODE, "workers": 2, "memory_bytes": 100, "memory_used_bytes": 0, "cache_bytes": 0}
+        self.node = {**empty, "jobs": [{"id": "a", "owner": "me@host0, pid 7", "items": 1}]}
+        self.add("status", asked_at=self.now, nodes=[self.node])
+        self.idle = self.add("idle", status={**empty, "jobs": []}, processes=2, descriptors=20, bytes=0)
+        self.now += 1
+        self.hit = self.call()
+        self.hit["node"]["note"] = "it went silent"
+        self.add("fault", kind="paused", start=self.now - 1, nodes=[NODE], restarts=False)
+        self.exit = self.add("exit")
+
+    def add(self, event, **fields):
+        self.events.append({"event": event, "at": self.now, "driver": "d", **fields})
+        return self.events[-1]
+
+    def call(self, raised=None, received=0, **changes):
+        spec, number = copy.deepcopy(SPEC | changes), len(self.events)
+        events = {"call": self.add("call", call=number, spec=spec)}
+        self.now += 0.5
+        if raised:
+            events["end"] = self.add("end", call=number, error=raised)
+        else:
+            result = reference.expected(spec) if "count" in changes else RIGHT
+            events["end"] = self.add("end", call=number, result=result, writable=True)
+            events["progress"] = self.add("progress", call=number, updates=[["map", 0], ["done", spec["count"]]])
+            events["node"] = {
+                **{"address": NODE, "outcome": "ok", "note": "", "worker_crashes": 0, "timeline": [{"kind": "map"}]},
+                **{"model_bytes_received": received, "model_bytes_cached": MODEL_BYTES - received},
+                **{"partials": 1, "partial_bytes_sent": 4000, "items_mapped": spec["count"]},
+            }
+            report = {"items": spec["count"], "wall_s": 0.5, "phases_s": {"map": 0.5}, "nodes": [events["node"]]}
+            sizes = {"model_bytes": MODEL_BYTES, "result_bytes": 4000, "reduction": "striped"}
+            self.add("report", call=number, report=report | sizes)
+        self.now += 0.5
+        return events
+
+    def without(self, *events):
+        self.events = [event for event in self.events if event not in events]
+
+    def delay_ending(self, call, seconds):
+        """The driver ticks meanwhile, so it was not paused."""
+        self.events += [{"event": "tick", "at": call["end"]["at"] + at, "driver": "d"} for at in range(seconds + 1)]
+        call["end"]["at"] += seconds
+
+    def verdict(self):
+        return judge(History(sorted(self.events, key=lambda event: event["at"])))
+
+
+def result_of(items, tree=reference.tree):
+    job = jobs.build(SPEC, jobs.make_model(SPEC["model"]), add=None, window=None)
+    return fingerprint(tree(job.fn, job.op, items))
+
+
+def left_fold(fn, op, items):
+    return functools.reduce(op, map(fn, items))
+
+
+PLANTED = {
+    "an item dropped": ("same_bits", lambda r: r.plain["end"].update(result=result_of(range(6)))),
+    "an item twice": ("same_bits", lambda r: r.plain["end"].update(result=result_of([*range(7), 6]))),
+    "another grouping": ("same_bits", lambda r: r.plain["end"].update(result=result_of(range(7), left_fold))),
+    "a stale model": ("same_bits", lambda r: r.first["call"]["spec"]["model"]["edits"].append(5)),
+    "a read-only result": ("writable_result", lambda r: r.plain["end"].update(writable=False)),
+    "no ending": ("no_hang", lambda r: r.without(r.raises["end"])),
+    "a very late ending": ("no_hang", lambda r: r.delay_ending(r.raises, 200)),
+    "a driver that never exits": ("no_hang", lambda r: r.without(r.exit)),
+    "a job given up": ("finishes", lambda r: r.crashes["call"]["spec"].update(trouble="")),
+    "an exception swallowed": ("exception_named", lambda r: r.plain["call"]["spec"].update(trouble="raises")),
+    "the wrong item raised": ("exception_named", lambda r: r.raises["call"]["spec"].update(bad_item=33)),
+    "the wrong item blamed": ("crash_named", lambda r: r.crashes["call"]["spec"].update(bad_item=33)),
+    "a late refusal": ("refused_at_submit", lambda r: r.delay_ending(r.too_large, 5)),
+    "a late timeout": ("timeout_bounds", lambda r: r.delay_ending(r.timeout, 5)),
+    "an early timeout": ("timeout_bounds", lambda r: r.timeout["call"]["spec"].update(stop_after_s=9)),
+    "a slow cancel": ("cancel_stops", lambda r: r.delay_ending(r.cancel, 5)),
+    "a reported resend": ("model_once_by_report", lambda r: r.hit["node"].update(model_bytes_received=2 * MODEL_BYTES)),
+    "a hidden resend": ("model_once_by_kernel", lambda r: r.counters.update(received={NODE: 1.2 * MODEL_BYTES})),
+    "a cache miss": ("only_changes_travel", lambda r: r.plain["node"].update(model_bytes_received=MODEL_BYTES)),
+    "two partials": ("one_partial", lambda r: r.plain["node"].update(partials=2)),
+    "a partial sent twice": ("one_partial", lambda r: r.plain["node"].update(partial_bytes_sent=9000)),
+    "a healthy node lost": ("no_false_suspicion", lambda r: r.plain["node"].update(outcome="lost")),
+    "a short count": ("report_adds_up", lambda r: r.plain["node"].update(items_mapped=6)),
+    "progress cut short": ("progress_ends", lambda r: r.plain["progress"]["updates"].pop()),
+    "too much memory": ("within_memory", lambda r: r.node.update(memory_used_bytes=101)),
+    "a job kept": ("ended_jobs_are_freed", lambda r: r.node["jobs"][0].update(items=SPEC["count"])),
+    "workers left": ("nothing_left", lambda r: r.idle.update(processes=9)),
+    "memory left": ("nothing_left", lambda r: r.idle.update(bytes=10**9)),
+    "a node that died": ("nothing_left", lambda r: r.add("node died", address=NODE, status=1)),
+}
+
+
+def test_a_sound_record_passes_and_tries_every_promise():
+    verdict = SoundRecord().verdict()
+    assert verdict.passed
+    assert all(verdict.judged.values())
+    assert {promise for promise, _ in PLANTED.values()} == set(verdict.judged)
+
+
+@pytest.mark.parametrize("violation", PLANTED)
+def test_a_planted_violation_is_found(violation):
+    promise, plant = PLANTED[violation]
+    record = SoundRecord()
+    plant(record)
+    verdict = record.verdict()
+    assert list(verdict.broken) == [promise]
+    assert not verdict.passed
+
+
+def test_a_killed_driver_needs_no_endings():
+    record = SoundRecord()
+    record.without(record.raises["end"], record.exit)
+    record.add("fault", kind="driver killed", start=record.now, nodes=[], restarts=False, pid=7)
+    assert record.verdict().passed
+
+
+def test_a_run_that_no_fault_hit_is_refused():
+    record = SoundRecord()
+    record.hit["node"]["timeline"] = [{"kind": "silent"}]
+    assert record.verdict().refusals == ["no job that gave a result was hit by a fault"]
+
+
+def test_a_run_where_little_succeeded_is_refused():
+    record = SoundRecord()
+    for _ in range(30):
+        record.call(error("JobTimeout"), trouble="timeout", stop_after_s=0.4)
+    verdict = record.verdict()
+    assert (verdict.broken, verdict.refusals) == ({}, ["only 24 of 59 calls gave a result"])
+
+
+@pytest.mark.parametrize(("result", "status"), [(RIGHT, 0), ("wrong", 1)], ids=["right", "wrong"])
+def test_the_command_needs_no_record_of_faults(tmp_path, result, status):
+    record = SoundRecord()
+    record.plain["end"]["result"] = result
+    lines = [json.dumps(event) for event in record.events if event["event"] not in ("fault", "counters", "idle")]
+    (tmp_path / "record").write_text("\n".join([*lines, '{"event": "cut sh']))
+    done = subprocess.run([sys.executable, "-m", "soak.check", tmp_path / "record"], cwd=ROOT, capture_output=True)
+    assert (done.returncode, done.stdout.split()[-1]) == (status, [b"PASSED", b"FAILED"][status])
