@@ -7,7 +7,7 @@ from typing import Any, cast
 import msgspec
 
 from .._core.messages import Message
-from .frames import BadFrame, MessageReader
+from .frames import BadFrame, MessageReader, decode
 from .handshake import Connection
 
 BACKLOG_BYTES = 1 << 20
@@ -51,8 +51,8 @@ class Control(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         try:
-            messages = [self._decoder.decode(message) for message in self._reader.feed(data)]
-        except (BadFrame, msgspec.DecodeError):
+            messages = [decode(self._decoder, message) for message in self._reader.feed(data)]
+        except BadFrame:
             self.abort()
             return
         for message in messages:

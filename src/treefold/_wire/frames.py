@@ -7,7 +7,9 @@ Each is AES-GCM under a key of this connection and direction, with a counter as 
 import struct
 import zlib
 from collections.abc import Iterator
+from typing import TypeVar
 
+import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -16,10 +18,18 @@ HEADER_BYTES = _LENGTHS.size + 4
 TAG_BYTES = 16
 MOST_MESSAGE_BYTES = 16 << 20
 MOST_BODY_BYTES = 4 << 20
+Decoded = TypeVar("Decoded")
 
 
 class BadFrame(ConnectionError):
     """The peer sent something that is not a frame of ours, or it was damaged on the way."""
+
+
+def decode(decoder: msgspec.msgpack.Decoder[Decoded], message: bytes) -> Decoded:
+    try:
+        return decoder.decode(message)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise BadFrame(f"an unknown message: {error}") from None
 
 
 def _header(message_bytes: int, body_bytes: int) -> bytes:

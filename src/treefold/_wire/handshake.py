@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .._errors import AuthenticationFailed
 from .addresses import split_address
-from .frames import MOST_MESSAGE_BYTES, BadFrame, Cipher
+from .frames import MOST_MESSAGE_BYTES, BadFrame, Cipher, decode
 from .protocol import VERSION, Hello, Welcome
 
 LEAST_KEY_LENGTH = 32
@@ -118,13 +118,12 @@ def _send(tls: ssl.SSLSocket, greeting: Hello | Welcome) -> None:
 
 def _receive(tls: ssl.SSLSocket, kind: type[Greeting]) -> Greeting:
     with tls.makefile("rb") as stream:
-        try:
-            version, nbytes = _PREFIX.unpack(stream.read(_PREFIX.size))
-            if version != VERSION:
-                raise OtherVersion(f"it speaks version {version} of treefold's protocol, and this is version {VERSION}")
-            greeting = msgspec.msgpack.decode(stream.read(min(nbytes, MOST_MESSAGE_BYTES)), type=kind)
-        except (struct.error, msgspec.DecodeError) as error:
-            raise BadFrame(f"a bad greeting: {error}") from None
+        if len(prefix := stream.read(_PREFIX.size)) < _PREFIX.size:
+            raise BadFrame("the connection ended before its greeting")
+        version, nbytes = _PREFIX.unpack(prefix)
+        if version != VERSION:
+            raise OtherVersion(f"it speaks version {version} of treefold's protocol, and this is version {VERSION}")
+        greeting = decode(msgspec.msgpack.Decoder(kind), stream.read(min(nbytes, MOST_MESSAGE_BYTES)))
     if len(greeting.secret) != 32:
         raise BadFrame("a bad greeting: its key has the wrong length")
     return greeting
