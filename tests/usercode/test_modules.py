@@ -174,9 +174,10 @@ def test_two_jobs_alternate_in_one_worker_each_with_its_own_state(write_module):
 
 
 RESOURCES = """
-    import contextvars, threading
+    import contextvars, ctypes, threading
 
     LOCK, FILES, HANDLE = threading.Lock(), {}, None
+    LIBC = ctypes.CDLL("libc.so.6")
     UNITS = contextvars.ContextVar("units", default="m")
 
     class Reader:
@@ -190,7 +191,7 @@ RESOURCES = """
         with LOCK:
             if "data" not in FILES:
                 HANDLE = READER.file = FILES["data"] = open("/dev/zero", "rb")
-            return len(HANDLE.read(1)) * READER.gain * UNITS.get()
+            return LIBC.abs(-len(HANDLE.read(1))) * READER.gain * UNITS.get()
 """
 
 
@@ -248,6 +249,23 @@ def test_a_functools_cache_lasts_until_it_could_be_out_of_date(cluster, write_mo
     for value in (5, 7):
         namespace["MODEL"][0] = value
         assert loaded() == 6 * value
+
+
+@pytest.mark.parametrize("captured", ["global", "closure"])
+def test_a_library_that_keeps_an_import_error_does_not_cost_a_warm_worker(write_module, captured):
+    write_module("optional.py", "try:\n    import not_installed\nexcept ImportError as error:\n    REASON = error")
+    script = {"__name__": "__main__", "model": np.ones(100_000)}
+    exec("def fn(i):\n    import optional\n    return model[i]", script)
+    model = script["model"]
+
+    def fn(i):
+        import optional
+
+        return optional and model[i]
+
+    with in_process.Loaded(in_process.packed(fn if captured == "closure" else script["fn"], max, range(2))) as loaded:
+        assert loaded.result() == 1
+    assert loaded.released
 
 
 def test_a_failing_import_names_the_module_and_the_node(cluster, write_module):

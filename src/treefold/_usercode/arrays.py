@@ -5,7 +5,7 @@ Strides are kept, because `view.sum()` and `view.copy().sum()` can differ in the
 
 import copyreg
 import sys
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,9 +21,14 @@ Reduction = tuple[Any, ...]
 class Block(NamedTuple):
     """Bytes that travel beside a pickle. It keeps their owner alive, so that its key stays unique."""
 
-    key: Hashable
+    key: tuple[Any, ...]
+    """The address of the source, and whatever else decides the bytes."""
     nbytes: int
     read: Callable[[], memoryview]
+
+    @property
+    def address(self) -> int:
+        return int(self.key[0])
 
     @classmethod
     def of(cls, memory: memoryview) -> "Block":

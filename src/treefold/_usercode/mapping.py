@@ -13,6 +13,7 @@ Extent = tuple[int, int, int]
 _PAGE = mmap.PAGESIZE
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _PROTECTION = mmap.PROT_READ | mmap.PROT_WRITE
+_PAGES_A_READ = 8192
 _HELD_ONLY_HERE = 2
 _BYTES_HEADER = bytes.__basicsize__ - 1
 
@@ -67,11 +68,15 @@ class Mapping:
 
     def written_share(self) -> float:
         """The share of its pages that this process has written to."""
+        written = 0
         with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
-            entries = os.pread(pagemap.fileno(), 8 * self._watched_pages, 8 * (self.address // _PAGE))
-        # Bits 63, 62 and 61 say present, swapped and file page. A written page is a private copy, no longer a file's.
-        flags = np.frombuffer(entries, np.uint64) >> np.uint64(61)
-        return np.count_nonzero((flags == 0b100) | (flags == 0b010)) / self._watched_pages
+            for first in range(0, self._watched_pages, _PAGES_A_READ):
+                count = min(_PAGES_A_READ, self._watched_pages - first)
+                entries = os.pread(pagemap.fileno(), 8 * count, 8 * (self.address // _PAGE + first))
+                # Bits 63, 62 and 61 say present, swapped and file page. A written page is no longer a file's.
+                flags = np.frombuffer(entries, np.uint64) >> np.uint64(61)
+                written += int(np.count_nonzero((flags == 0b100) | (flags == 0b010)))
+        return written / self._watched_pages
 
     def undo_writes(self) -> None:
         self._region.madvise(mmap.MADV_DONTNEED, _PAGE, self._watched_pages * _PAGE)

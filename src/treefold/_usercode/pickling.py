@@ -1,6 +1,7 @@
 """Pickles values so that large memory stays where it is, beside the stream."""
 
 import array
+import ctypes
 import io
 import pickle
 import struct
@@ -90,6 +91,8 @@ class DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _view, (np.asarray(obj),)
         if kind is array.array and len(obj) * obj.itemsize >= LARGE_BYTES:
             return _typed_array, (obj.typecode, pickle.PickleBuffer(obj))
+        if issubclass(kind, ctypes.CDLL):  # it would pickle, as an address in this process
+            raise TypeError("cannot pickle a loaded library")
         if "torch" in sys.modules and arrays.is_plain_tensor(obj):
             return arrays.reduce_tensor(obj) or NotImplemented
         return self.reduce_other(obj)

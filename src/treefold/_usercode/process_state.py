@@ -11,6 +11,7 @@ import tempfile
 import time
 import warnings
 from collections.abc import Callable, Iterable
+from importlib import import_module
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -93,27 +94,25 @@ def _get_print_options() -> dict[str, Any]:
 
 
 def _get_torch_modes() -> tuple[Any, ...]:
-    torch = sys.modules["torch"]
+    torch = import_module("torch")
     return torch.get_default_dtype(), torch.is_grad_enabled(), torch.get_float32_matmul_precision()
 
 
 def _set_torch_modes(modes: tuple[Any, ...]) -> None:
-    torch = sys.modules["torch"]
+    torch = import_module("torch")
     torch.set_default_dtype(modes[0])
     torch.set_grad_enabled(modes[1])
     torch.set_float32_matmul_precision(modes[2])
 
 
 def _get_pandas_options() -> dict[str, Any]:
-    import pandas  # type: ignore[import-untyped]
-
-    groups = {group: getattr(pandas.options, group) for group in ("compute", "future")}
+    groups = {group: getattr(import_module("pandas").options, group) for group in ("compute", "future")}
     return {f"{group}.{name}": getattr(options, name) for group, options in groups.items() for name in dir(options)}
 
 
 def _set_pandas_options(options: dict[str, Any]) -> None:
     for name, value in options.items():
-        sys.modules["pandas"].set_option(name, value)
+        import_module("pandas").set_option(name, value)
 
 
 def _quietly(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -137,6 +136,11 @@ _ASPECTS = {
     "folder": _Aspect(current_folder, _set_folder),
     "locale": _Aspect(lambda: locale.setlocale(locale.LC_ALL), _set_locale),
     "torch": _Aspect(_get_torch_modes, _set_torch_modes, "torch"),
+    "mpmath": _Aspect(
+        lambda: import_module("mpmath").mp.prec,
+        lambda bits: setattr(import_module("mpmath").mp, "prec", bits),
+        "mpmath",
+    ),
     "pandas": _Aspect(_quietly(_get_pandas_options), _quietly(_set_pandas_options), "pandas"),
 }
 

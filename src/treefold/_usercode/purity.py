@@ -4,6 +4,7 @@ Each worker has its own copy of that state, so such answers would follow the sch
 buffer changes too, and is harmless. What tells them apart is to compute the same items again.
 """
 
+import ctypes
 import functools
 import pickle
 import random
@@ -36,9 +37,19 @@ _LONG_SPAN_SECONDS = 0.25
 _TRIES_WITH_A_GENERATOR = 20
 """One coin toss comes out the same half of the time."""
 
+_MERSENNE_TWISTER_BYTES = 625 * 4
+
+
+def _numpy_generator_state() -> bytes:
+    bits = np.random.get_bit_generator()  # type: ignore[attr-defined]
+    if type(bits) is np.random.MT19937:  # its `state` is built word by word, which a tiny job would feel
+        return ctypes.string_at(bits.ctypes.state_address, _MERSENNE_TWISTER_BYTES)
+    return pickle.dumps(bits.state)
+
+
 _GLOBAL_GENERATORS: dict[str, tuple[str, Callable[[], Any]]] = {
     "the global generator of `random`": ("random", lambda: hash(random.getstate())),
-    "the global generator of `numpy.random`": ("numpy", lambda: pickle.dumps(np.random.get_state(legacy=False))),
+    "the global generator of `numpy.random`": ("numpy", _numpy_generator_state),
     "the global generator of `torch`": ("torch", lambda: sys.modules["torch"].get_rng_state().numpy().tobytes()),
 }
 
@@ -86,8 +97,9 @@ class _Witness(NamedTuple):
 class Auditor:
     def __init__(self, roots: Roots) -> None:
         self._roots = roots
-        self._unset = {name for name, value in variables(roots()) if is_unset(value)}
-        self._generators = {name for name, value in variables(roots()) if isinstance(value, RANDOM_GENERATORS)}
+        at_start = list(variables(roots()))
+        self._unset = {name for name, value in at_start if is_unset(value)}
+        self._generators = {name for name, value in at_start if isinstance(value, RANDOM_GENERATORS)}
         self._state = self._look()
         self._credit_seconds = _FREE_SECONDS
         self._witness: _Witness | None = None

@@ -3,6 +3,7 @@
 import functools
 import pickle
 import time
+import types
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
@@ -20,6 +21,7 @@ from treefold._usercode.pages import copy_memory, split_page
 from treefold._usercode.pickling import Loader
 from treefold._usercode.process_state import arithmetic_can_raise
 from treefold._usercode.purity import Auditor
+from treefold._usercode.reach import is_importable
 from treefold._usercode.sources import is_user_module
 from treefold._usercode.threads import set_worker_threads
 from treefold._values.encoding import Encoded, decode, encode
@@ -56,7 +58,7 @@ class Runner:
                 raise
             except Exception:
                 # Perhaps it needs writable arrays, as Cython does. If it then really writes, that is found and named.
-                self._inputs.read_only = False
+                self._inputs.make_writable()
                 self._unload()
         return action(self._loaded())
 
@@ -105,6 +107,10 @@ class _LoadedJob:
         self._overlay.add_state({"folder": manifest.folder})
         loader = Loader(manifest.code, map(self._inputs.view, manifest.code_buffers), self._inputs.as_bytes, {})
         code = load_code(loader)
+        if manifest.code_buffers:
+            memo: dict[int, Any] = loader.memo.copy()
+            loaded = (obj for obj in memo.values() if type(obj) is types.FunctionType)
+            self._inputs.functions.update(function for function in loaded if not is_importable(function))
         # Every import has run by now, and has seen the other modules as the caller's import did.
         for setting in code.settings:
             self._overlay.add_setting(setting)
