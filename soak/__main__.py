@@ -14,14 +14,13 @@ from soak.promises import FREED_S
 from soak.site import Site
 from testbed import Testbed
 
-LINK_MBIT = 1000
 METERED_SHARE = 0.15
 COUNTERS_S = 0.1
 
 
-def soak(folder: Path, minutes: float, seed: int, nodes: int, drivers: int) -> None:
-    with ThreadPoolExecutor(1) as pool, Testbed(drivers + nodes, LINK_MBIT) as bed:
-        site = Site(bed, drivers, folder, seed)
+def soak(folder: Path, minutes: float, seed: int, nodes: int, drivers: int, mbit: int, memory: str) -> None:
+    with ThreadPoolExecutor(1) as pool, Testbed(drivers + nodes, mbit) as bed:
+        site = Site(bed, drivers, folder, seed, memory)
         nemesis = Nemesis(site, seed)
         site.start_clients(range(drivers), 60 * minutes * (1 - METERED_SHARE))
         nemesis.run()
@@ -47,6 +46,8 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, required=True, help="fixes the jobs and the faults, but not their timing")
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--drivers", type=int, default=4)
+    parser.add_argument("--mbit", type=int, default=400, help="slower links put more faults into transfers")
+    parser.add_argument("--memory", default="1GB", help="of each node")
     parser.add_argument("--out", type=Path, metavar="FOLDER", help="a new folder for the records and logs")
     options = parser.parse_args()
     if options.nodes < 2 or options.drivers < 1:
@@ -56,5 +57,5 @@ if __name__ == "__main__":
     out = options.out or Path(tempfile.mkdtemp(prefix="soak-"))
     out.mkdir(parents=True, exist_ok=True)
     print(f"Records and logs are in {out}", flush=True)
-    soak(out.resolve(), options.minutes, options.seed, options.nodes, options.drivers)
+    soak(out.resolve(), options.minutes, options.seed, options.nodes, options.drivers, options.mbit, options.memory)
     sys.exit(not check(sorted(out.glob("*.jsonl"))))

@@ -144,7 +144,7 @@ class Nemesis:
 
     def _slow_down(self) -> Fault:
         (host,) = self._nodes(1)
-        mbit = self._bed.mbit // self._rng.choice([10, 100])
+        mbit = max(self._bed.mbit // self._rng.choice([10, 100]), 1)
         self._bed.set_rate(host, mbit)
         return Fault([host], lambda: self._bed.set_rate(host, self._bed.mbit), details={"mbit": mbit})
 

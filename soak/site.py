@@ -15,15 +15,14 @@ from testbed.cluster import BedCluster, connection
 from testbed.driver import start_logged
 
 WORKERS = 2
-MEMORY = "1GB"
 SEED_NODES = 2
 
 
 class Site:
-    def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int) -> None:
+    def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: str) -> None:
         self.bed, self.folder = bed, folder
         self.record = Recorder(folder / "faults.jsonl")
-        self.nodes = BedCluster(bed, folder, workers=WORKERS, memory=MEMORY, hosts=range(drivers, bed.hosts))
+        self.nodes = BedCluster(bed, folder, workers=WORKERS, memory=memory, hosts=range(drivers, bed.hosts))
         self.nodes.driver.process.kill()  # it has seen every node join, and its host is a client's
         self.clients: dict[int, subprocess.Popen[bytes]] = {}
         self._seeds = itertools.count(seed * 10_000)

@@ -32,7 +32,7 @@ RIGHT = reference.expected(SPEC)
 
 @pytest.mark.timeout(600)
 def test_a_short_soak_keeps_every_promise(tmp_path):
-    soak(tmp_path, minutes=1, seed=1, nodes=4, drivers=2)
+    soak(tmp_path, minutes=1, seed=1, nodes=4, drivers=2, mbit=1000, memory="1GB")
     history = History(event for path in tmp_path.glob("*.jsonl") for event in read(path))
     verdict = judge(history)
     assert verdict.passed, describe(history, verdict)
