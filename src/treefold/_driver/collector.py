@@ -7,9 +7,10 @@ import numpy as np
 
 from .._core.form import Form
 from .._core.messages import Flow, JobId, Round
+from .._wire.channel import Channel
 from .._wire.pool import Pool, Scope, in_background
-from .._wire.protocol import PullPiece, PullStripes
-from .._wire.streams import chunks, new_buffer, pull_value
+from .._wire.protocol import Chunk, PullPiece, PullStripes
+from .._wire.streams import new_buffer, pull_stripes, pull_value
 
 
 class Collector:
@@ -71,18 +72,19 @@ class Collector:
         return root
 
     def _receive(self, part: Round, flow: Flow, root: memoryview, lock: threading.Lock, scope: Scope) -> None:
+        def read(channel: Channel, chunk: Chunk) -> None:
+            if nbytes := channel.body_bytes:
+                again = chunk.number in self._have
+                channel.read_body(new_buffer(nbytes) if again else root[chunk.offset : chunk.offset + nbytes])
+            with lock:
+                self.received_bytes += nbytes
+                self._chunk_count = chunk.total
+                self._have.add(chunk.number)
+                while self._prefix[1] in self._have:
+                    self._prefix = (self._signature, self._prefix[1] + 1)
+
         try:
-            with self._pool.channel(flow.peer, part.patience_s, scope) as channel:
-                channel.send(PullStripes(self._job, part.id, flow.span, flow.phases))
-                for chunk in chunks(channel):
-                    if nbytes := channel.body_bytes:
-                        again = chunk.number in self._have
-                        channel.read_body(new_buffer(nbytes) if again else root[chunk.offset : chunk.offset + nbytes])
-                    with lock:
-                        self.received_bytes += nbytes
-                        self._chunk_count = chunk.total
-                        self._have.add(chunk.number)
-                        while self._prefix[1] in self._have:
-                            self._prefix = (self._signature, self._prefix[1] + 1)
+            request = PullStripes(self._job, part.id, flow.span, flow.phases)
+            pull_stripes(self._pool, flow.peer, request, part.patience_s, scope, read)
         except OSError:
             self._on_broken(part.id)

@@ -14,7 +14,7 @@ from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope, in_background
 from .._wire.protocol import Later, PullChunks, PullPage, PullPiece, PullStripes
-from .._wire.streams import KEEPALIVE_S, pull_value, send_value
+from .._wire.streams import KEEPALIVE_S, PASSING_ERRORS, pull_value, send_value
 from .arena import Segment
 from .block_store import BlockStore
 from .broadcast import Broadcast
@@ -28,10 +28,9 @@ Found = TypeVar("Found")
 class Events(Protocol):
     """These may be called from any thread."""
 
-    free_bytes: int
-
     def inputs_ready(self, job: JobId) -> None: ...
-    def fetched(self, job: JobId, value: ValueId, segment: Segment, on_disk: bool) -> None: ...
+    def place_fetched(self, job: JobId, value: ValueId, nbytes: int) -> bool | None: ...
+    def fetched(self, job: JobId, value: ValueId, segment: Segment) -> None: ...
     def transfer_broke(self, job: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None: ...
     def job_failed(self, job: JobId, failure: Failure) -> None: ...
 
@@ -147,25 +146,25 @@ class JobTransfers:
     def _fetch(
         self, value: ValueId, source: Peer, request: PullPage | PullPiece, patience_s: float, scope: Scope
     ) -> int:
-        placed: list[tuple[Segment, bool]] = []
+        placed: list[Segment] = []
 
         def allocate(nbytes: int) -> memoryview:
-            reserved = self.admit.page_bytes if isinstance(request, PullPage) else 0
-            on_disk = nbytes - reserved > max(self._events.free_bytes, 0)
+            if (on_disk := self._events.place_fetched(self._job, value, nbytes)) is None:
+                raise Cancelled
             try:
-                placed.append((self.client.storage.allocate_value(nbytes, on_disk), on_disk))
+                placed.append(self.client.storage.allocate_value(nbytes, on_disk))
             except OSError as error:
                 self._events.job_failed(self._job, no_disk(error))
                 raise
-            return placed[0][0].view
+            return placed[0].view
 
         nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate))
-        self._events.fetched(self._job, value, *placed[0])
+        self._events.fetched(self._job, value, placed[0])
         return nbytes
 
     def _flow_broke(self, round_id: int, peer: Peer, error: OSError) -> None:
         self._damage[peer.id] += isinstance(error, BadFrame)
-        passing = isinstance(error, BadFrame | ConnectionResetError | BrokenPipeError)
+        passing = isinstance(error, PASSING_ERRORS)
         self._events.transfer_broke(self._job, peer.id, round_id, not passing or self._damage[peer.id] >= MOST_DAMAGE)
 
 

@@ -5,7 +5,7 @@ import itertools
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 from .._core.blocks import block_sizes
 from .._core.form import Form
@@ -32,7 +32,6 @@ class Runtime:
         self.scheduler = Scheduler(workers, memory)
         self.clients: dict[DriverId, Client] = {}
         self.chores = ThreadPoolExecutor(4, "treefold-chore")
-        self.free_bytes = self.scheduler.usable
         self._loop = asyncio.get_running_loop()
         self._adders = ThreadPoolExecutor(workers, "treefold-add")
         self._store = BlockStore(self.chores)
@@ -71,9 +70,14 @@ class Runtime:
     def inputs_ready(self, job: JobId) -> None:
         self._post(lambda: self.scheduler.inputs_ready(job, time.monotonic()))
 
-    def fetched(self, job: JobId, value: ValueId, segment: Segment, on_disk: bool) -> None:
+    def place_fetched(self, job: JobId, value: ValueId, nbytes: int) -> bool | None:
+        on_disk: Future[bool | None] = Future()
+        self._post(lambda: on_disk.set_result(self.scheduler.place_fetched(job, value, nbytes)))
+        return on_disk.result()
+
+    def fetched(self, job: JobId, value: ValueId, segment: Segment) -> None:
         def keep() -> None:
-            if self.scheduler.fetched(job, value, len(segment.view), on_disk):
+            if self.scheduler.fetched(job, value, len(segment.view)):
                 self._values[value] = segment
 
         self._post(keep)
@@ -102,7 +106,9 @@ class Runtime:
         self._due = False
         for command in self.scheduler.decide(time.monotonic()):
             self._carry_out(command)
-        self.free_bytes = self.scheduler.room.free_bytes()
+        spare = self.scheduler.room.free_bytes() // 2  # workers may grow into the rest before they are next measured
+        for client in self.clients.values():
+            spare -= client.storage.memory.trim(spare)
         if self._timer.when() > (due := self._loop.time() + self._tick_s()):
             self._timer.cancel()
             self._timer = self._loop.call_at(due, self._tick)
@@ -117,9 +123,7 @@ class Runtime:
         for process in self._nursery.processes.values():
             self.scheduler.measured(process.id, process.private_bytes())
         self._decide()
-        spare = self.free_bytes
         for client in self.clients.values():
-            spare -= client.storage.memory.trim(spare)
             client.pool.sweep()
 
     def _carry_out(self, command: do.Command) -> None:

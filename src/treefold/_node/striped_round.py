@@ -1,11 +1,13 @@
 """A node's part in a striped round: chunks flow in, are combined with its own, and flow on.
 
-Each outgoing flow has a thread, which computes its chunks as it goes. Every chunk is used once, so none is stored.
+Each outgoing flow has a thread, which computes its chunks as it goes. Every chunk is used once, so only
+the last few are kept, for a connection that breaks.
 """
 
+import contextlib
 import threading
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from .._core.messages import Flow, Peer, Round, Traffic
 from .._core.tree import Span, children
@@ -14,16 +16,26 @@ from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope, in_background
 from .._wire.protocol import Chunk, Done, Later, PullStripes
-from .._wire.streams import KEEPALIVE_S, chunks, new_buffer
+from .._wire.streams import KEEPALIVE_S, new_buffer, pull_stripes
 
 LEAD_PERIODS = 2  # how far one outgoing flow may get ahead of another; further, and early levels starve late ones
 INBOX_CHUNKS = 64
+RESEND_BYTES = 4 << 20  # a flow; if a broken connection loses more, the round is planned again
 
 
 class _Inbox:
     def __init__(self) -> None:
         self.changed = threading.Condition()
         self.chunks: dict[int, memoryview | None] = {}
+
+
+class _Outbox:
+    def __init__(self, numbers: list[int]) -> None:
+        self.lock = threading.Lock()
+        self.channel: Channel | None = None
+        self.unsent = deque(numbers)
+        self.recent: deque[tuple[int, memoryview | None]] = deque()
+        self.forgotten = -1
 
 
 class StripedRound:
@@ -43,38 +55,60 @@ class StripedRound:
         self._stripes = next(iter(self._pieces.values()))
         self._inboxes: dict[Span, dict[int, _Inbox]] = defaultdict(dict)
         self._moved = threading.Condition()
-        self._unsent = {(flow.span, flow.phases): deque(self._numbers(flow)) for flow in plan.outbound}
-        self._served: set[tuple[Span, int]] = set()
+        self._outboxes = {(flow.span, flow.phases): _Outbox(self._numbers(flow)) for flow in plan.outbound}
         for flow in plan.inbound:
             inbox = _Inbox()
             self._inboxes[flow.span].update({p: inbox for p in range(plan.period) if flow.phases >> p & 1})
             in_background(self._receive, flow, inbox)
 
     def serve(self, channel: Channel, request: PullStripes) -> None:
-        flow = (request.span, request.phases)
-        with self._moved:
-            if flow not in self._unsent or flow in self._served:
-                raise BadFrame("that flow is not this node's to send")
-            self._served.add(flow)
-        unsent, bounds = self._unsent[flow], self._stripes.bounds
-        with self._scope.using(channel):
-            while unsent:
-                number = unsent[0]
+        if not (outbox := self._outboxes.get((request.span, request.phases))):
+            raise BadFrame("that flow is not this node's to send")
+        with self._scope.using(channel), self._turn_at(outbox, channel):
+            if request.first <= outbox.forgotten:
+                raise BadFrame("chunks were lost that cannot be sent again")
+            for number, body in outbox.recent:
+                if number >= request.first:
+                    self._send(channel, number, body)
+            while outbox.unsent:
+                number = outbox.unsent[0]
                 self._wait(self._moved, lambda: self._is_in_step(number), channel)  # noqa: B023
                 body = self._value(request.span, number, channel)
-                self._traffic.partials_sent += len(body) if body else 0
-                channel.send(Chunk(bounds[number][0], len(bounds), number), body)
-                with self._moved:
-                    unsent.popleft()
-                    self._moved.notify_all()
+                outbox.recent.append((number, body))
+                if len(outbox.recent) * self.plan.chunk_bytes > RESEND_BYTES:
+                    outbox.forgotten, _ = outbox.recent.popleft()
+                try:
+                    self._send(channel, number, body)
+                finally:
+                    with self._moved:
+                        outbox.unsent.popleft()
+                        self._moved.notify_all()
             channel.send(Done())
+
+    @contextlib.contextmanager
+    def _turn_at(self, outbox: _Outbox, channel: Channel) -> Iterator[None]:
+        """The thread of a broken connection first finishes the chunk that it is computing."""
+        if earlier := outbox.channel:
+            earlier.interrupt()
+        while not outbox.lock.acquire(timeout=KEEPALIVE_S):
+            channel.send(Later())
+        try:
+            outbox.channel = channel
+            yield
+        finally:
+            outbox.channel = None
+            outbox.lock.release()
+
+    def _send(self, channel: Channel, number: int, body: memoryview | None) -> None:
+        self._traffic.partials_sent += len(body) if body else 0
+        channel.send(Chunk(self._stripes.bounds[number][0], len(self._stripes.bounds), number), body)
 
     def _numbers(self, flow: Flow) -> list[int]:
         numbers = range(self.plan.skip, len(self._stripes.bounds))
         return [number for number in numbers if flow.phases >> number % self.plan.period & 1]
 
     def _is_in_step(self, number: int) -> bool:
-        slowest = min(unsent[0] for unsent in self._unsent.values() if unsent)
+        slowest = min(outbox.unsent[0] for outbox in self._outboxes.values() if outbox.unsent)
         return number < slowest + LEAD_PERIODS * self.plan.period
 
     def _value(self, span: Span, number: int, channel: Channel) -> memoryview | None:
@@ -91,16 +125,17 @@ class StripedRound:
         return self._stripes.combine(number, left, right, new_buffer(stop - start))
 
     def _receive(self, flow: Flow, inbox: _Inbox) -> None:
+        def read(channel: Channel, chunk: Chunk) -> None:
+            body = channel.read_body(new_buffer(channel.body_bytes)) if channel.body_bytes else None
+            self._traffic.partials_received += channel.body_bytes
+            with inbox.changed:
+                inbox.chunks[chunk.number] = body
+                inbox.changed.notify_all()
+            self._wait(inbox.changed, lambda: len(inbox.chunks) < INBOX_CHUNKS, None)
+
         try:
-            with self._pool.channel(flow.peer, self.plan.patience_s, self._scope) as channel:
-                channel.send(PullStripes(self._job, self.plan.id, flow.span, flow.phases))
-                for chunk in chunks(channel):
-                    body = channel.read_body(new_buffer(channel.body_bytes)) if channel.body_bytes else None
-                    self._traffic.partials_received += channel.body_bytes
-                    with inbox.changed:
-                        inbox.chunks[chunk.number] = body
-                        inbox.changed.notify_all()
-                    self._wait(inbox.changed, lambda: len(inbox.chunks) < INBOX_CHUNKS, None)
+            request = PullStripes(self._job, self.plan.id, flow.span, flow.phases)
+            pull_stripes(self._pool, flow.peer, request, self.plan.patience_s, self._scope, read)
         except OSError as error:
             if not self._scope.cancelled.is_set():
                 self._on_broken(flow.peer, error)
@@ -112,4 +147,5 @@ class StripedRound:
                     return
             self._scope.check()
             if to_reassure:
-                to_reassure.send(Later())
+                with contextlib.suppress(OSError):  # a chunk that is half computed cannot be given up
+                    to_reassure.send(Later())

@@ -7,7 +7,7 @@ import struct
 import msgspec
 
 from .._core.messages import Message
-from .frames import HEADER_BYTES, TAG_BYTES, BadFrame, read_header
+from .frames import HEADER_BYTES, TAG_BYTES, BadFrame, decode, read_header
 from .handshake import Connection
 from .protocol import Reply, Request
 
@@ -38,10 +38,7 @@ class Channel:
         sealed = self._receiving.scratch(message_bytes + body_bytes)
         self._fill(sealed)
         self._body = sealed[message_bytes:]
-        try:
-            return _DECODER.decode(self._receiving.open(header, sealed[:message_bytes]))
-        except msgspec.DecodeError as error:
-            raise BadFrame(f"an unknown message: {error}") from None
+        return decode(_DECODER, self._receiving.open(header, sealed[:message_bytes]))
 
     @property
     def body_bytes(self) -> int:

@@ -66,17 +66,18 @@ def dial_node(peer: Peer, keys: Credentials, timeout_s: float) -> Channel:
 
 class Pool:
     def __init__(self, connect: Callable[[Peer, float], Channel]) -> None:
-        self._connect = connect
+        self._connect: Callable[[Peer, float], Channel] | None = connect
         self._lock = threading.Lock()
         self._idle: dict[Peer, list[tuple[Channel, float]]] = defaultdict(list)
-        self._closed = False
 
     @contextlib.contextmanager
     def channel(self, peer: Peer, patience_s: float, scope: Scope) -> Iterator[Channel]:
         """The block has to read all that it asked for, or raise."""
         with self._lock:
             channel = self._idle[peer].pop()[0] if self._idle.get(peer) else None
-        channel = channel or self._connect(peer, patience_s)
+        if not (connect := self._connect):
+            raise Cancelled
+        channel = channel or connect(peer, patience_s)
         try:
             channel.set_patience(patience_s)
             with scope.using(channel):
@@ -88,14 +89,14 @@ class Pool:
             raise
         with self._lock:
             self._idle[peer].append((channel, time.monotonic()))
-        if self._closed:
+        if not self._connect:
             self.close()
 
     def sweep(self) -> None:
         self._drop(lambda _, since: time.monotonic() - since > IDLE_S)
 
     def close(self) -> None:
-        self._closed = True
+        self._connect = None
         self._drop(lambda _, __: True)
 
     def _drop(self, chosen: Callable[[Peer, float], bool]) -> None:

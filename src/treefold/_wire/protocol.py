@@ -96,6 +96,8 @@ class PullStripes(Message):
     round: int
     span: Span
     phases: int
+    first: int = 0
+    """Chunks with lower numbers came before the connection broke."""
 
 
 class Relay(Message):

@@ -1,6 +1,7 @@
 """Pulling and serving a whole value, and the loop that answers requests."""
 
 import contextlib
+import ssl
 from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
@@ -10,10 +11,14 @@ from .._core.messages import Peer
 from .channel import Channel
 from .frames import BadFrame
 from .pool import Pool, Scope
-from .protocol import Chunk, Done, Later, PullPage, PullPiece, Request
+from .protocol import Chunk, Done, Later, PullPage, PullPiece, PullStripes, Request
 
 CHUNK_BYTES = 512 << 10
 KEEPALIVE_S = 0.25
+RESUME_S = 0.02
+MOST_FRUITLESS = 5
+PASSING_ERRORS = (BadFrame, ssl.SSLError, ConnectionResetError, BrokenPipeError)
+"""What damaged bytes cause, at this end or the other. A new connection may well work."""
 
 
 def new_buffer(nbytes: int) -> memoryview:
@@ -27,7 +32,7 @@ def answer_requests(channel: Channel, answer: Callable[[Channel, Request], None]
             answer(channel, request)
 
 
-def chunks(channel: Channel) -> Iterator[Chunk]:
+def _chunks(channel: Channel) -> Iterator[Chunk]:
     """A stream's chunks, whose bodies the caller reads."""
     while not isinstance(reply := channel.receive(), Done):
         if isinstance(reply, Chunk):
@@ -55,19 +60,58 @@ def pull_value(
     scope: Scope,
     allocate: Callable[[int], memoryview],
 ) -> memoryview:
-    """Resumes after a break for as long as that gets anywhere."""
     value, offset = memoryview(b""), 0
+
+    def read(channel: Channel, chunk: Chunk) -> None:
+        nonlocal value, offset
+        value = value or allocate(chunk.total)
+        if (chunk.offset, chunk.total) != (offset, len(value)):
+            raise BadFrame("a chunk came out of turn")
+        offset += len(channel.read_body(value[offset : offset + channel.body_bytes]))
+
+    _pull(pool, source, lambda: msgspec.structs.replace(request, offset=offset), patience_s, scope, read)
+    return value
+
+
+def pull_stripes(
+    pool: Pool,
+    source: Peer,
+    request: PullStripes,
+    patience_s: float,
+    scope: Scope,
+    read: Callable[[Channel, Chunk], None],
+) -> None:
+    """Has `read` take each chunk's body once."""
+    first = 0
+
+    def read_and_count(channel: Channel, chunk: Chunk) -> None:
+        nonlocal first
+        read(channel, chunk)
+        first = chunk.number + 1
+
+    _pull(pool, source, lambda: msgspec.structs.replace(request, first=first), patience_s, scope, read_and_count)
+
+
+def _pull(
+    pool: Pool,
+    source: Peer,
+    request_the_rest: Callable[[], Request],
+    patience_s: float,
+    scope: Scope,
+    read: Callable[[Channel, Chunk], None],
+) -> None:
+    """Resumes after a break for as long as that gets anywhere."""
+    fruitless = 0
     while True:
-        before = offset
         try:
             with pool.channel(source, patience_s, scope) as channel:
-                channel.send(msgspec.structs.replace(request, offset=offset))
-                for chunk in chunks(channel):
-                    value = value or allocate(chunk.total)
-                    if (chunk.offset, chunk.total) != (offset, len(value)):
-                        raise BadFrame("a chunk came out of turn")
-                    offset += len(channel.read_body(value[offset : offset + channel.body_bytes]))
-            return value
-        except (BadFrame, ConnectionResetError):
-            if offset == before:
+                channel.send(request_the_rest())
+                for chunk in _chunks(channel):
+                    read(channel, chunk)
+                    fruitless = 0
+            return
+        except PASSING_ERRORS:
+            fruitless += 1
+            # The pause lets the news arrive that the other end broke off because there is a new plan.
+            if fruitless > MOST_FRUITLESS or scope.cancelled.wait(RESUME_S):
                 raise

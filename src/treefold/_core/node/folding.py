@@ -67,12 +67,14 @@ class Folding:
             self._set_round(orders.round)
         self._rethink()
 
-    def fetched(self, value: ValueId, form: Form, on_disk: bool) -> bool:
+    def expects(self, value: ValueId) -> bool:
+        return value in self._fetching
+
+    def fetched(self, value: ValueId, form: Form) -> bool:
         """A page or another node's piece has come. False if it is no longer expected."""
         what = self._fetching.pop(value, None)
         if what is None:
             return False
-        self._ledger.resize(value, form.nbytes, on_disk)
         if isinstance(what, tuple):
             self._fetched[what] = Partial(value, form)
         return True
@@ -168,6 +170,9 @@ class Folding:
             for span, strikes in self._strikes.items()
             if strikes == STRIKES - 1 and length(span) == 1 and span not in self._last_try
         ]
+
+    def is_unwanted(self, task: Task) -> bool:
+        return task.kind == "map" and not ranges.intersect([task.span], self._wanted)
 
     def resting_values(self) -> list[ValueId]:
         """The partials that no task is using."""

@@ -27,6 +27,7 @@ from .room import Room
 from .tenant import Tenant
 
 RECONNECT_S = 2.0  # a connection may have been closed by corruption, and not by the driver's death
+UNWANTED_S = 1.0
 SILENT_S = 10.0
 FORGET_S = 86400.0
 
@@ -71,10 +72,15 @@ class Scheduler:
         if (tenant := self.tenants.get(job)) and tenant.state == "fetching":
             tenant.state, tenant.progress_at = "ready", now
 
-    def fetched(self, job: JobId, value: ValueId, nbytes: int, on_disk: bool) -> bool:
+    def place_fetched(self, job: JobId, value: ValueId, nbytes: int) -> bool | None:
+        """A page or a piece is about to come. Says whether it goes on disk, or None if it is no longer wanted."""
+        tenant = self._admitted(job)
+        return self._place(value, nbytes) if tenant and tenant.folding.expects(value) else None
+
+    def fetched(self, job: JobId, value: ValueId, nbytes: int) -> bool:
         """A page or a piece has come. False if it is no longer wanted."""
         tenant = self._admitted(job)
-        return tenant is not None and tenant.folding.fetched(value, Form(nbytes), on_disk)
+        return tenant is not None and tenant.folding.fetched(value, Form(nbytes))
 
     def transfer_broke(self, job: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None:
         if tenant := self.tenants.get(job):
@@ -106,10 +112,13 @@ class Scheduler:
         if sum(tenant.admit.buffer_sizes) + 2 * nbytes > self.usable:
             self.job_failed(task.job, Failure("memory", self.room.explain(tenant, task, 2 * nbytes)))
             return None
-        growth = nbytes - self.ledger.in_memory(task.id)
+        return self._place(task.id, nbytes)
+
+    def _place(self, value: ValueId, nbytes: int) -> bool:
+        growth = nbytes - self.ledger.in_memory(value)
         short = growth - self.room.free_bytes() if growth > 0 else 0
         on_disk = short > 0 and not self.room.reclaim(short)
-        self.ledger.resize(task.id, nbytes, on_disk)
+        self.ledger.resize(value, nbytes, on_disk)
         return on_disk
 
     def task_done(self, task: Task, worker_id: WorkerId | None, form: Form, seconds: float, now: float) -> bool:
@@ -147,6 +156,7 @@ class Scheduler:
     def decide(self, now: float) -> list[Command]:
         for driver in [driver for driver, at in self._forget_at.items() if at <= now]:
             self._forget(driver)
+        self._stop_unwanted(now)
         if hopeless := self.room.stop_overflow():
             self.job_failed(hopeless[0].admit.job, Failure("memory", hopeless[1]))
         silent = [tenant for tenant in self.tenants.values() if now - self._heard_at[tenant.driver] > SILENT_S]
@@ -165,6 +175,13 @@ class Scheduler:
         commands = self._commands[:]
         self._commands.clear()
         return commands
+
+    def _stop_unwanted(self, now: float) -> None:
+        """Items that were done elsewhere may hang here, and would keep a core and memory from the job's merges."""
+        for worker in self.crew.busy.values():
+            overdue = now - worker.since > UNWANTED_S
+            if overdue and worker.task and worker.tenant and worker.tenant.folding.is_unwanted(worker.task):
+                self.crew.end(worker)
 
     def _admit_in_turn(self, silent: list[Tenant]) -> bool:
         """Admit the queued jobs that fit. True if one only needs running tasks to give back their memory."""
