@@ -75,7 +75,7 @@ class Pool:
         """The block has to read all that it asked for, or raise."""
         with self._lock:
             channel = self._idle[peer].pop()[0] if self._idle.get(peer) else None
-        if not (connect := self._connect):
+        if (connect := self._connect) is None:
             raise Cancelled
         channel = channel or connect(peer, patience_s)
         try:
@@ -89,7 +89,7 @@ class Pool:
             raise
         with self._lock:
             self._idle[peer].append((channel, time.monotonic()))
-        if not self._connect:
+        if self._connect is None:
             self.close()
 
     def sweep(self) -> None:
