@@ -139,6 +139,7 @@ class Links:
     async def _keep_connected(self, address: str) -> None:
         pause_s, needed_at = 0.02, self._loop.time()
         while self._loop.time() - needed_at < UNLISTED_S:
+            dialled_at = self._loop.time()
             try:
                 connection, facts = await _in_thread(
                     lambda: dial(address, self._keys, "control", DIAL_S, self.driver, self._owner)
@@ -151,7 +152,7 @@ class Links:
                 known = any(link.dialled == address for link in self.by_node.values())
                 if known or address in self._seeds or any(address in listed for listed in self._listed.values()):
                     needed_at = self._loop.time()
-                await asyncio.sleep(pause_s)
+                await asyncio.sleep(dialled_at + pause_s - self._loop.time())
                 pause_s = min(2 * pause_s, REDIAL_S)
                 continue
             self.errors.pop(address, None)

@@ -33,6 +33,7 @@ from .run import Run
 
 PING_S = 1.0
 OVERVIEW_S = 2.0
+MOST_DIALS = 4  # for one request; after that, the node asks again
 
 
 class Session:
@@ -156,10 +157,14 @@ class Session:
         return dial_node(Peer(peer.id, link.dialled) if link else peer, self._keys, timeout_s)
 
     def _serve(self, address: str) -> None:
-        with contextlib.suppress(OSError):  # the node asks again
-            channel = Channel(dial(address, self._keys, "serve", HANDSHAKE_S, self.links.driver)[0])
-            with contextlib.closing(channel), self._scope.using(channel):
+        for _ in range(MOST_DIALS):
+            try:
+                channel = Channel(dial(address, self._keys, "serve", HANDSHAKE_S, self.links.driver)[0])
+            except OSError:
+                continue
+            with contextlib.suppress(OSError), contextlib.closing(channel), self._scope.using(channel):
                 answer_requests(channel, self._answer)
+            return
 
     def _answer(self, channel: Channel, request: Request) -> None:
         if isinstance(request, Relay):

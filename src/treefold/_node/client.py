@@ -1,7 +1,7 @@
 """One driver as a node sees it. It outlasts any one connection."""
 
 import asyncio
-import queue
+import threading
 import time
 from concurrent.futures import Executor
 
@@ -24,9 +24,21 @@ class Client:
         self.storage = Storage(2, chores, pooled=True)
         self.pool = Pool(self._connect)
         self._loop = asyncio.get_running_loop()
-        self._dialled: queue.SimpleQueue[Channel] = queue.SimpleQueue()
+        self.heard_at = 0.0
+        self._dialled: list[Channel] = []
+        self._dial_changed = threading.Condition()
+        self._waiting = self._asked = 0
+        self._closed = False
         self._output_paid_at = 0.0
         self._dropping = False
+
+    def reconnected(self, control: Control) -> None:
+        earlier, self.control = self.control, control
+        if earlier:
+            earlier.abort()
+        with self._dial_changed:
+            self._asked = 0  # what was asked on the earlier connection may be lost
+            self._ask_for_channels()
 
     def send(self, message: Message) -> None:
         """Nothing that a node says is lost for good if it is dropped."""
@@ -45,25 +57,48 @@ class Client:
             self.send(Output(2, "treefold: workers are printing too fast, so some of their output is dropped\n"))
 
     def offer(self, channel: Channel) -> None:
-        self._dialled.put(channel)
+        with self._dial_changed:
+            if self._closed:
+                channel.close()
+                return
+            self._asked = max(self._asked - 1, 0)
+            self._dialled.append(channel)
+            self._dial_changed.notify()
 
     def close(self) -> None:
         if self.control:
             self.control.abort()
         self.pool.close()
         self.storage.memory.close()
-        while not self._dialled.empty():
-            self._dialled.get().close()
+        with self._dial_changed:
+            self._closed = True
+            while self._dialled:
+                self._dialled.pop().close()
 
     def _connect(self, peer: Peer, timeout_s: float) -> Channel:
         if peer.id != DRIVER and not peer.via_driver:
             return dial_node(peer, self._keys, timeout_s)
-        if self._dialled.empty():
-            self._loop.call_soon_threadsafe(self.send, Dial())
-        try:
-            channel = self._dialled.get(timeout=timeout_s)
-        except queue.Empty:
-            raise TimeoutError("the driver did not dial") from None
+        channel = self._await_channel(timeout_s)
         if peer.via_driver:
             channel.send(Relay(Peer(peer.id, peer.address)))
         return channel
+
+    def _await_channel(self, timeout_s: float) -> Channel:
+        """A driver does not listen, so it is asked to dial."""
+        began = time.monotonic()
+        with self._dial_changed:
+            self._waiting += 1
+            self._ask_for_channels()
+            self._dial_changed.wait_for(lambda: self._dialled, timeout_s)
+            self._waiting -= 1
+            if self._dialled:
+                return self._dialled.pop()
+            # A paused driver still has the request. Asking again would pile up dials for when it wakes.
+            if self.heard_at > began:
+                self._asked = max(self._asked - 1, 0)
+        raise TimeoutError("the driver did not dial")
+
+    def _ask_for_channels(self) -> None:
+        while self._asked + len(self._dialled) < self._waiting:
+            self._asked += 1
+            self._loop.call_soon_threadsafe(self.send, Dial())

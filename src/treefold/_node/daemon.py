@@ -201,9 +201,7 @@ class _Node:
         def opened() -> None:
             if driver not in runtime.clients:
                 runtime.clients[driver] = Client(driver, hello.owner, self._keys, runtime.chores)
-            earlier, runtime.clients[driver].control = runtime.clients[driver].control, control
-            if earlier:
-                earlier.abort()
+            runtime.clients[driver].reconnected(control)
             runtime.scheduler.driver_connected(driver, self._loop.time())
 
         def heard(message: DriverSays) -> None:
@@ -211,7 +209,8 @@ class _Node:
                 control.send(self._membership.everyone(message.known))
             elif isinstance(message, AskOverview):
                 control.send(Overview(self._overview()))
-            elif driver in runtime.clients:
+            elif client := runtime.clients.get(driver):
+                client.heard_at = self._loop.time()
                 runtime.heard(driver, message)
 
         def closed(by_driver: bool) -> None:
