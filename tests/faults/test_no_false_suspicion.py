@@ -1,0 +1,76 @@
+"""A node that is busy is not lost."""
+
+import ctypes
+import os
+import time
+
+import pytest
+from stage import BULK, DRIVER, PHASES
+from traced_job import TracedJob, wait_until
+
+from testbed.cluster import connection
+from treefold._core.job.coordinator import PATIENCE_S
+
+
+def assert_none_was_suspected(report):
+    assert {node.outcome for node in report.nodes} == {"ok"}
+    assert [activity for node in report.nodes for activity in node.timeline if activity.kind == "silent"] == []
+
+
+def hold_the_gil(seconds):
+    ctypes.PyDLL(None).sleep(seconds)  # unlike CDLL, this keeps the GIL
+
+
+def test_items_that_hold_the_gil_for_a_minute(new_stage):
+    stage = new_stage(nodes=2, workers=2)
+    stage.start(TracedJob(items=4), before_item=lambda *_: hold_the_gil(60))
+    assert_none_was_suspected(stage.finish())
+    assert len(stage.trace.read("started")) == 4
+
+
+@pytest.mark.parametrize("phase", ["broadcast", "map", "striped_round"])
+@pytest.mark.parametrize("how", ["paused", "holds_the_gil"])
+def test_a_driver_that_stalls_blames_no_node(stage, how, phase):
+    seconds = round(3 * PATIENCE_S)
+    with PHASES[phase](stage, rebalance=False):
+        if how == "paused":
+            stage.pause(DRIVER)
+            time.sleep(seconds)
+        else:
+            stage.cluster.driver.run(hold_the_gil, seconds)
+    stage.resume(DRIVER)
+    report = stage.finish()
+    assert_none_was_suspected(report)
+    assert len(stage.trace.read("started")) == stage.job.items
+    assert report.driver_bytes_relayed == 0
+
+
+def test_saturated_cores_and_links(new_stage):
+    """Four spinning workers a node share one core with all the nodes, while two more drivers keep the links full."""
+    stage = new_stage(nodes=3, workers=4)
+    core = {max(os.sched_getaffinity(0))}
+    for host in stage.hosts:
+        for pid in stage.bed.pids(host):
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                os.sched_setaffinity(int(thread), core)
+    trace, drivers = stage.trace, [stage.cluster.start_driver() for _ in range(2)]
+
+    def spin(*_):
+        until = time.monotonic() + 0.3
+        while time.monotonic() < until:
+            pass
+
+    def fill_links(extra_bytes):
+        reports = []
+        for turn in range(2):
+            job = TracedJob(model_bytes=BULK + extra_bytes + turn, partial_bytes=BULK // 2, items=4)
+            digest, report = job.run(connection(), trace)
+            assert digest == job.expected()
+            reports.append(report)
+        return reports
+
+    stage.start(TracedJob(items=512), before_item=spin)
+    wait_until(lambda: trace.has("finished"))
+    fillers = [driver.submit(fill_links, 10 * number) for number, driver in enumerate(drivers)]
+    for report in [stage.finish(), *(report for filler in fillers for report in filler.result())]:
+        assert_none_was_suspected(report)

@@ -1,0 +1,176 @@
+"""What is done again after a fault, and by whom."""
+
+import itertools
+import os
+import signal
+import time
+from collections import Counter
+from concurrent.futures import wait
+
+import pytest
+from stage import BULK, DRIVER, PHASES, SEED
+from traced_job import MB, TracedJob, this_host, wait_until
+
+LOSSES = {
+    "killed": lambda stage, host: stage.kill(host),
+    "paused": lambda stage, host: stage.pause(host),
+    "isolated": lambda stage, host: stage.bed.isolate(host),
+}
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
+    stage, size = new_stage(nodes=9), 2 * BULK
+    stage.start(TracedJob(model_bytes=size))
+    left = set(stage.hosts)
+    for share in (0.1, 0.3, 0.5):
+        before = stage.sent()
+        stage.wait_for(lambda: stage.received()[list(left)].min() > share * size)  # noqa: B023
+        relayed = stage.sent() - before
+        relay = max(left, key=relayed.__getitem__)
+        LOSSES[loss](stage, relay)
+        left.remove(relay)
+        assert relayed[relay] > 0.05 * size
+        assert stage.received()[list(left)].min() < size
+    stage.finish()
+    assert stage.received()[list(left)].max() <= 1.1 * size
+    assert stage.sent()[DRIVER] <= 1.5 * size
+
+
+@pytest.mark.parametrize("phase", ["map", "striped_round", "whole_round"])
+@pytest.mark.parametrize("loss", LOSSES)
+def test_only_the_lost_nodes_items_are_mapped_again_and_survivors_share_them(stage, loss, phase):
+    with PHASES[phase](stage, rebalance=False) as victim:
+        LOSSES[loss](stage, victim)
+        share = stage.job.items // len(stage.hosts)
+        first = min(stage.trace.items("started", victim))
+        its_items = set(range(first, first + share))
+    report = stage.finish()
+    runs = [(host, item) for host, item, _ in stage.trace.read("started") if host != victim]
+    assert Counter(item for _, item in runs) == Counter(range(stage.job.items))
+    assert len({host for host, item in runs if item in its_items}) > 1
+    assert [node.address for node in report.nodes if node.outcome == "lost"] == [stage.cluster.address(victim)]
+
+
+def test_a_node_that_comes_back_is_spared_doing_its_items_again(stage):
+    with PHASES["map"](stage, rebalance=False) as victim:
+        stage.pause(victim)
+    stage.wait_for(lambda: stage.trace.has("missed"))
+    stage.resume(victim)
+    report = stage.finish()
+    assert max(Counter(stage.trace.items("started", victim)).values()) == 1
+    assert stage.node_report(report, victim).outcome == "ok"
+
+
+def test_a_striped_round_resumes_where_it_broke(stage):
+    stage.start(PHASES["striped_round"].job, rebalance=False)
+    stage.wait_for(lambda: stage.received()[DRIVER] > 0.3 * BULK)
+    stage.kill(stage.hosts[-1])
+    assert stage.finish().rounds > 1
+    assert stage.received()[DRIVER] < 1.2 * BULK
+
+
+@pytest.mark.parametrize("rebalance", [True, False])
+@pytest.mark.parametrize("after", [0, 3], ids=["its_first_item", "a_later_item"])
+def test_an_item_that_hangs_on_one_node_is_run_on_another(stage, after, rebalance):
+    def hang_on_the_seed(trace, item):
+        if this_host() == SEED and len(trace.items("finished", SEED)) == after:
+            trace.note_work("hung", item)
+            signal.pause()
+
+    stage.start(TracedJob(item_s=0.05), before_item=hang_on_the_seed, rebalance=rebalance)
+    report = stage.finish()
+    ((_, item, pid),) = stage.trace.read("hung")
+    assert any(item in stage.trace.items("finished", host) for host in stage.others(SEED))
+    assert {node.outcome for node in report.nodes} == {"ok"}
+    wait_until(lambda: pid not in stage.bed.pids(SEED))
+
+
+def test_a_slow_nodes_items_go_to_others(stage):
+    stage.start(TracedJob(item_s=0.02), before_item=lambda *_: time.sleep(1.0 * (this_host() == SEED)))
+    report = stage.finish()
+    assert 1 <= len(stage.trace.items("started", SEED)) <= 8
+    assert {node.outcome for node in report.nodes} == {"ok"}
+
+
+@pytest.mark.parametrize("where", ["inside a node", "across nodes"])
+@pytest.mark.parametrize("mishap", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "stuck"])
+def test_a_worker_lost_halfway_through_a_merge_in_place_leaves_no_mark(stage, where, mishap):
+    trace = stage.trace
+
+    def blend_in_place(left, right):
+        left *= left.dtype.type(0.75)
+        if where == "across nodes":
+            time.sleep(0.15 * (len(trace.read("finished")) == 16))  # for the driver to note its phase
+        if trace.has("reduce") == (where == "across nodes") and not trace.has("lost"):
+            trace.note("lost")
+            os.kill(os.getpid(), mishap)
+        left += right
+        return left
+
+    stage.start(TracedJob(partial_bytes=MB, whole=True, items=16, item_s=0.06), op=blend_in_place, rebalance=False)
+    report = stage.finish()
+    assert trace.has("lost")
+    if mishap == signal.SIGKILL:
+        assert sum(node.worker_crashes for node in report.nodes) >= 1
+
+
+@pytest.mark.parametrize("phase", ["broadcast", "map"])
+def test_a_node_that_joins_in_mid_job_is_put_to_work(stage, phase):
+    newcomer = len(stage.hosts) + 1
+    job = TracedJob(model_bytes=BULK, items=512, item_s=0.01)
+
+    def dawdle_until_it_works(trace, _item):
+        time.sleep(0.5 * (not trace.items("started", newcomer)))
+
+    stage.start(job, before_item=dawdle_until_it_works)
+    stage.wait_for(lambda: stage.received()[SEED] > 0.1 * BULK if phase == "broadcast" else stage.trace.has("finished"))
+    stage.cluster.start_node(newcomer)
+    assert stage.trace.has("started") == (phase == "map")
+    assert stage.node_report(stage.finish(), newcomer).partials >= 1
+    assert stage.received()[newcomer] <= 1.1 * BULK
+
+
+def test_after_the_seed_is_lost_a_node_can_join_through_another(stage):
+    newcomer = len(stage.hosts) + 1
+    with PHASES["map"](stage):
+        stage.kill(SEED)
+    stage.cluster.hosts.remove(SEED)
+    stage.cluster.start_node(newcomer)
+    stage.wait_for(lambda: stage.trace.items("started", newcomer))
+    stage.finish()
+
+
+@pytest.mark.parametrize("host", [SEED, 2], ids=["the_seed", "a_member"])
+def test_a_node_restarted_between_jobs_is_found_by_old_and_new_drivers(stage, host):
+    stage.bed.isolate(host)
+    stage.kill(host)
+    stage.check_usable()
+    stage.bed.heal()
+    stage.cluster.start_node(host)
+    stage.cluster.start_driver()
+    wait_until(lambda: not any("error" in row for row in stage.cluster.run(lambda cluster: cluster.status())))
+    stage.start(TracedJob(item_s=0.05), rebalance=False)
+    assert [node.partials for node in stage.finish().nodes] == [1, 1, 1, 1]
+
+
+@pytest.mark.parametrize("phase", ["broadcast", "striped_round", "last_hop"])
+def test_a_link_that_keeps_corrupting_bytes_only_slows_the_job(stage, phase):
+    with PHASES[phase](stage, rebalance=False):
+        stage.bed.corrupt(None, None, 0.01)
+    stage.finish()
+    assert stage.bed.corrupted() > 0
+
+
+@pytest.mark.parametrize("phase", ["broadcast", "striped_round", "whole_round"])
+def test_a_job_ends_although_some_node_is_always_paused(stage, phase):
+    with PHASES[phase](stage, rebalance=False) as victim:
+        stage.pause(victim)
+    for host in itertools.cycle([*stage.others(victim), victim]):
+        if wait([stage.call], timeout=2).done:
+            break
+        stage.pause(host)
+        stage.resume(victim)
+        victim = host
+    stage.finish()
+    assert stage.trace.has("missed")
