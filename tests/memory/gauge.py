@@ -114,7 +114,7 @@ def own_growth_bytes(call):
     Path("/proc/self/clear_refs").write_text("5")
     before = _kernel_bytes("/proc/self/status", "VmRSS")
     result = call()
-    return _kernel_bytes("/proc/self/status", "VmHWM") - before, result
+    return max(_kernel_bytes("/proc/self/status", "VmHWM") - before, 0), result
 
 
 def wait_until(condition):

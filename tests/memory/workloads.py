@@ -14,8 +14,7 @@ from tests.memory.gauge import own_growth_bytes
 
 def own_add(left, right):
     """The same as `+`, but not known to be, so workers merge it and partials travel whole."""
-    left += right
-    return left
+    return (left + right).ravel()
 
 
 def distinct_model(nbytes, seed=0):
@@ -34,6 +33,7 @@ def dense_job(cluster, model, partial_bytes, items, op=operator.add, seconds=0.0
     growth, result = own_growth_bytes(lambda: cluster.map_reduce(fn, op, range(items)))
     offset = sum(item + model[item::512].max() for item in range(items))
     assert np.array_equal(result, items * model[:size] + offset)
+    assert op is not own_add or cluster.last_report.reduction != "striped"
     return growth
 
 

@@ -63,3 +63,4 @@ class Control(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._on_close(not self._aborted and (exc is None or isinstance(exc, ConnectionError)))
+        del self._on_open, self._on_message, self._on_close  # they refer back to this object
