@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import json
+import os
 import statistics
 from collections.abc import Iterable
 from pathlib import Path
@@ -46,11 +47,11 @@ def spread(values: Iterable[float], digits: int = 2) -> str:
 
 
 def save(path: Path | None, row: dict[str, Any]) -> None:
-    """Append `row` to a file of JSON lines, if one was asked for."""
+    """Append `row` to a file of JSON lines, if one was asked for, with the machine's load average."""
     if path:
         rounded = {key: float(f"{value:.5g}") if isinstance(value, float) else value for key, value in row.items()}
         with open(path, "a") as file:
-            print(json.dumps(rounded), file=file)
+            print(json.dumps({**rounded, "load": round(os.getloadavg()[0])}), file=file)
 
 
 def positive(text: str) -> int:

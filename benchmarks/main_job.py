@@ -18,7 +18,7 @@ from benchmarks.faults import FAULTS, faulty_runs
 from benchmarks.figures import floor_seconds, overhead_line, positive, report_lines, save, spread
 from benchmarks.job import MB, Job
 from benchmarks.measure import Bench, Row
-from benchmarks.systems import Setup, fresh_site, on_treefold
+from benchmarks.systems import Setup, fresh_site, on_treefold, require_installed
 from testbed import Unavailable
 
 PEERS = {name: importlib.import_module(f"benchmarks.systems.on_{name}") for name in ("mpi", "dask", "ray", "spark")}
@@ -144,6 +144,7 @@ def run_treefold(args: argparse.Namespace) -> list[Row]:
 
 def main() -> None:
     args = parse_arguments()
+    require_installed(args.peers or [])
     results = dict(run_peer(choice, args) for choice in args.peers or [])
     if not args.peers_only:
         results["treefold"] = run_treefold(args)

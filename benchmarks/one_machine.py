@@ -18,13 +18,13 @@ from benchmarks.figures import positive, save, spread
 from benchmarks.job import digest
 from benchmarks.local_cases import CASES
 from benchmarks.local_systems import PEERS, STARTERS, by_hand
-from benchmarks.systems import fresh_site, on_ray
+from benchmarks.systems import fresh_site, on_ray, require_installed
 from testbed import Unavailable
 from testbed.driver import kept
 
 BY_HAND = "-by-hand"
 SYSTEMS = [*STARTERS, *(peer + BY_HAND for peer in PEERS)]
-LIMIT_SECONDS = 300
+LIMIT_SECONDS = 120
 
 
 def fingerprint(value):
@@ -67,7 +67,15 @@ def compare(case: str, systems: list[str], args: argparse.Namespace) -> None:
     print(f"{case}, {args.workers} workers: median ms (range)", flush=True)
     medians, expected = {}, None
     for system in dict.fromkeys(["serial", *systems]):
-        times, answers = zip(*measure(system, case, args.workers, args.runs), strict=True)
+        labels = {"case": case, "system": system, "workers": args.workers}
+        try:
+            times, answers = zip(*measure(system, case, args.workers, args.runs), strict=True)
+        except TimeoutError:
+            if system in ("serial", "treefold"):
+                raise
+            print(f"    {system:24} no result in {LIMIT_SECONDS} s", flush=True)
+            save(args.save, {**labels, "no_result_in_s": LIMIT_SECONDS})
+            continue
         expected = answers[0] if system == "serial" else expected
         if any(answer != expected for answer in answers):
             raise AssertionError(f"{system} did not give the serial call's answer")
@@ -75,7 +83,7 @@ def compare(case: str, systems: list[str], args: argparse.Namespace) -> None:
         speed = medians["serial"] / medians[system]
         print(f"    {system:24} {spread(1000 * t for t in times):34} {speed:.3g} x serial", flush=True)
         for seconds in times:
-            save(args.save, {"case": case, "system": system, "workers": args.workers, "wall_s": seconds})
+            save(args.save, {**labels, "wall_s": seconds})
     for label, suffix in (("documented", ""), ("by hand", BY_HAND)):
         rivals = [peer + suffix for peer in PEERS if peer + suffix in medians]
         if rivals and "treefold" in medians:
@@ -93,8 +101,10 @@ def main() -> None:
     option("--runs", type=positive, default=3, help="(3)")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
     args = parser.parse_args()
-    for case in args.cases:
-        compare(case, args.systems or (SYSTEMS if CASES[case].with_peers else ["treefold"]), args)
+    plan = {case: args.systems or (SYSTEMS if CASES[case].with_peers else ["treefold"]) for case in args.cases}
+    require_installed(system for systems in plan.values() for system in systems)
+    for case, systems in plan.items():
+        compare(case, systems, args)
 
 
 if __name__ == "__main__":

@@ -7,9 +7,10 @@ Driver in whose process `set_runner` has been called.
 from __future__ import annotations
 
 import contextlib
+import importlib.util
 import subprocess
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -21,6 +22,13 @@ from testbed import Testbed
 from testbed.driver import Driver, kept, start_logged
 
 Runner = Callable[[Job, np.ndarray], np.ndarray]
+MODULES = {"mpi": "mpi4py", "dask": "distributed", "ray": "ray", "spark": "pyspark", "joblib": "joblib"}
+
+
+def require_installed(systems: Iterable[str]) -> None:
+    modules = {module for system in systems for name, module in MODULES.items() if system.startswith(name)}
+    if missing := sorted(module for module in modules if not importlib.util.find_spec(module)):
+        raise SystemExit(f"not installed: {', '.join(missing)}. See benchmarks/README.md.")
 
 
 def set_runner(run: Runner) -> None:
