@@ -51,6 +51,8 @@ def describe(history: History, verdict: Verdict) -> str:
     ]
     if times := [call.stop - call.start for call in history.succeeded]:
         lines.append(f"Seconds to a result: median {statistics.median(times):.2f}, longest {max(times):.1f}")
+        slowest = max(history.succeeded, key=history.calm_s)
+        lines.append(f"Most seconds with no recorded fault in force: {history.calm_s(slowest):.1f}, by {slowest}")
     for name, cases in verdict.judged.items():
         wrong = verdict.broken.get(name, [])
         outcome = f"BROKEN in {len(wrong)} of {cases}" if wrong else f"kept in all {cases}" if cases else "not tried"

@@ -98,6 +98,13 @@ class History:
     def faults_during(self, start: float, stop: float) -> list[Event]:
         return [fault for fault in self.faults if fault["start"] <= stop and start <= fault["at"] + AFTERMATH_S]
 
+    def calm_s(self, call: Call) -> float:
+        """For how long an ended call ran while no fault was in force."""
+        calm_s, since = 0.0, call.start
+        for fault in sorted(self.faults_during(call.start, call.stop), key=lambda fault: fault["start"]):
+            calm_s, since = calm_s + max(fault["start"] - since, 0), max(since, fault["at"])
+        return calm_s + max(call.stop - since, 0)
+
     def was_healthy(self, call: Call) -> bool:
         """By the record of faults, or without one by the call's own report."""
         if self.stalled_s(call.driver, call.start, call.stop):

@@ -17,6 +17,7 @@ PROMPT_S = 2.0
 FREED_S = 10.0
 CODE_BYTES = 64 << 10  # fn and op, which differ from job to job
 IN_FLIGHT_BYTES = 2 * MIB
+ROOM_FOR_ALL_MODELS_BYTES = 10**9  # a smaller node may rightly evict one driver's model for the others'
 CHECKING_PROCESSES = 4
 IDLE_PROCESSES = 2  # the node, and the one that forks its workers
 IDLE_DESCRIPTORS = 64
@@ -135,6 +136,9 @@ def model_once_by_kernel(history: History) -> Findings:
 
 def only_changes_travel(history: History) -> Findings:
     """Needs the faults, because a restart between two calls shows in neither's report."""
+    nodes = (node for status in history.events["status"] for node in status["nodes"] if "error" not in node)
+    if any(node["memory_bytes"] < ROOM_FOR_ALL_MODELS_BYTES for node in nodes):
+        return
     for before, call in (pair for calls in history.by_driver.values() for pair in pairwise(calls)):
         old, new = before.spec["model"], call.spec["model"]
         edits = len(new["edits"]) - len(old["edits"])

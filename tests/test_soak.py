@@ -84,7 +84,7 @@ class SoundRecord:
         self.counters = self.add("counters", received={NODE: MODEL_BYTES})
         for _ in range(20):
             self.call(count=1, model={"seed": 2, "bytes": 800, "edits": []})
-        empty = {"address": NODE, "workers": 2, "memory_bytes": 100, "memory_used_bytes": 0, "cache_bytes": 0}
+        empty = {"address": NODE, "workers": 2, "memory_bytes": 10**9, "memory_used_bytes": 0, "cache_bytes": 0}
         self.node = {**empty, "jobs": [{"id": "a", "owner": "me@host0, pid 7", "items": 1}]}
         self.add("status", asked_at=self.now, nodes=[self.node])
         self.idle = self.add("idle", status={**empty, "jobs": []}, processes=2, descriptors=20, bytes=0)
@@ -165,7 +165,7 @@ PLANTED = {
     "a healthy node lost": ("no_false_suspicion", lambda r: r.plain["node"].update(outcome="lost")),
     "a short count": ("report_adds_up", lambda r: r.plain["node"].update(items_mapped=6)),
     "progress cut short": ("progress_ends", lambda r: r.plain["progress"]["updates"].pop()),
-    "too much memory": ("within_memory", lambda r: r.node.update(memory_used_bytes=101)),
+    "too much memory": ("within_memory", lambda r: r.node.update(memory_used_bytes=10**9 + 1)),
     "a job kept": ("ended_jobs_are_freed", lambda r: r.node["jobs"][0].update(items=SPEC["count"])),
     "workers left": ("nothing_left", lambda r: r.idle.update(processes=9)),
     "memory left": ("nothing_left", lambda r: r.idle.update(bytes=10**9)),
