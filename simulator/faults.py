@@ -56,11 +56,11 @@ def _strike_node(world: "World", kind: str, machine: Machine) -> Mend:
             setting = "cpu_slowdown" if kind == "slow_node" else "link_slowdown"
             setattr(machine, setting, random.choice([3, 10, 20]))
             return lambda: setattr(machine, setting, 1.0)
-        case "hang":
-            node.workers.hangs_next += random.choice([1, 1, node.spec.workers])
+        case "hang_map" | "hang_merge":
+            node.workers.hanging += [kind.removeprefix("hang_")] * random.choice([1, 1, node.spec.workers])
             return node.workers.release_hung
         case "crash_map" | "crash_merge":
-            node.workers.doomed += [kind.removeprefix("crash_")] * random.choice([1, 1, 2])
+            node.workers.doomed += [kind.removeprefix("crash_")] * random.choice([1, 1, 2, 3])
         case "break_control":
             for control in list(node.controls):
                 random.choice([control, control.other]).abort()

@@ -48,7 +48,6 @@ class Node(Host):
         super().__init__(world.network, machine)
         self.world, self.id, self.spec = world, node, spec
         self.scheduler = Scheduler(spec.workers, spec.memory)
-        self.free_bytes = self.scheduler.usable
         self.clients: dict[DriverId, Control | None] = {}
         self.jobs: dict[JobId, Transfers] = {}
         self.values: dict[ValueId, int] = {}
@@ -88,7 +87,7 @@ class Node(Host):
         self.decide_soon()
 
     def fetched(self, job: JobId, value: ValueId, bits: int, nbytes: int, on_disk: bool) -> None:
-        if self.scheduler.fetched(job, value, nbytes, on_disk):
+        if self.scheduler.fetched(job, value, nbytes):
             self.values[value] = bits
             self.memory.set(value, 0 if on_disk else nbytes)
         self.decide_soon()
@@ -112,7 +111,6 @@ class Node(Host):
         for command in self.scheduler.decide(now):
             self.world.trace(self.id, "does", command)
             self._carry_out(command)
-        self.free_bytes = self.scheduler.room.free_bytes()
         if self.memory.used_bytes > max(self.spec.memory - DAEMON_BYTES, 0):
             largest = Counter(self.memory.users).most_common(8)
             raise Violation(f"memory: {self.id} uses {self.memory.used_bytes} of {self.spec}, most for {largest}")

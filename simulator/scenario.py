@@ -9,7 +9,8 @@ from typing import Literal
 from treefold._core.node.ledger import DAEMON_BYTES, HEADROOM, WORKER_BYTES
 
 KB, MB = 1 << 10, 1 << 20
-NODE_FAULTS = ("kill", "power_off", "pause", "slow_node", "slow_link", "hang", "crash_map", "crash_merge")
+TASK_FAULTS = ("hang_map", "hang_merge", "crash_map", "crash_merge")
+NODE_FAULTS = ("kill", "power_off", "pause", "slow_node", "slow_link", *TASK_FAULTS)
 NETWORK_FAULTS = ("partition", "isolate", "reach_only_driver", "cut_pair", "break_control", "break_transfers")
 DRIVER_FAULTS = ("pause_driver", "kill_driver", "power_off_driver", "cancel")
 Phase = Literal["start", "map", "round"]
@@ -47,7 +48,7 @@ class JobSpec:
 
     @property
     def enough_memory(self) -> int:
-        """A node with this much has room for the inputs, a worker and one merge, so it has to be able to run the job."""
+        """A node with this much has room for the inputs, a worker and one merge, so it has to run the job."""
         in_worker = WORKER_BYTES + self.private_bytes + self.scratch_bytes
         need = sum(self.buffer_sizes) + in_worker + 2 * self.page_bytes + 3 * self.partial_bytes
         return math.ceil((need + DAEMON_BYTES + KB) / (1 - HEADROOM))
@@ -128,6 +129,9 @@ def _draw_job(random: Random, workers: list[int], number: int) -> JobSpec:
         count = count * 16 + random.randrange(16)
     map_s = _between(random, 0.01, 4)
     mean_s = min(map_s * sum(workers) / count, map_s, 40 * workers[0] / count)
+    merge_s = min(_between(random, 1e-4, 0.1), mean_s)
+    if count < 8 and random.random() < 0.1:  # long enough to be taken for hung
+        mean_s, merge_s = random.choice([(_between(random, 2, 15), merge_s), (mean_s, _between(random, 2, 15))])
     most_model = 200 * MB if len(workers) < 10 and random.random() < 0.2 else 3 * MB
     paged = random.random() < 0.25
     return JobSpec(
@@ -140,7 +144,7 @@ def _draw_job(random: Random, workers: list[int], number: int) -> JobSpec:
         private_bytes=random.choice([0, 0, 20 * MB]),
         page_items=random.choice([1, 2, 4, 16]) * (1 << (count // sum(workers) // 8).bit_length()) if paged else 0,
         page_bytes=round(_between(random, KB, max(partial_bytes / 16, 2 * KB))) if paged else 0,
-        merge_s=min(_between(random, 1e-4, 0.1), mean_s),
+        merge_s=merge_s,
         threads=random.choice([1, 1, 1, 1, 2, 3]),
         rebalance=random.random() < 0.7,
         model=number,

@@ -91,21 +91,23 @@ class Transfers:
 
     def _receive_piece(self, route: Route, command: FetchPiece) -> Steps:
         bits = yield from await_piece(route, self.id, command.span)
-        yield from self._fetch(route, command.value, bits, self.spec.partial_bytes, 0)
+        yield from self._fetch(route, command.value, bits, self.spec.partial_bytes)
 
     def _fetch_page(self, command: FetchPage) -> Steps:
         while True:
             try:
                 route = yield from self.connect(Peer(DRIVER), MOST_PATIENCE_S / 4)
                 route.source.serve(self.id)
-                yield from self._fetch(route, command.value, command.page, self.spec.page_bytes, self.spec.page_bytes)
+                yield from self._fetch(route, command.value, command.page, self.spec.page_bytes)
                 return
             except OSError:
                 yield 0.1
 
-    def _fetch(self, route: Route, value: ValueId, bits: int, nbytes: int, reserved: int) -> Steps:
+    def _fetch(self, route: Route, value: ValueId, bits: int, nbytes: int) -> Steps:
         node = self.node
-        on_disk = nbytes - reserved > max(node.free_bytes, 0)
+        if (on_disk := node.scheduler.place_fetched(self.id, value, nbytes)) is None:
+            raise ConnectionResetError
+        node.decide_soon()
         node.memory.set(("arriving", value), 0 if on_disk else nbytes)
         try:
             yield from route.carry(nbytes)

@@ -31,7 +31,7 @@ class Workers:
         self.processes: dict[WorkerId, Worker] = {}
         self.doomed: list[str] = []
         """The next task of each of these kinds crashes."""
-        self.hangs_next = 0
+        self.hanging: list[str] = []
         self._hung: list[tuple] = []
 
     def run(self, task: Task, worker_id: WorkerId) -> None:
@@ -57,7 +57,7 @@ class Workers:
             self._measure(worker)
 
     def release_hung(self) -> None:
-        self.hangs_next = 0
+        self.hanging.clear()
         while self._hung:
             self._node.after(0, self._compute, *self._hung.pop())
 
@@ -79,8 +79,8 @@ class Workers:
     def _compute(self, worker: Worker, spec: JobSpec, operands: list[int]) -> None:
         node, task = self._node, worker.task
         (start, stop), is_map = task.span, task.kind == "map"
-        if is_map and self.hangs_next:
-            self.hangs_next -= 1
+        if task.kind in self.hanging:
+            self.hanging.remove(task.kind)
             self._hung.append((worker, spec, operands))
             return
         seconds = spec.elapsed_s[stop] - spec.elapsed_s[start] if is_map else spec.merge_s

@@ -120,6 +120,8 @@ class World:
         for driver in drivers:
             driver.close()
         self.clock.run(0.1)
+        for driver in self.drivers.values():
+            driver.machine.powered = False  # or TCP's retries would come a day late
         for node in nodes:
             node.paused = True
         self.clock.run(FORGET_S)

@@ -16,6 +16,8 @@ from .member import Member
 OVERDUE_TIMES = 4  # the longest task that has finished
 LEAST_OVERDUE_S = 2.0
 BLIND_OVERDUE_S = 10.0  # while no task has finished
+ROBBED_S = 1.0  # or nodes that look idle but can start nothing would pass one item round and round
+LOOK_S_PER_NODE = 300e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
 
 
 class Assignment:
@@ -27,6 +29,7 @@ class Assignment:
         self._rebalance = rebalance
         self._laid_out = False
         self._has_spares = False
+        self._next_look_at = float("-inf")
         self._copies: Counter[tuple[NodeId, Span]] = Counter()
         self.last_try: list[Span] = []
 
@@ -41,13 +44,16 @@ class Assignment:
         if orphans := ranges.subtract([(0, self._count)], kept):
             self._give_spares(orphans, [member for member in live if member.role != "slow"] or live, now)
 
-    def drop_finished_elsewhere(self, live: list[Member]) -> None:
+    def drop_finished_elsewhere(self, live: list[Member], now: float) -> None:
         """Where two nodes have the same items, the first to finish counts."""
         if self._has_spares:
             finished = ranges.union(*(member.pieces for member in live))
             for member in live:
-                unfinished = ranges.subtract(member.wanted, ranges.union(member.pieces))
-                self.take(member, ranges.intersect(unfinished, finished))
+                if needless := ranges.intersect(member.outstanding(LEAST_OVERDUE_S), finished):
+                    its_own = ranges.subtract(needless, ranges.union(member.spares))
+                    self.take(member, needless)
+                    if any(ranges.contains(its_own, span) for span, _ in member.running):
+                        self._relieve_the_beaten(member, live, now)
 
     def withdraw_spares(self, returned: Member) -> None:
         """A node is back, so what others have not yet begun in its place is its own again."""
@@ -70,50 +76,62 @@ class Assignment:
                 self.take(member, [item])
                 self._give_spares([item], others, now)
 
-    def help_the_late(self, live: list[Member], transfer_s: float, now: float) -> None:
-        idle = [member for member in live if member.state == "ready" and not member.unstarted]
+    def help_the_late(self, live: list[Member], link_rate: float, now: float) -> None:
+        if now < self._next_look_at:
+            return
+        self._next_look_at = now + LOOK_S_PER_NODE * max(len(live) - 20, 0)
+        self.drop_finished_elsewhere(live, now)
+        ready = [member for member in live if member.state == "ready"]
+        idle = [member for member in ready if not member.unstarted]
         if not idle:
             return
+        longest_s = max(member.longest_task_s for member in ready)
+        overdue_s = max(LEAST_OVERDUE_S, OVERDUE_TIMES * longest_s) if longest_s else BLIND_OVERDUE_S
         if self._rebalance and any(member.unstarted for member in live):
             began = min(member.ready_at or now for member in idle)
+            transfer_s = max(member.status.work.partial_bytes for member in ready if member.status) / link_rate
             for move in steal(self._count, self._loads(live, now), now - began, transfer_s):
-                self.take(self._members[move.victim], [move.span])
-                self._give(self._members[move.thief], move.span)
-        self._race_overdue(live, idle, now)
+                victim, thief = self._members[move.victim], self._members[move.thief]
+                if not ranges.intersect([move.span], thief.wanted):  # else it is the node that the victim is racing
+                    victim.steals_from = now + ROBBED_S
+                    self.take(victim, [move.span])
+                    self._give(thief, move.span)
+        for member in ready:
+            for items, age_s in member.overdue(overdue_s):
+                # Each further copy waits twice as long, so an item that is merely long costs few.
+                if age_s >= overdue_s * 2 ** self._copies[member.id, items] and not self._is_spare(member, items, live):
+                    self._race(member, items, idle, overdue_s, now)
 
     def take(self, member: Member, items: Ranges) -> None:
         if items:
             member.take(items)
             self._touched.add(member.id)
 
-    def _race_overdue(self, live: list[Member], idle: list[Member], now: float) -> None:
-        statuses = [(member, member.status) for member in live if member.status and member.state == "ready"]
-        longest_s = max(status.work.longest_task_s for _, status in statuses)
-        overdue_s = max(LEAST_OVERDUE_S, OVERDUE_TIMES * longest_s) if longest_s else BLIND_OVERDUE_S
-        for member, status in statuses:
-            for items, age_s in [*status.running, *((items, status.quiet_s) for items in member.unstarted)]:
-                # Each further copy waits twice as long, so an item that is merely long costs few.
-                if age_s < overdue_s * 2 ** self._copies[member.id, items] or not ranges.contains(member.wanted, items):
-                    continue
-                if ranges.intersect([items], ranges.union(member.spares)) and self._is_raced(member, items, live):
-                    continue
-                takers = [
-                    other
-                    for other in idle
-                    if not other.unstarted
-                    and len(other.running) < other.slots
-                    and not ranges.intersect([items], other.wanted)
-                ]
-                if takers:
-                    self._copies[member.id, items] += 1
-                    self._give_spares([items], takers, now)
+    def _relieve_the_beaten(self, member: Member, live: list[Member], now: float) -> None:
+        """A copy that began later has finished first, so it is the node that is slow and not the item."""
+        if member.stalled_s >= LEAST_OVERDUE_S and (waiting := member.unstarted):
+            takers = [other for other in live if other.state == "ready" and not other.is_hindered(LEAST_OVERDUE_S)]
+            if takers:
+                self.take(member, waiting)
+                self._give_spares(waiting, takers, now)
 
-    def _is_raced(self, spare_holder: Member, items: Span, live: list[Member]) -> bool:
+    def _race(self, member: Member, items: Span, idle: list[Member], overdue_s: float, now: float) -> None:
+        takers = [
+            other
+            for other in idle
+            if not other.unstarted and len(other.running) < other.slots and not ranges.intersect([items], other.wanted)
+        ]
+        unhindered = [other for other in takers if not other.is_hindered(overdue_s)]
+        if takers:
+            self._copies[member.id, items] += 1
+            self._give_spares([items], unhindered or takers, now)
+
+    def _is_spare(self, holder: Member, items: Span, live: list[Member]) -> bool:
         """Whether the node that had these items first is still at them. Its clock then paces the copies."""
-        return any(
+        return bool(ranges.intersect([items], ranges.union(holder.spares))) and any(
             ranges.contains(member.wanted, items) and not ranges.contains(ranges.union(member.spares), items)
             for member in live
-            if member is not spare_holder
+            if member is not holder
         )
 
     def _give_spares(self, items: Ranges, takers: list[Member], now: float) -> None:

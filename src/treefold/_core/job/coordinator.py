@@ -4,14 +4,14 @@ from dataclasses import dataclass
 
 from ... import _errors as errors
 from ..._sizes import format_size
-from ..blocks import all_block_sizes, chunk_offsets
+from .. import ranges
 from ..form import Form
 from ..messages import DRIVER, Admit, Broken, Failure, Names, NodeId, Orders, Peer, Round, Status, ToNode
 from ..node.ledger import least_bytes, usable_bytes
 from ..tree import Span, tile
-from .assignment import Assignment
-from .fanout import LinkWatch, choose_sources
+from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES, Assignment
 from .member import Member
+from .relays import Relays
 from .rounds import plan_round, stripe_bytes, stripe_period, why_whole
 
 PATIENCE_S = 1.5
@@ -93,10 +93,15 @@ class Coordinator:
         self._names: list[Names] = []
         self._touched: set[NodeId] = set()
         self._assignment = Assignment(admit, self.members, self._touched, rebalance)
-        self._watch = LinkWatch(chunk_offsets(max(all_block_sizes(admit.buffer_sizes))).step)
+        self._relays = Relays(admit, self.members, self._touched)
         self._started = self._over = False
-        self._membership_changed = self._pieces_changed = self._routes_changed = False
+        self._membership_changed = self._pieces_changed = False
+        self._live: list[Member] = []
+        self._held_items = 0  # by all members, spare copies included
+        self._crash: errors.WorkerCrashed | None = None
         self.is_tiled = False
+        self._shunned: set[NodeId] = set()
+        self._merge_patience_s = BLIND_OVERDUE_S
         self._round_broken_at: float | None = None
         self._flow_patience_s = PATIENCE_S
         self._collected = (b"", 0)
@@ -142,22 +147,19 @@ class Coordinator:
     def heard(self, node: NodeId, status: Status, now: float) -> None:
         member = self.members[node]
         was_live, was_suspected = member.live, member.suspected
-        member.status, member.heard_at, member.suspected = status, now, False
+        member.update(status, now)
         if self._over:
             return
-        if status.serial == member.serial:
-            member.unstarted = status.unstarted
         if (pieces := dict(status.pieces)).keys() != member.pieces.keys():
             self._membership_changed |= not member.pieces.keys() <= pieces.keys()
+            self._held_items += ranges.size(pieces) - ranges.size(member.pieces)
             member.pieces, self._pieces_changed = pieces, True
-        if status.state == "ready" and member.ready_at is None:
-            member.ready_at = now
-        if status.failure:
+        if status.failure and not member.sits_out:
             self._node_failed(member, status.failure)
         if was_suspected:
             self._welcome_back(member)
-        elif member.sources and status.state == "fetching":
-            self._watch.observe(node, status, (member.sources[0].id, member.sources[1].id))
+        else:
+            self._relays.observe(member, status)
         for broken in status.broken:
             if broken.serial > member.broken_serial:
                 member.broken_serial = broken.serial
@@ -167,7 +169,7 @@ class Coordinator:
         if member.live != was_live:
             self._membership_changed = True
             if not member.live:
-                self._demote(member)
+                self._relays.demote(member)
                 self._assignment.take(member, member.wanted)
         member.note_activity(now)
 
@@ -190,11 +192,13 @@ class Coordinator:
     def decide(self, now: float) -> list[Command]:
         if not self._over:
             self._suspect_the_silent(now)
+            if self._membership_changed:
+                self._live = [member for member in self.members.values() if member.live]
             if error := self._hopeless(now):
                 self._fail(Fail(error))
-            elif live := [member for member in self.members.values() if member.live]:
+            elif self._live:
                 self._started = True
-                self._plan(live, now)
+                self._plan(self._live, now)
         for node in sorted(self._touched):
             member = self.members[node]
             if not (self._over or member.gone or member.sits_out):
@@ -217,27 +221,31 @@ class Coordinator:
         return "a node to answer"
 
     def _plan(self, live: list[Member], now: float) -> None:
-        if any(member.state != "ready" for member in live):
-            self._find_slow_links(live)
-            if self._membership_changed or self._routes_changed:
-                self._route_broadcast(live)
+        self._relays.outdated |= self._membership_changed
+        self._relays.plan(live)
+        self.link_rate = self._relays.link_rate or self.link_rate
         if self._membership_changed:
             self._assignment.cover_orphans(live, now)
         broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
-        if self._membership_changed or self._pieces_changed or broken:
-            self._reduce_if_tiled(live, broken, now)
+        merges_move = self.is_tiled and bool(self.why_whole) and self._shun_the_stuck(live)
+        if self._membership_changed or self._pieces_changed or broken or merges_move:
+            self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
+        if self._membership_changed or self._pieces_changed:
+            self._assignment.drop_finished_elsewhere(live, now)
         if not self.is_tiled:
-            if self._pieces_changed or self._membership_changed:
-                self._assignment.drop_finished_elsewhere(live)
-            partial_bytes = max(member.status.work.partial_bytes if member.status else 0 for member in live)
-            self._assignment.help_the_late(live, partial_bytes / self.link_rate, now)
-        self._membership_changed = self._pieces_changed = self._routes_changed = False
+            self._assignment.help_the_late(live, self.link_rate, now)
+        self._membership_changed = self._pieces_changed = False
 
     def _hopeless(self, now: float) -> errors.JobError | None:
         if self._deadline is not None and now >= self._deadline:
             done = sum(member.status.work.items for member in self.members.values() if member.status)
             waiting = f", waiting for {self.waiting_for()}" if self.waiting_for() else ""
             return errors.JobTimeout(f"the job timed out with {done} of {self.admit.count} items mapped{waiting}")
+        if self._live:
+            self._somebody_at = now
+            return None
+        if self._crash:
+            return self._crash
         left = [member for member in self.members.values() if not member.gone]
         if left:
             self._somebody_at = now
@@ -259,9 +267,16 @@ class Coordinator:
             member.sits_out = failure.text
         elif failure.kind == "raised":
             self._fail(Reraise(failure.exception, member.address))
+        elif failure.kind == "changed":
+            self._fail(Fail(errors.InputChanged(f"on node {member.address}, {failure.text}")))
         else:
-            kind = errors.WorkerCrashed if failure.kind == "crashed" else errors.InputChanged
-            self._fail(Fail(kind(f"on node {member.address}, {failure.text}")))
+            # The node may be at fault. An item has had its last try on another by now, but a merge has not.
+            is_final = self._crash or self._assignment.last_try
+            self._crash = errors.WorkerCrashed(f"on node {member.address}, {failure.text}")
+            if is_final:
+                self._fail(Fail(self._crash))
+            else:
+                member.sits_out = failure.text
 
     # Suspicion
 
@@ -278,14 +293,8 @@ class Coordinator:
 
     def _suspect(self, member: Member, now: float) -> None:
         member.suspected = self._membership_changed = True
-        self._demote(member)
+        self._relays.demote(member)
         member.note_activity(now)
-
-    def _demote(self, member: Member) -> None:
-        """It has fallen behind, so as a relay it would hold up nodes that are ahead."""
-        self._watch.forget(member.id)
-        if member.role == "relay":
-            member.role = "late"
 
     def _welcome_back(self, member: Member) -> None:
         for other in member.cut_from:  # its silence explains why they could not reach it
@@ -301,46 +310,45 @@ class Coordinator:
         if other and broken.unreachable and not excused and not other.suspected:
             member.cut_from.add(other.id)
             other.cut_from.add(member.id)
-            self._routes_changed = True
-
-    # Broadcast
-
-    def _find_slow_links(self, live: list[Member]) -> None:
-        for node in sorted(self._watch.culprits()):
-            member = self.members[node]
-            if member.role != "slow" and sum(other.role == "slow" for other in live) < max(len(live) // 4, 1):
-                member.role, self._routes_changed = "slow", True
-        if self._watch.usual_rate:
-            self.link_rate = 2 * self._watch.usual_rate
-
-    def _route_broadcast(self, live: list[Member]) -> None:
-        relays, late, slow = ([m.id for m in live if m.role == role] for role in ("relay", "late", "slow"))
-        chosen = choose_sources(relays, late, slow, lambda node, source: source in self.members[node].cut_from)
-        for member in live:
-            first, second = chosen[member.id]
-            sources = (self._peer(first), self._peer(second))
-            if member.state != "ready" and sources != member.sources:
-                member.sources = sources
-                self._touched.add(member.id)
-
-    def _peer(self, node: NodeId, *, via_driver: bool = False) -> Peer:
-        return Peer(DRIVER) if node == DRIVER else Peer(node, self.members[node].address, via_driver)
+            self._relays.outdated = True
 
     # Rounds
 
-    def _reduce_if_tiled(self, live: list[Member], broken: bool, now: float) -> None:
-        held = {span: member.id for member in sorted(live, key=lambda m: m.role != "slow") for span in member.pieces}
-        tiling = tile(held, self.admit.count)
-        self.is_tiled = tiling is not None
-        intact = all(
-            self.members[node].live and span in self.members[node].pieces for span, node in self.holders.items()
-        )
-        if tiling and (broken or not intact or not self.holders):
-            if broken and intact:
-                self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
-            self._start_round({span: held[span] for span in tiling}, now)
+    def _shun_the_stuck(self, live: list[Member]) -> bool:
+        """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
+        relieved = {node for node in self._shunned if self.members[node].longest_running_s < BLIND_OVERDUE_S}
+        self._shunned -= relieved
+        stuck = {
+            member.id
+            for member in live
+            if member.longest_running_s >= self._merge_patience_s
+            and member.longest_running_s >= OVERDUE_TIMES * member.longest_task_s
+            and member.round
+            and not member.pieces.keys() >= set(member.round.merges)
+        }
+        if stuck - self._shunned:
+            self._shunned |= stuck
+            self._merge_patience_s *= 2  # so that an op that is merely slow is seldom moved
+            return True
+        return bool(relieved)
 
-    def _start_round(self, holders: dict[Span, NodeId], now: float) -> None:
+    def _reduce_if_tiled(self, live: list[Member], now: float, *, broken: bool, merges_move: bool) -> None:
+        self.is_tiled = False
+        if self._held_items < self.admit.count:
+            return
+        held = {span: member.id for member in sorted(live, key=lambda m: m.role != "slow") for span in member.pieces}
+        if not (tiling := tile(held, self.admit.count)):
+            return
+        self.is_tiled = True
+        intact = all(member.live for member in self.members.values() if member.round) and all(
+            span in self.members[node].pieces for span, node in self.holders.items()
+        )
+        if broken and intact:
+            self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
+        if broken or merges_move or not intact or not self.holders:
+            self._start_round({span: held[span] for span in tiling}, live, now)
+
+    def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> None:
         self.holders, self._round_broken_at = holders, None
         self.rounds += 1
         self.reducing_since = now if self.reducing_since is None else self.reducing_since
@@ -357,13 +365,16 @@ class Coordinator:
 
         def reach(node: NodeId, source: NodeId) -> Peer:
             cut = node != DRIVER and (node in self.members[source].cut_from or node in isolated or source in isolated)
-            return self._peer(source, via_driver=cut)
+            return Peer(source, self.members[source].address, cut)
 
+        able = (member.id for member in live if member.state == "ready" and member.id not in self._shunned)
+        stand_in = next(able, None) if self.why_whole else None
         parts = plan_round(
             self.admit.count,
             holders,
             lambda: Round(self.rounds, chunk_bytes, period, skip, self._flow_patience_s),
             reach,
+            dict.fromkeys(self._shunned, stand_in) if stand_in else {},
         )
         for member in self.members.values():
             if member.round or member.id in parts:

@@ -1,6 +1,7 @@
 """What the driver believes about one node's part in one job."""
 
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Literal
 
 from .. import ranges
@@ -11,6 +12,11 @@ from ..tree import Span, cover, length
 from .layout import Load
 
 Doing = Literal["broadcast", "map", "redo", "reduce", "silent"] | None
+
+
+@lru_cache(1 << 14)
+def _count_spans(items: Span, count: int) -> int:
+    return sum(1 for _ in cover(*items, count))
 
 
 @dataclass
@@ -39,6 +45,10 @@ class Member:
     round: Round | None = None
 
     ready_at: float | None = None
+    progress_clock: float = 0.0
+    """When, by its own clock, it last finished a task or had none to finish."""
+    steals_from: float = 0.0
+    """Having been stolen from, it takes nothing until then, or until it finishes a task."""
     timeline: list[tuple[float, Doing]] = field(default_factory=list)
 
     @property
@@ -54,6 +64,34 @@ class Member:
     def running(self) -> list[tuple[Span, float]]:
         return self.status.running if self.status else []
 
+    @property
+    def longest_running_s(self) -> float:
+        return max((age_s for _, age_s in self.running), default=0.0)
+
+    @property
+    def longest_task_s(self) -> float:
+        """Of those that it has finished."""
+        return self.status.work.longest_task_s if self.status else 0.0
+
+    @property
+    def unfinished(self) -> Ranges:
+        return ranges.subtract(self.wanted, ranges.union(self.pieces))
+
+    @property
+    def stalled_s(self) -> float:
+        return self.status.clock - self.progress_clock if self.status else 0.0
+
+    def update(self, status: Status, now: float) -> None:
+        earlier, self.status, self.heard_at, self.suspected = self.status, status, now, False
+        if not earlier or earlier.state != "ready" or earlier.work.busy_s != status.work.busy_s:
+            self.progress_clock, self.steals_from = status.clock, 0.0
+        elif not self.unfinished:
+            self.progress_clock = status.clock
+        if status.serial == self.serial:
+            self.unstarted = status.unstarted
+        if status.state == "ready" and self.ready_at is None:
+            self.ready_at = now
+
     def give(self, span: Span) -> None:
         fresh = ranges.subtract([span], ranges.union(self.wanted, self.pieces))
         self.wanted = ranges.union(self.wanted, fresh)
@@ -62,6 +100,25 @@ class Member:
     def take(self, items: Ranges) -> None:
         self.wanted = ranges.subtract(self.wanted, items)
         self.unstarted = ranges.subtract(self.unstarted, items)
+
+    def outstanding(self, overdue_s: float) -> Ranges:
+        """What it has yet to compute. To take away what only awaits a merge would split its piece for nothing."""
+        if self._is_stuck(overdue_s):
+            return self.unfinished
+        return ranges.intersect(ranges.union(self.unstarted, (span for span, _ in self.running)), self.unfinished)
+
+    def overdue(self, overdue_s: float) -> list[tuple[Span, float]]:
+        """Items that others had better try too, and how long they have been waiting."""
+        if self._is_stuck(overdue_s):
+            return [(items, self.stalled_s) for items in self.unfinished]
+        return [(span, s) for span, s in self.running if s >= overdue_s and ranges.contains(self.wanted, span)]
+
+    def is_hindered(self, overdue_s: float) -> bool:
+        return self.stalled_s >= overdue_s or self.longest_running_s >= overdue_s
+
+    def _is_stuck(self, overdue_s: float) -> bool:
+        """Not if its task may be merely long, or a healthy job would end with more partials."""
+        return self.stalled_s >= overdue_s and not any(ranges.contains(self.wanted, span) for span, _ in self.running)
 
     def load(self, count: int, model_bytes: int, usual_item_s: float, now: float) -> Load:
         status, ready = self.status, self.state == "ready"
@@ -77,8 +134,9 @@ class Member:
             free_in_s = left_s / self.slots if len(status.running) >= self.slots or self.unstarted else 0
         else:
             free_in_s = status.quiet_s
-        pieces = sum(1 for items in self.wanted for _ in cover(*items, count))
-        return Load(self.id, self.slots, self.unstarted, item_s, free_in_s, pieces, ready and self.role != "slow")
+        pieces = sum(_count_spans(items, count) for items in self.wanted)
+        can_take = ready and self.role != "slow" and now >= self.steals_from
+        return Load(self.id, self.slots, self.unstarted, item_s, free_in_s, pieces, can_take)
 
     def note_activity(self, now: float) -> None:
         doing: Doing = None

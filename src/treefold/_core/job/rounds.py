@@ -34,11 +34,13 @@ def plan_round(
     holders: dict[Span, NodeId],
     new_part: Callable[[], Round],
     peer: Callable[[NodeId, NodeId], Peer],
+    stand_ins: dict[NodeId, NodeId],
 ) -> dict[NodeId, Round]:
     """Each participant's part, the driver's too. `holders` tiles the items; `peer(a, b)` is how a reaches b.
 
     A merge happens where one of its operands is, so each piece's worth of bytes leaves its node once. One bit of the
     chunk's number says which operand, and neighbouring levels use different bits, so all links share the load.
+    A node in `stand_ins` does no merges: the other operand's node does, or else its stand-in.
     """
     parts: dict[NodeId, Round] = defaultdict(new_part)
     period = parts[DRIVER].period
@@ -50,6 +52,9 @@ def plan_round(
         if phases and source != target:
             parts[source].outbound.append(Flow(span, phases, Peer(target)))
             parts[target].inbound.append(Flow(span, phases, peer(target, source)))
+
+    def merger(usual: NodeId, other: NodeId) -> NodeId:
+        return stand_ins.get(other, other) if usual in stand_ins else usual
 
     def place(span: Span, depth: int) -> dict[NodeId, int]:
         """Which node ends up with which phases of the span's value."""
@@ -63,10 +68,13 @@ def plan_round(
         for left_node, left_phases in lefts.items():
             for right_node, right_phases in rights.items():
                 if shared := left_phases & right_phases:
-                    send(left, shared & rightwards, left_node, right_node)
-                    send(right, shared & ~rightwards, right_node, left_node)
-                    owners[right_node] |= shared & rightwards
-                    owners[left_node] |= shared & ~rightwards
+                    for phases, node in (
+                        (shared & rightwards, merger(right_node, left_node)),
+                        (shared & ~rightwards, merger(left_node, right_node)),
+                    ):
+                        send(left, phases, left_node, node)
+                        send(right, phases, right_node, node)
+                        owners[node] |= phases
         placed = {node: phases for node, phases in owners.items() if phases}
         for node in placed:
             parts[node].merges.append(span)

@@ -1,0 +1,55 @@
+"""Keeps every node that lacks the inputs supplied with sources, as nodes come, go and prove slow."""
+
+from ..blocks import all_block_sizes, chunk_offsets
+from ..messages import DRIVER, Admit, NodeId, Peer, Status
+from .fanout import LinkWatch, choose_sources
+from .member import Member
+
+
+class Relays:
+    def __init__(self, admit: Admit, members: dict[NodeId, Member], touched: set[NodeId]) -> None:
+        self._members = members
+        self._touched = touched
+        self._watch = LinkWatch(chunk_offsets(max(all_block_sizes(admit.buffer_sizes))).step)
+        self.outdated = False
+
+    @property
+    def link_rate(self) -> float:
+        """As measured, or 0."""
+        return 2 * self._watch.usual_rate
+
+    def observe(self, member: Member, status: Status) -> None:
+        if member.sources and status.state == "fetching":
+            self._watch.observe(member.id, status, (member.sources[0].id, member.sources[1].id))
+
+    def demote(self, member: Member) -> None:
+        """It has fallen behind, so as a relay it would hold up nodes that are ahead."""
+        self._watch.forget(member.id)
+        if member.role == "relay":
+            member.role = "late"
+
+    def plan(self, live: list[Member]) -> None:
+        if any(member.state != "ready" for member in live):
+            self._find_slow_links(live)
+            if self.outdated:
+                self._route(live)
+        self.outdated = False
+
+    def _find_slow_links(self, live: list[Member]) -> None:
+        for node in sorted(self._watch.culprits()):
+            member = self._members[node]
+            if member.role != "slow" and sum(other.role == "slow" for other in live) < max(len(live) // 4, 1):
+                member.role, self.outdated = "slow", True
+
+    def _route(self, live: list[Member]) -> None:
+        relays, late, slow = ([m.id for m in live if m.role == role] for role in ("relay", "late", "slow"))
+        chosen = choose_sources(relays, late, slow, lambda node, source: source in self._members[node].cut_from)
+        for member in live:
+            first, second = chosen[member.id]
+            sources = (self._peer(first), self._peer(second))
+            if member.state != "ready" and sources != member.sources:
+                member.sources = sources
+                self._touched.add(member.id)
+
+    def _peer(self, node: NodeId) -> Peer:
+        return Peer(DRIVER) if node == DRIVER else Peer(node, self._members[node].address)

@@ -1,0 +1,88 @@
+from collections import Counter
+
+from generated import for_all
+from hypothesis import strategies as st
+
+from simulator.values import op, reference
+from treefold._core.form import Form
+from treefold._core.job.rounds import plan_round, why_whole
+from treefold._core.messages import DRIVER, Peer, Round
+from treefold._core.tree import children, length
+
+periods = st.sampled_from([1, 2, 4, 8, 16, 32])
+
+
+@st.composite
+def tilings(draw):
+    count, random = draw(st.integers(1, 100)), draw(st.randoms(use_true_random=False))
+
+    def cut(span):
+        if length(span) == 1 or random.random() < 0.15:
+            return [span]
+        return [piece for child in children(span) for piece in cut(child)]
+
+    nodes = draw(st.integers(1, 30))
+    return count, {span: f"node{random.randrange(nodes)}" for span in cut((0, count))}
+
+
+def plan(count, holders, period, stand_ins=()):
+    return plan_round(
+        count, holders, lambda: Round(1, 1024, period, 0, 1.0), lambda _, source: Peer(source), dict(stand_ins)
+    )
+
+
+def value(parts, node, span, phase):
+    part = parts[node]
+    if span in part.pieces:
+        return reference(0, *span)
+    if flows := [flow for flow in part.inbound if flow.span == span and flow.phases >> phase & 1]:
+        (flow,) = flows
+        return value(parts, flow.peer.id, span, phase)
+    assert span in part.merges
+    return op(*(value(parts, node, child, phase) for child in children(span)))
+
+
+@for_all(tilings(), periods)
+def test_every_phase_follows_the_tree(tiling, period):
+    count, holders = tiling
+    parts = plan(count, holders, period)
+    assert {value(parts, DRIVER, (0, count), phase) for phase in range(period)} == {reference(0, 0, count)}
+    assert {span: node for node, part in parts.items() for span in part.pieces} == holders
+
+
+@for_all(tilings(), periods)
+def test_both_ends_know_of_each_flow(tiling, period):
+    parts = plan(*tiling, period).items()
+    sent = Counter((node, flow.peer.id, flow.span, flow.phases) for node, part in parts for flow in part.outbound)
+    pulled = Counter((flow.peer.id, node, flow.span, flow.phases) for node, part in parts for flow in part.inbound)
+    assert sent == pulled
+    assert set(sent.values()) == {1}
+
+
+@for_all(tilings(), periods)
+def test_a_node_sends_no_more_than_it_holds_and_the_driver_gets_one_partial(tiling, period):
+    parts = plan(*tiling, period)
+    for part in parts.values():
+        assert sum(flow.phases.bit_count() for flow in part.outbound) <= period * len(part.pieces)
+    assert sum(flow.phases.bit_count() for flow in parts[DRIVER].inbound) == period
+
+
+@for_all(tilings(), st.sets(st.integers(0, 30)))
+def test_a_shunned_node_does_no_merges(tiling, numbers):
+    count, holders = tiling
+    shunned = {f"node{number}" for number in numbers}
+    parts = plan(count, holders, 1, dict.fromkeys(shunned, "stand-in"))
+    assert value(parts, DRIVER, (0, count), 0) == reference(0, 0, count)
+    assert not any(part.merges for node, part in parts.items() if node in shunned)
+
+
+def test_stripes_load_all_links_alike():
+    parts = plan(32, {(item, item + 1): f"node{item}" for item in range(32)}, period=32)
+    received = {sum(flow.phases.bit_count() for flow in part.inbound) for node, part in parts.items() if node != DRIVER}
+    assert received == {31}
+
+
+def test_only_partials_of_one_signature_are_striped():
+    assert why_whole([Form(8, b"a"), Form(4, b"a")]) == ""
+    assert "differ" in why_whole([Form(8, b"a"), Form(8, b"b")])
+    assert why_whole([Form(8, b"a"), Form(8, why_whole="it is a list")]) == "it is a list"

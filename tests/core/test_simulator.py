@@ -1,0 +1,130 @@
+import math
+import os
+import subprocess
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from simulator.scale import driver_cost, healthy_job
+from simulator.scenario import Fault
+from simulator.seeds import try_seed
+from simulator.world import World
+from treefold._core.job.assignment import Assignment
+from treefold._core.messages import Admit
+from treefold._core.node.commands import Run
+from treefold._core.node.folding import Folding
+from treefold._core.node.room import Room
+from treefold._core.node.scheduler import Scheduler
+from treefold._core.tree import length, parent
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.mark.parametrize("first", range(0, 400, 25))
+def test_seeds_keep_every_promise(first):
+    assert [failure for seed in range(first, first + 25) if (failure := try_seed(seed))] == []
+
+
+def test_a_thousand_nodes_survive_a_fault_in_each_phase():
+    faults = [
+        Fault("power_off", "start", 0.005, None, tuple(range(1, 1000, 100)), 0),
+        Fault("pause", "map", 0.05, 2.0, tuple(range(2, 1000, 100)), 0),
+        Fault("kill", "round", 0.05, 0.5, tuple(range(3, 1000, 100)), 0),
+    ]
+    world = World(replace(healthy_job(1000, 1, 2000, 0.1, "noisy"), faults=faults, heal_at=60))
+    world.play()
+    assert world.ended["job0"].coordinator.rounds > 1
+
+
+@pytest.mark.parametrize("seed", [3, 11, 20])
+def test_a_replay_is_the_same_whatever_the_hash_seed(seed):
+    def trace(hash_seed):
+        command = [sys.executable, "-m", "simulator", "--seed", str(seed), "--trace"]
+        return subprocess.check_output(command, cwd=ROOT, env=os.environ | {"PYTHONHASHSEED": hash_seed})
+
+    assert trace("1") == trace("2")
+
+
+def test_the_drivers_messages_and_calls_grow_no_faster_than_n_log_n():
+    """Calls stand in for CPU time, which `python -m simulator.scale driver` measures."""
+    calls = 0
+
+    def count(*_):
+        nonlocal calls
+        calls += 1
+
+    def meter():
+        sys.setprofile(None if sys.getprofile() else count)
+        return calls
+
+    costs = {n: driver_cost(healthy_job(n, 1, 12 * n, 0.1, "even"), meter) for n in (10, 100, 300, 1000)}
+    for account in ("messages", "cost"):
+        shares = [cost[account] / (n * math.log(n)) for n, cost in costs.items()]
+        assert 0 < max(shares[1:]) <= shares[0]
+
+
+def plant_a_double_count(patch):
+    decide = Scheduler.decide
+
+    def add_twice(self, now):
+        commands = decide(self, now)
+        return [*commands, *(run for run in commands if isinstance(run, Run) and run.task.kind == "add")]
+
+    patch(Scheduler, "decide", add_twice)
+
+
+def plant_a_dropped_span(patch):
+    settle = Folding._settle
+
+    def forget_a_shorter_sibling(self, span, partial):
+        above = parent(span, self._count)
+        settle(self, above if above and span[0] == above[0] and length(above) < 2 * length(span) else span, partial)
+
+    patch(Folding, "_settle", forget_a_shorter_sibling)
+
+
+def plant_a_resend(patch):
+    heard = Scheduler.heard
+
+    def start_afresh_on_reconnecting(self, driver, message, now):
+        if isinstance(message, Admit) and message.job in self.tenants:
+            self._vacate(self.tenants.pop(message.job))
+            self.ledger.evict(self.ledger.cached_bytes)
+        heard(self, driver, message, now)
+
+    patch(Scheduler, "heard", start_afresh_on_reconnecting)
+
+
+def plant_a_lost_nodes_items_forgotten(patch):
+    cover = Assignment.cover_orphans
+    patch(Assignment, "cover_orphans", lambda self, live, now: self._laid_out or cover(self, live, now))
+
+
+def plant_overspending(patch):
+    patch(Room, "free_bytes", lambda self: 1 << 60)
+
+
+def plant_a_leak(patch):
+    patch(Scheduler, "_vacate", lambda self, tenant: None)
+
+
+@pytest.mark.parametrize(
+    ("plant", "verdict"),
+    [
+        (plant_a_double_count, "wrong bits"),
+        (plant_a_dropped_span, "wrong bits"),
+        (plant_a_resend, "resend"),
+        (plant_a_lost_nodes_items_forgotten, "hang"),
+        (plant_overspending, "memory"),
+        (plant_a_leak, "left behind"),
+    ],
+)
+def test_a_planted_bug_is_caught(monkeypatch, plant, verdict):
+    plant(monkeypatch.setattr)
+    failures = ((seed, try_seed(seed)) for seed in range(400))
+    seed, failure = next((seed, failure) for seed, failure in failures if failure.startswith(f"Violation: {verdict}"))
+    assert failure.endswith(f"python -m simulator --seed {seed}")
+    monkeypatch.undo()
+    assert try_seed(seed) == ""
