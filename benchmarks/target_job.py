@@ -86,6 +86,7 @@ def parse_arguments() -> argparse.Namespace:
     option("--runs", type=positive, default=1, help="each with the next seed (1)")
     option("--no-warm-up", action="store_true", help="count the start of the workers in the first run")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
+    option("--reports", type=Path, metavar="FOLDER", help="save each run's whole report there, as SEED.json")
     args = parser.parse_args()
     if args.cluster and not (args.nodes and args.mbit):
         parser.error("--cluster needs --nodes and --mbit")
@@ -93,6 +94,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("a shot reads up to an image's worth of the model, so --image-mb cannot exceed --model-mb")
     if not 0 <= args.seconds < math.inf:
         parser.error("--seconds must be zero or more")
+    if args.reports and not args.reports.is_dir():
+        parser.error(f"--reports: {args.reports} is not a folder")
     args.shots = args.shots or (256 if args.dense else 1_200_000)
     return args
 
@@ -115,6 +118,8 @@ def run(cluster: treefold.Cluster, args: argparse.Namespace, seed: int) -> None:
     image = migrate(cluster, survey, model, args.dense, progress=PhasePrinter())
     wall = time.monotonic() - start
     report = cluster.last_report
+    if args.reports:
+        report.save(args.reports / f"{seed}.json")
     if image.shape != survey.shape or not image.min() >= 1:
         raise AssertionError("the shots did not cover the image")
 
