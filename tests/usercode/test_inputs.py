@@ -159,8 +159,9 @@ class CopiesWhenPickled:
 
 
 @pytest.mark.parametrize("wrap", [lambda row: row, lambda row: row[::3], CopiesWhenPickled])
-def test_the_driver_does_not_hold_a_copy_of_the_items(wrap):
-    items = [wrap(row) for row in np.zeros((400, 125_000))]
+@pytest.mark.parametrize("container", [list, iter])
+def test_the_driver_does_not_hold_a_copy_of_the_items(wrap, container):
+    items = container(wrap(row) for row in np.zeros((400, 125_000)))
     tracemalloc.start()
     try:
         job = in_process.packed(id, max, items)
@@ -170,7 +171,7 @@ def test_the_driver_does_not_hold_a_copy_of_the_items(wrap):
         tracemalloc.stop()
     assert len(job.buffers) == 1
     assert max(sizes) <= job.largest_page_bytes < 2 * PAGE_BYTES
-    assert peak < 50e6
+    assert peak < 80e6
 
 
 def test_pages_shrink_when_later_items_are_larger():
@@ -221,6 +222,39 @@ def test_a_model_edited_between_calls_is_seen(cluster):
 )
 def test_any_iterable_serves_as_items(remotely, make):
     assert remotely(lambda item: [repr(item)], operator.add, make()) == [repr(item) for item in make()]
+
+
+def refilled(size, count, dead=0):
+    buffers = np.zeros(size), np.zeros(size)
+    for i in range(count):
+        buffers[i % 2][-1] = i * (i >= dead)
+        yield buffers[i % 2]
+
+
+@pytest.mark.parametrize(("size", "count", "dead"), [(3, 8, 0), (3, 5000, 100), (200_000, 60, 0)])
+def test_an_iterator_that_refills_its_buffers(remotely, size, count, dead):
+    total = remotely(lambda trace: trace[-1], operator.add, refilled(size, count, dead))
+    assert total == sum(range(dead, count))
+
+
+def test_an_iterator_that_edits_one_dict_and_repeats_a_model():
+    model = np.ones(500_000)
+
+    def shots():
+        shot = {"model": model}
+        for shot["index"] in range(100):
+            yield shot
+
+    job = in_process.packed(lambda shot: shot["index"] * shot["model"][0], operator.add, shots())
+    assert [np.shares_memory(np.asarray(buffer), model) for buffer in job.buffers[1:]] == [True]
+    with in_process.Loaded(job) as loaded:
+        assert loaded.result() == 4950
+
+
+@pytest.mark.parametrize(("size", "count", "dead"), [(3, 5000, 3000), (10**7, 4, 0)])
+def test_refilling_that_is_seen_too_late_to_copy_is_named(size, count, dead):
+    with pytest.raises(InputChanged, match="yield a copy"):
+        in_process.packed(len, max, refilled(size, count, dead))
 
 
 def test_scattered_extents_are_mapped_in_order():

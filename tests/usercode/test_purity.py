@@ -95,6 +95,13 @@ def test_small_state_that_changes_answers_is_named(remotely, name):
         remotely(stateful_functions()[name], operator.add, range(8))
 
 
+@pytest.mark.parametrize("name", stateful_functions())
+def test_also_when_a_worker_gets_a_single_item(name):
+    job = in_process.packed(stateful_functions()[name], operator.add, range(8))
+    with in_process.Loaded(job) as loaded, pytest.raises(ImpureFunction, match=name):
+        loaded.partial((5, 6))
+
+
 @pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
 def test_a_captured_generator_is_named(remotely, make):
     rng = make(0)

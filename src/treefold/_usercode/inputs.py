@@ -63,7 +63,7 @@ class Inputs:
         shares = [(mapping, mapping.written_share()) for mapping in self._watched]
         self._next_look = began + (time.monotonic() - began) / _SHARE_OF_TIME
         for mapping, share in shares:
-            if share and not (share >= _SCRATCH_SHARE and repeater and _is_scratch(mapping, value, repeater())):
+            if share and not (share >= _SCRATCH_SHARE and repeater and _is_scratch(mapping, value, repeater(False))):
                 raise ImpureFunction(
                     f"fn or op wrote to {self._name(mapping, roots)} ({mapping.nbytes:,} bytes), an input that a "
                     "node's workers share, so the answer would depend on the schedule. Work on a copy of it."

@@ -3,13 +3,12 @@
 import os
 import pickle
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Any
-
-import numpy as np
 
 from treefold._usercode import sources
 from treefold._usercode.arrays import LARGE_BYTES, Block
+from treefold._usercode.drawing import as_sequence
 from treefold._usercode.failure import show_place
 from treefold._usercode.initial import NO_INITIAL, empty_result, final_result, initial_types
 from treefold._usercode.job_code import pickle_code
@@ -38,7 +37,7 @@ class PackedJob:
     ) -> None:
         """`workers` is a hint for the size of pages. With `snapshot`, the caller's later edits are not seen."""
         check_arguments(fn, op)
-        items = _as_sequence(items)
+        items = as_sequence(items)
         self.count = len(items)
 
         reach, broadcast = Reach(), Broadcast()
@@ -110,10 +109,3 @@ pack = PackedJob
 
 def _uses_large_memory(op: Any) -> bool:
     return elementwise_name(op) is None and bool(pickle_code(op, None, Reach()).blocks)
-
-
-def _as_sequence(items: Iterable[Any]) -> Sequence[Any]:
-    """Something whose slices iterate as `items` does."""
-    if type(items) in (range, tuple) or (type(items) in (np.ndarray, np.memmap) and np.ndim(items)):  # type: ignore[arg-type]
-        return items  # type: ignore[return-value]
-    return list(items)

@@ -5,7 +5,6 @@ import functools
 import importlib
 import io
 import marshal
-import os
 import random
 import sys
 import types
@@ -62,10 +61,9 @@ class ItemPickler(DataPickler):
             if obj is np.random.mtrand._rand:  # scipy's distributions hold it
                 return getattr, (np.random.mtrand, "_rand")
             reach.generators.append(obj)
-        elif _is_marker(obj) and (place := _library_markers(len(sys.modules)).get(id(obj))):
+        elif place := _place_in_a_library(obj):
+            reach.add_module(place[0])
             return _import, place
-        elif obj is os.environ:  # a copy would hold the cluster key
-            return getattr, (os, "environ")
         elif issubclass(kind, io.IOBase):
             return _reduce_file(obj)
         elif kind in (types.MethodType, types.BuiltinMethodType):
@@ -135,22 +133,35 @@ def _marshalled(code: types.CodeType, filename: str) -> bytes:
     return marshal.dumps(code)
 
 
-def _is_marker(obj: Any) -> bool:
-    """Whether an object has nothing but its identity."""
+def _place_in_a_library(obj: Any) -> tuple[str, str] | None:
+    """Where to find an object that a library has only one of, so that a copy would not do.
+
+    That is what a package offers at its top, such as `os.environ`, or a marker, such as the default of an argument.
+    """
     kind: Any = type(obj)
-    return kind is object or (
-        kind.__base__ is object and kind.__new__ is object.__new__ and getattr(obj, "__dict__", None) == {}
-    )
+    module = str(kind.__module__)
+    if kind is object:
+        return _bare_markers(len(sys.modules)).get(id(obj))
+    is_marker = kind.__base__ is object and kind.__new__ is object.__new__ and getattr(obj, "__dict__", None) == {}
+    module = module if is_marker else module.partition(".")[0]
+    name = _instances_in(module).get(id(obj))
+    return (module, name) if name and vars(sys.modules[module]).get(name) is obj else None
+
+
+@functools.cache
+def _instances_in(module: str) -> dict[int, str]:
+    if module == "builtins" or not is_library_module(module):
+        return {}
+    return {id(value): name for name, value in list(vars(sys.modules[module]).items())}
 
 
 @functools.lru_cache(maxsize=1)
-def _library_markers(modules_loaded: int) -> dict[int, tuple[str, str]]:
-    """Where to find the objects that libraries compare by identity, such as the default of an argument."""
+def _bare_markers(modules_loaded: int) -> dict[int, tuple[str, str]]:
     return {
         id(value): (module, name)
         for module in filter(is_library_module, list(sys.modules))
         for name, value in list(vars(sys.modules[module]).items())
-        if type(value).__module__ in (module, "builtins") and _is_marker(value)
+        if type(value) is object
     }
 
 

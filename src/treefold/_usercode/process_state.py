@@ -115,6 +115,15 @@ def _set_pandas_options(options: dict[str, Any]) -> None:
         import_module("pandas").set_option(name, value)
 
 
+def _get_devito_options() -> dict[str, Any]:
+    return {name: import_module("devito").configuration[name] for name in ("language", "opt", "safe-math", "log-level")}
+
+
+def _set_devito_options(options: dict[str, Any]) -> None:
+    for name, value in options.items():
+        import_module("devito").configuration[name] = value
+
+
 def _quietly(function: Callable[..., Any]) -> Callable[..., Any]:
     def call(*arguments: Any) -> Any:
         with warnings.catch_warnings(action="ignore"):
@@ -141,6 +150,7 @@ _ASPECTS = {
         lambda bits: setattr(import_module("mpmath").mp, "prec", bits),
         "mpmath",
     ),
+    "devito": _Aspect(_get_devito_options, _set_devito_options, "devito"),
     "pandas": _Aspect(_quietly(_get_pandas_options), _quietly(_set_pandas_options), "pandas"),
 }
 

@@ -26,12 +26,14 @@ from treefold._usercode.variables import variables
 
 Roots = Callable[[], Iterable[tuple[str, Any]]]
 """Gives, by name, what user code can reach now."""
-Repeater = Callable[[], Callable[[], Any]]
-"""Gives a function that computes the latest span again, at any later time."""
+Repeater = Callable[[bool], Callable[[], Any]]
+"""Gives a function that computes the latest span again, at any later time. With True, it first computes a
+neighbour of a lone item, whose change to the state may matter only to other items."""
 
 _SHARE_OF_TIME = 0.03
 """After the first, looks and tests may take this share of the time that the job's spans take."""
 _FREE_SECONDS = 0.005
+_SPANS_ALWAYS_AUDITED = 3
 _SHORT_SPAN_SECONDS = 0.05
 _LONG_SPAN_SECONDS = 0.25
 _TRIES_WITH_A_GENERATOR = 20
@@ -102,18 +104,22 @@ class Auditor:
         self._generators = {name for name, value in at_start if isinstance(value, RANDOM_GENERATORS)}
         self._state = self._look()
         self._credit_seconds = _FREE_SECONDS
+        self._spans = 0
         self._witness: _Witness | None = None
 
     def audit(self, value: Any, seconds: float, repeater: Repeater, is_first: bool) -> None:
         """Call after each span. `is_first` says that it holds the job's first item."""
         self._credit_seconds += _SHARE_OF_TIME * seconds
-        if self._credit_seconds < 0:
+        self._spans += 1
+        if self._credit_seconds < 0 and self._spans > _SPANS_ALWAYS_AUDITED:
             return
         began = time.perf_counter()
         before, self._state = self._state, self._look()
         changed = [name for name, now in self._state.items() if name not in before or before[name] != now]
         if changed:
-            self._test(changed, _Witness(repeater(), fingerprint(value, True), seconds), is_first)
+            self._test(
+                changed, _Witness(repeater(seconds < _SHORT_SPAN_SECONDS), fingerprint(value, True), seconds), is_first
+            )
         self._credit_seconds -= time.perf_counter() - began
 
     def _look(self) -> dict[str, Any]:
@@ -127,7 +133,7 @@ class Auditor:
         draws = [name for name in changed if name in _GLOBAL_GENERATORS] or sorted(self._generators & {*changed})
         is_first_test, self._witness = self._witness is None, self._witness or latest
         witness = self._witness
-        if witness.seconds > _SHORT_SPAN_SECONDS + self._credit_seconds:
+        if witness.seconds > _SHORT_SPAN_SECONDS + max(self._credit_seconds, 0):
             # One worker pays for a repeat, unless it would be slow and the change looks like a cache being filled.
             fills_a_cache = all(name.partition("[")[0] in self._unset or name in self._unset for name in changed)
             is_due = is_first and not (fills_a_cache and latest.seconds > _LONG_SPAN_SECONDS)

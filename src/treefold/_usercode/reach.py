@@ -158,10 +158,6 @@ class Reach:
                     yield Setting(id(namespace), f"{label}.{name}", namespace, name, value)
 
     def _is_wanted_global(self, module: Any, name: str, value: Any) -> bool:
-        library: Any = sys.modules.get(str(type(value).__module__).partition(".")[0])
-        if is_library_module(getattr(library, "__name__", None)) and vars(library).get(name, self) is value:
-            self.add_module(library.__name__)
-            return False  # `from library import settings` must stay the library's own object
         if (module.__name__, name) in self._globals:
             return name not in _MADE_BY_IMPORT
         # Numbers and short text cost nothing, and may be read under a name that no code spells out.

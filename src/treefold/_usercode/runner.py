@@ -170,10 +170,18 @@ class _LoadedJob:
             self._page = ()
         return items
 
-    def _repeater(self, start: int, stop: int, page: memoryview | None) -> Callable[[], Any]:
+    def _repeater(self, start: int, stop: int, page: memoryview | None, with_neighbour: bool) -> Callable[[], Any]:
         kept = page and copy_memory(page)
         first = self._page_start(start)
-        return lambda: self._folder.fold(self._load(kept, start)[start - first : stop - first], start)
+
+        def repeat() -> Any:
+            items, at = self._load(kept, start), start - first
+            if with_neighbour and stop - start == 1 and len(items) > 1:
+                neighbour = at - 1 if at else 1
+                self._folder.fold(items[neighbour : neighbour + 1], first + neighbour)
+            return self._folder.fold(items[at : stop - first], start)
+
+        return repeat
 
     def _page_start(self, index: int) -> int:
         return index - index % self._page_items if self._page_items else 0
