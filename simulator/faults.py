@@ -59,6 +59,10 @@ def _strike_node(world: "World", kind: str, machine: Machine) -> Mend:
         case "hang_map" | "hang_merge":
             node.workers.hanging += [kind.removeprefix("hang_")] * random.choice([1, 1, node.spec.workers])
             return node.workers.release_hung
+        case "crash_merge" if machine is world.machines[0]:
+            # A third would rightly take the node out of the job, and it is the one that has to survive.
+            if world.crashes.total() + len(node.workers.doomed) < 2:
+                node.workers.doomed.append("merge")
         case "crash_map" | "crash_merge":
             node.workers.doomed += [kind.removeprefix("crash_")] * random.choice([1, 1, 2, 3])
         case "break_control":

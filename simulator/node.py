@@ -58,6 +58,7 @@ class Node(Host):
         self.blocks_changed, self.pieces_changed = Signal(), Signal()
         self._due = False
         self._tick_at = float("inf")
+        self.decide_soon()
 
     def accept(self, driver: DriverId) -> Control:
         def heard(message: ToNode) -> None:

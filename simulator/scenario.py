@@ -47,6 +47,10 @@ class JobSpec:
     bad_item: tuple[Literal["raises", "crashes"], int] | None = None
 
     @property
+    def item_bytes(self) -> int:
+        return self.page_items and -(-self.count // self.page_items) * self.page_bytes
+
+    @property
     def enough_memory(self) -> int:
         """A node with this much has room for the inputs, a worker and one merge, so it has to run the job."""
         in_worker = WORKER_BYTES + self.private_bytes + self.scratch_bytes
@@ -102,7 +106,7 @@ def draw(seed: int) -> Scenario:
         job = replace(job, starts_at=0.05 + random.choice([0, 0.1, 3]) * random.random())
         jobs.append(replace(job, model=0, buffer_sizes=jobs[0].buffer_sizes) if random.random() < 0.4 else job)
     healthy = random.random() < 0.12
-    largest = max(max(sum(job.buffer_sizes), job.partial_bytes) for job in jobs)
+    largest = max(max(sum(job.buffer_sizes), job.partial_bytes, job.item_bytes / 10) for job in jobs)
     return Scenario(
         seed,
         _draw_nodes(random, workers, max(job.enough_memory for job in jobs), healthy),

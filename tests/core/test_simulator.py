@@ -104,6 +104,7 @@ def plant_a_lost_nodes_items_forgotten(patch):
 
 def plant_overspending(patch):
     patch(Room, "free_bytes", lambda self: 1 << 60)
+    patch(Room, "stop_overflow", lambda self: None)
 
 
 def plant_a_leak(patch):

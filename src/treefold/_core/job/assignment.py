@@ -8,9 +8,10 @@ from statistics import median
 
 from .. import ranges
 from ..messages import Admit, NodeId
+from ..node.folding import MOST_PAGE_FETCHES
 from ..ranges import Ranges
 from ..tree import Span
-from .layout import Load, one_span_each, spread, steal
+from .layout import Load, Move, one_span_each, spread, steal
 from .member import Member
 
 OVERDUE_TIMES = 4  # the longest task that has finished
@@ -24,6 +25,7 @@ class Assignment:
     def __init__(self, admit: Admit, members: dict[NodeId, Member], touched: set[NodeId], rebalance: bool) -> None:
         self._count = admit.count
         self._model_bytes = sum(admit.buffer_sizes)
+        self._page_bytes = admit.page_bytes
         self._members = members
         self._touched = touched
         self._rebalance = rebalance
@@ -87,16 +89,20 @@ class Assignment:
             return
         longest_s = max(member.longest_task_s for member in ready)
         overdue_s = max(LEAST_OVERDUE_S, OVERDUE_TIMES * longest_s) if longest_s else BLIND_OVERDUE_S
+        # All items come over the driver's link. To move those that are on their way would only load it further.
+        supply_s = len(live) * MOST_PAGE_FETCHES * self._page_bytes / link_rate
+        supplied = {
+            member.id: member
+            for member in ready
+            if not (member.unstarted and member.has_free_slot and member.stalled_s + longest_s < supply_s)
+        }
         if self._rebalance and any(member.unstarted for member in live):
-            began = min(member.ready_at or now for member in idle)
+            elapsed_s = now - min(member.ready_at or now for member in idle)
             transfer_s = max(member.status.work.partial_bytes for member in ready if member.status) / link_rate
-            for move in steal(self._count, self._loads(live, now), now - began, transfer_s):
-                victim, thief = self._members[move.victim], self._members[move.thief]
-                if not ranges.intersect([move.span], thief.wanted):  # else it is the node that the victim is racing
-                    victim.steals_from = now + ROBBED_S
-                    self.take(victim, [move.span])
-                    self._give(thief, move.span)
-        for member in ready:
+            for move in steal(self._count, self._loads(live, now), elapsed_s, transfer_s):
+                if move.victim in supplied or self._members[move.victim].state != "ready":
+                    self._move(move, now)
+        for member in supplied.values():
             for items, age_s in member.overdue(overdue_s):
                 # Each further copy waits twice as long, so an item that is merely long costs few.
                 if age_s >= overdue_s * 2 ** self._copies[member.id, items] and not self._is_spare(member, items, live):
@@ -106,6 +112,13 @@ class Assignment:
         if items:
             member.take(items)
             self._touched.add(member.id)
+
+    def _move(self, move: Move, now: float) -> None:
+        victim, thief = self._members[move.victim], self._members[move.thief]
+        if not ranges.intersect([move.span], thief.wanted):  # else the thief is the node that the victim is racing
+            victim.steals_from = now + ROBBED_S
+            self.take(victim, [move.span])
+            self._give(thief, move.span)
 
     def _relieve_the_beaten(self, member: Member, live: list[Member], now: float) -> None:
         """A copy that began later has finished first, so it is the node that is slow and not the item."""
@@ -119,7 +132,7 @@ class Assignment:
         takers = [
             other
             for other in idle
-            if not other.unstarted and len(other.running) < other.slots and not ranges.intersect([items], other.wanted)
+            if not other.unstarted and other.has_free_slot and not ranges.intersect([items], other.wanted)
         ]
         unhindered = [other for other in takers if not other.is_hindered(overdue_s)]
         if takers:

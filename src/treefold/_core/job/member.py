@@ -65,6 +65,10 @@ class Member:
         return self.status.running if self.status else []
 
     @property
+    def has_free_slot(self) -> bool:
+        return len(self.running) < self.slots
+
+    @property
     def longest_running_s(self) -> float:
         return max((age_s for _, age_s in self.running), default=0.0)
 
@@ -136,7 +140,7 @@ class Member:
             free_in_s = status.quiet_s
         pieces = sum(_count_spans(items, count) for items in self.wanted)
         can_take = ready and self.role != "slow" and now >= self.steals_from
-        return Load(self.id, self.slots, self.unstarted, item_s, free_in_s, pieces, can_take)
+        return Load(self.id, self.slots, self.unstarted, item_s, free_in_s, pieces, can_take, self.wanted)
 
     def note_activity(self, now: float) -> None:
         doing: Doing = None
