@@ -61,7 +61,7 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
 
     demo = command("demo", "migrate a small seismic survey on a local cluster")
     if with_demo_options:
-        from treefold._demo import command as demo_command
+        import treefold._demo.command as demo_command
 
         demo_command.add_arguments(demo)
         demo.set_defaults(run=demo_command.run)

@@ -108,6 +108,8 @@ class TreeTraffic(Struct, array_like=True):
     starved_s: float = 0.0
     """Time spent waiting for a source that had nothing to send."""
     done: bool = False
+    borrowed: int = 0
+    """Bytes that another job with the same input fetched first."""
 
 
 class Traffic(Struct, array_like=True):

@@ -185,6 +185,8 @@ class Broadcast:
                 elif offset in block.missing:
                     block.claimed.add(offset)
                     batch.append(place)
+                else:
+                    self._traffic.trees[tree].borrowed += block.offsets.step
             for place in taken_by_others:
                 heapq.heappush(self._lacking[tree], place)
         return batch

@@ -37,7 +37,8 @@ class WorkerProcess:
         self.pid = self.inherited_bytes = self._private_bytes = 0
         self._measure_at = 0.0
         self.task: Task | None = None
-        self.result: Segment | None = None
+        self.storing: tuple[Task, Segment] | None = None
+        """The task whose result it is writing, and where. That may be an earlier one than `task`."""
         self.loaded: dict[JobId, list[Segment]] = {}
         """Holding these keeps their memory valid for as long as the worker may read it."""
         self.unloading: set[JobId] = set()
@@ -80,7 +81,7 @@ class WorkerProcess:
         for fd in (self._socket.detach(), *self._pipes.values()):
             self._loop.remove_reader(fd)
             os.close(fd)
-        self.result, self.loaded = None, {}
+        self.storing, self.loaded = None, {}
         how = f"exited with status {code}" if code >= 0 else f"died of signal {-code} ({signal.strsignal(-code)})"
         if code == -signal.SIGKILL:
             how += ", as when the kernel runs out of memory"

@@ -34,6 +34,7 @@ class Runtime:
         self.chores = ThreadPoolExecutor(4, "treefold-chore")
         self._loop = asyncio.get_running_loop()
         self._adders = ThreadPoolExecutor(workers, "treefold-add")
+        self._slice_adders = ThreadPoolExecutor(workers, "treefold-slice")  # the last merges come one at a time
         self._store = BlockStore(self.chores)
         self._nursery = Nursery(self._store.read_only_fds, self._worker_exited)
         self._jobs: dict[JobId, JobTransfers] = {}
@@ -95,6 +96,15 @@ class Runtime:
 
         self._loop.call_soon_threadsafe(deliver)
 
+    def _off_loop(self, executor: ThreadPoolExecutor, work: Callable[..., None], *args: object) -> None:
+        """An exception there reaches the loop's handler, where an executor would only keep it."""
+
+        def check(done: Future[None]) -> None:
+            if done.exception():
+                self._post(done.result)
+
+        executor.submit(work, *args).add_done_callback(check)
+
     # Deciding
 
     def _decide_soon(self) -> None:
@@ -133,7 +143,7 @@ class Runtime:
                     client.send(status)
             case do.Run(task, None):
                 operands = (self._values[operand] for operand in task.operands)
-                self._adders.submit(self._add, task, self._forms[task.operands[0]], *operands)
+                self._off_loop(self._adders, self._add, task, self._forms[task.operands[0]], *operands)
             case do.Run(task, int(worker)):
                 self._run(task, worker)
             case do.Discard(values, blocks):
@@ -162,7 +172,7 @@ class Runtime:
                 self._nursery.kill(worker)
             case do.Spill(values, blocks):
                 owned = [(value, self._jobs[job_id], self._values[value]) for job_id, value in values]
-                self.chores.submit(self._spill, owned, self._store.get(blocks))
+                self._off_loop(self.chores, self._spill, owned, self._store.get(blocks))
             case do.Close(job_id):
                 self._jobs.pop(job_id).close()
                 for process in self._nursery.processes.values():
@@ -197,26 +207,36 @@ class Runtime:
                 self.scheduler.retire(process.id)
         elif isinstance(message, Need):
             self._place_result(process, message.nbytes)
-        elif isinstance(message, Computed | Raised) and process.task:
-            process.flush_output()
-            task, result, process.task, process.result = process.task, process.result, None, None
-            if isinstance(message, Raised):
-                self.scheduler.task_raised(process.id, message.exception, time.monotonic())
-            else:
-                result = result or Segment(memoryview(message.inline or b""))
-                self._task_done(task, process.id, result, message.form, message.seconds)
-            self._unload_ended_jobs(process)
+        elif isinstance(message, Computed | Raised):
+            self._task_ended(process, message)
         self._decide_soon()
 
     def _place_result(self, process: WorkerProcess, nbytes: int) -> None:
         on_disk = self.scheduler.place_result(process.id, nbytes)
-        if on_disk is not None and process.task:
-            try:
-                process.result = process.client.storage.allocate_value(nbytes, on_disk)
-            except OSError as error:
-                self.scheduler.job_failed(process.task.job, no_disk(error))
-            if process.result and process.result.extent:
-                process.send(Store(process.result.extent))
+        if on_disk is None or process.task is None:
+            return
+        try:
+            result = process.client.storage.allocate_value(nbytes, on_disk)
+        except OSError as error:
+            self.scheduler.job_failed(process.task.job, no_disk(error))
+            return
+        assert result.extent
+        process.storing = (process.task, result)
+        process.send(Store(result.extent, self.scheduler.store_in_background(process.id, time.monotonic())))
+
+    def _task_ended(self, process: WorkerProcess, message: Computed | Raised) -> None:
+        process.flush_output()
+        task, result = process.storing or (process.task, None)
+        assert task
+        process.storing = None
+        if task is process.task:
+            process.task = None
+        if isinstance(message, Raised):
+            self.scheduler.task_raised(process.id, message.exception, time.monotonic())
+        else:
+            result = result or Segment(memoryview(message.inline or b""))
+            self._task_done(task, process.id, result, message.form, message.seconds)
+        self._unload_ended_jobs(process)
 
     def _task_done(self, task: Task, worker: WorkerId | None, result: Segment, form: Form, seconds: float) -> None:
         if self.scheduler.task_done(task, worker, form, seconds, time.monotonic()):
@@ -234,7 +254,7 @@ class Runtime:
 
     def _add(self, task: Task, form: Form, left: Segment, right: Segment) -> None:
         began = time.monotonic()
-        combine_in_place(left.view, right.view)
+        combine_in_place(left.view, right.view, self._slice_adders.map)
         seconds = time.monotonic() - began
         self._post(lambda: self._task_done(task, None, left, form, seconds))
 

@@ -1,6 +1,7 @@
 """Combining stored partials chunk by chunk. This runs in the node, so it unpickles nothing and calls no user code."""
 
 import operator
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 from math import prod
 from typing import Any, NamedTuple
@@ -19,6 +20,7 @@ from treefold._values.layout import (
 )
 from treefold._values.sparse import SparseArray
 
+SLICE_BYTES = 8 << 20
 CUT_ELEMENTS = 4096
 """Which of two NaNs survives depends on their place in numpy's vector loop. Cutting an array only at multiples of
 this, into runs at least this long, keeps each element's place."""
@@ -117,13 +119,20 @@ class Stripes:
         return self._partial[start : start + run.length * run.dtype.itemsize]
 
 
-def combine_in_place(left: memoryview, right: memoryview) -> None:
-    """Make `left` hold `op(left, right)`. Both are stored densely and have one signature."""
-    stripes = Stripes(left, len(left))
+def combine_in_place(left: memoryview, right: memoryview, each: Callable[..., Iterable[None]] = map) -> None:
+    """Make `left` hold `op(left, right)`. Both are stored densely and have one signature.
+
+    `each` is `map`, or an executor's, to share the work among threads.
+    """
+    stripes = Stripes(left, SLICE_BYTES)
     if stripes._sparse or read_index(right)[0] != stripes._layout:
         raise ValueError("only dense partials of one signature can be combined in place")
-    for i, (start, stop) in enumerate(stripes.bounds):
+
+    def combine(i: int) -> None:
+        start, stop = stripes.bounds[i]
         stripes.combine(i, left[start:stop], right[start:stop], left[start:stop])
+
+    list((each if len(left) > SLICE_BYTES else map)(combine, range(len(stripes.bounds))))
 
 
 @lru_cache(maxsize=4)

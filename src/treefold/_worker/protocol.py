@@ -11,6 +11,7 @@ from .._core.tree import Span
 INLINE_BYTES = 32 << 10
 """Values up to this size travel in the messages."""
 LENGTH = struct.Struct("!I")
+"""What precedes each message, as `multiprocessing.connection` has it."""
 
 Extent = tuple[int, int, int]
 """Which of the worker's shared files, an offset and a size."""
@@ -37,6 +38,7 @@ class Compute(Message):
 
 class Store(Message):
     extent: Extent
+    in_background: bool
 
 
 class Unload(Message):

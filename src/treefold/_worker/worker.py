@@ -9,6 +9,9 @@ import sys
 import tempfile
 import threading
 import time
+import traceback
+from collections.abc import Callable
+from multiprocessing.connection import Connection
 
 import msgspec
 
@@ -18,9 +21,9 @@ from .._libc import keep_freed_memory, prefault, return_freed_memory
 from .._report.output import apply_logging_levels, forward_logging
 from .._usercode.failure import capture
 from .._usercode.runner import Runner
+from .._values.encoding import Encoded
 from .protocol import (
     INLINE_BYTES,
-    LENGTH,
     Compute,
     Computed,
     Extent,
@@ -32,19 +35,20 @@ from .protocol import (
     ToWorker,
     Unload,
     Unloaded,
-    framed,
 )
 
+KEEP_HEAP_S = 10.0  # for the caller's next job
 KEPT_MAPPINGS = 64  # the node reuses segments, and a mapping that is kept needs no page faults
 _DECODER: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 
 
 class Worker:
     def __init__(self, node: socket.socket, files: list[int], folder: str) -> None:
-        self._node, self._stream, self._files, self._folder = node, node.makefile("rb"), files, folder
+        self._node, self._files, self._folder = Connection(node.detach()), files, folder
         self._sending = threading.Lock()  # user code may log from any thread
         self._loads: dict[JobId, Load] = {}
         self._runners: dict[JobId, Runner] = {}
+        self._storer: threading.Thread | None = None
         self._writable = functools.lru_cache(KEPT_MAPPINGS)(self._map_for_writing)
 
     def run(self) -> None:
@@ -59,39 +63,56 @@ class Worker:
             if isinstance(message, Load):
                 self._loads[message.job] = message
             elif isinstance(message, Compute):
-                self._send(self._try(message))
+                self._compute(message)
             elif isinstance(message, Unload):
                 del self._loads[message.job]
                 runner = self._runners.pop(message.job, None)
                 self._send(Unloaded(message.job, runner is not None and runner.close()))
-                return_freed_memory()
+                if not self._loads and not self._node.poll(KEEP_HEAP_S):
+                    return_freed_memory()
 
-    def _try(self, task: Compute) -> Computed | Raised:
+    def _compute(self, task: Compute) -> None:
         try:
-            return self._compute(task)
+            runner = self._runner(task.job)
+            began = time.perf_counter()
+            operands = [self._read(operand) for operand in task.operands]
+            page = operands[0] if operands else None
+            result = runner.merge(*operands) if len(operands) == 2 else runner.fold(*task.span, page)
         except BaseException as error:
-            return Raised(capture(error))
-        finally:
-            for stream in (sys.__stdout__, sys.__stderr__):
-                if stream and not stream.closed:
-                    stream.flush()
-
-    def _compute(self, task: Compute) -> Computed:
-        runner = self._runner(task.job)
-        began = time.perf_counter()
-        operands = [self._read(operand) for operand in task.operands]
-        page = operands[0] if operands else None
-        result = runner.merge(*operands) if len(operands) == 2 else runner.fold(*task.span, page)
-        inline = bytearray(result.form.nbytes) if result.form.nbytes <= INLINE_BYTES else None
-        if inline is None:
-            self._send(Need(result.form.nbytes))
-            store = self._receive()
-            if not isinstance(store, Store):
-                os._exit(1)  # the node has gone
-            result.write_into(self._writable(store.extent))
-        else:
+            self._reply(Raised(capture(error)))
+            return
+        if result.form.nbytes <= INLINE_BYTES:
+            inline = bytearray(result.form.nbytes)
             result.write_into(memoryview(inline))
-        return Computed(result.form, time.perf_counter() - began, inline)
+            self._reply(Computed(result.form, time.perf_counter() - began, inline))
+            return
+        self._reply(Need(result.form.nbytes))
+        store = self._receive()
+        if not isinstance(store, Store):
+            os._exit(1)  # the node has gone
+        if store.in_background:
+            seconds = time.perf_counter() - began
+            self._storer = threading.Thread(target=self._store, args=(result, store.extent, lambda: seconds))
+            self._storer.start()
+        else:
+            self._store(result, store.extent, lambda: time.perf_counter() - began)
+
+    def _store(self, result: Encoded, extent: Extent, busy_s: Callable[[], float]) -> None:
+        try:
+            result.write_into(self._writable(extent))
+            self._send(Computed(result.form, busy_s(), None))
+        except BaseException:
+            traceback.print_exc()
+            os._exit(1)
+
+    def _reply(self, message: Message) -> None:
+        """After everything about the task before, and after what this one printed."""
+        if self._storer:
+            self._storer.join()
+        for stream in (sys.__stdout__, sys.__stderr__):
+            if stream and not stream.closed:
+                stream.flush()
+        self._send(message)
 
     def _runner(self, job: JobId) -> Runner:
         if job not in self._runners:
@@ -118,8 +139,10 @@ class Worker:
 
     def _send(self, message: Message) -> None:
         with self._sending:
-            self._node.sendall(framed(message))
+            self._node.send_bytes(msgspec.msgpack.encode(message))
 
     def _receive(self) -> ToWorker | None:
-        prefix = self._stream.read(LENGTH.size)
-        return _DECODER.decode(self._stream.read(*LENGTH.unpack(prefix))) if prefix else None
+        try:
+            return _DECODER.decode(self._node.recv_bytes())
+        except EOFError:
+            return None

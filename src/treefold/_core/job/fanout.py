@@ -46,7 +46,7 @@ def choose_sources(
 class _Window:
     source: NodeId
     clock: float
-    received: int
+    arrived: int
     starved_s: float
     crawling: bool = False
 
@@ -64,18 +64,22 @@ class LinkWatch:
     def observe(self, node: NodeId, status: Status, sources: tuple[NodeId, NodeId]) -> None:
         least_s = max(WINDOW_S, WINDOW_CHUNKS * self._chunk_bytes / self.usual_rate if self.usual_rate else 0)
         for tree, traffic in enumerate(status.traffic.trees):
-            key, crawling = (node, tree), False
+            key, crawling, arrived = (node, tree), False, traffic.received + traffic.borrowed
             window = self._windows.get(key)
-            if traffic.done or not traffic.received:
-                self._windows.pop(key, None)
-                continue
-            if window and window.source == sources[tree]:
+            if window and window.source == sources[tree] and arrived:
                 seconds = status.clock - window.clock
-                if seconds < least_s:
+                # The first window may be short, so that a tree which is soon over still shows what a link can do.
+                is_telling = key not in self._rates and arrived - window.arrived > WINDOW_CHUNKS * self._chunk_bytes
+                if seconds < least_s and window.arrived and not traffic.done:
                     continue
-                self._rates[key] = (traffic.received - window.received) / seconds
-                crawling = traffic.starved_s - window.starved_s < seconds / 2
-            self._windows[key] = _Window(sources[tree], status.clock, traffic.received, traffic.starved_s, crawling)
+                if (seconds >= least_s and not traffic.done) or (is_telling and seconds > 0):
+                    self._rates[key] = (arrived - window.arrived) / seconds
+                # Nothing is judged by the time that it took to connect.
+                crawling = window.arrived > 0 and traffic.starved_s - window.starved_s < seconds / 2
+            if traffic.done:
+                self._windows.pop(key, None)
+            else:
+                self._windows[key] = _Window(sources[tree], status.clock, arrived, traffic.starved_s, crawling)
 
     def culprits(self) -> set[NodeId]:
         """A node that crawls in both trees has a slow link. If it crawls in one, its source there has."""

@@ -1,7 +1,7 @@
 """Who maps which items: at the start, after a loss, and when some nodes run late."""
 
 import heapq
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .. import ranges
 from ..messages import NodeId
@@ -10,6 +10,7 @@ from ..tree import Span, ceil_power_of_two, children, cover, floor_power_of_two,
 
 LATE_SHARE = 0.05  # how far past the balanced finish a node may run before it loses work
 LEAST_GAIN_S = 0.05  # below this, estimates are noise
+CROWDING = 0.25  # of a transfer, for each piece beyond a node's first
 ROUND_UP = 1.4  # floor_power_of_two(x * ROUND_UP) is the power of two nearest to x
 
 
@@ -26,9 +27,14 @@ class Load:
     pieces: int
     """How many it will hold when it is done."""
     can_take: bool
+    wanted: Ranges = field(default_factory=list)
 
     def finish_s(self, items: int, item_s: float) -> float:
         return self.free_in_s + -(-items // self.slots) * item_s
+
+    def pieces_without(self, span: Span, count: int) -> int:
+        """Seven eighths of a span are three pieces."""
+        return sum(1 for items in ranges.subtract(self.wanted, [span]) for _ in cover(*items, count))
 
     @property
     def eta_s(self) -> float:
@@ -85,20 +91,29 @@ def steal(count: int, loads: list[Load], elapsed_s: float, transfer_s: float) ->
     slack_s = LATE_SHARE * (elapsed_s + balanced_s)
     most_pieces = max(load.pieces for load in loads)
     moves = []
+
+    def finish_with(cut: Span, victim: Load, thief: Load) -> float:
+        """When the victim's items could all be in the result, if further cuts bring it down to the balance."""
+        pieces = max(victim.pieces_without(cut, count), thief.pieces + 1)
+        # Nodes send in parallel, so only a new record in pieces lengthens the round by whole transfers.
+        transfers = max(pieces - most_pieces, 0) + (pieces - 1) * CROWDING
+        return max(thief.finish_s(length(cut), victim.item_s), balanced_s) + transfers * transfer_s
+
     while thieves and victims:
         victim, thief = loads[victims[0][1]], thieves[-1]
-        # Nodes send in parallel, so only a new record in pieces lengthens the round by a whole transfer.
-        cost_s = transfer_s if thief.pieces >= most_pieces else transfer_s / 4 if thief.pieces else 0
-        if victim.eta_s - balanced_s <= max(slack_s, cost_s, LEAST_GAIN_S):
+        if victim.eta_s - balanced_s <= max(slack_s, LEAST_GAIN_S):
             break
+        thieves.pop()
         excess = (victim.eta_s - balanced_s) / victim.item_s * victim.slots
         room = (balanced_s + slack_s - thief.free_in_s) / victim.item_s * thief.slots
-        span = _tail(victim.unstarted[-1], count, floor_power_of_two(min(excess, max(room, thief.slots)) * ROUND_UP))
-        thieves.pop()
-        if thief.finish_s(length(span), victim.item_s) + max(cost_s, LEAST_GAIN_S) >= victim.eta_s:
+        even_share = floor_power_of_two(min(excess, max(room, thief.slots)))
+        cuts = [_tail(victim.unstarted[-1], count, even_share << doublings) for doublings in range(3)]
+        finish_s, span = min((finish_with(cut, victim, thief), cut) for cut in cuts)
+        if finish_s + LEAST_GAIN_S >= victim.eta_s:
             continue
         moves.append(Move(span, victim.node, thief.node))
-        victim.unstarted = ranges.subtract(victim.unstarted, [span])
+        victim.pieces = victim.pieces_without(span, count)
+        victim.wanted, victim.unstarted = (ranges.subtract(each, [span]) for each in (victim.wanted, victim.unstarted))
         most_pieces = max(most_pieces, thief.pieces + 1)
         _, index = heapq.heappop(victims)
         if victim.unstarted:

@@ -7,7 +7,7 @@ from ..form import Form
 from ..messages import DRIVER, Flow, NodeId, Peer, Round
 from ..tree import Span, ceil_power_of_two, children, floor_power_of_two
 
-MOST_PERIOD = 32
+LEAST_PERIOD, MOST_PERIOD = 4, 32
 
 
 def why_whole(forms: Collection[Form]) -> str:
@@ -26,7 +26,7 @@ def stripe_bytes(dense_bytes: int) -> int:
 
 
 def stripe_period(pieces: int, chunks: int) -> int:
-    return min(MOST_PERIOD, ceil_power_of_two(pieces), floor_power_of_two(chunks / 4))
+    return min(MOST_PERIOD, ceil_power_of_two(max(pieces, LEAST_PERIOD)), floor_power_of_two(chunks / 4))
 
 
 def plan_round(
@@ -81,5 +81,6 @@ def plan_round(
         return placed
 
     for node, phases in place((0, count), 0).items():
-        send((0, count), phases, node, DRIVER)
+        for phase in range(period):  # a flow each, since one connection is slower than a fast link
+            send((0, count), phases & 1 << phase, node, DRIVER)
     return dict(parts)

@@ -18,6 +18,8 @@ class Worker:
     """When its task began, or its last one ended."""
     task: Task | None = None
     tenant: Tenant | None = None
+    storing: tuple[Tenant, Task, float] | None = None
+    """An earlier task whose result it is still copying to shared memory, and since when."""
     private_bytes: int = 0
     growth_bytes: int = 0
     """Between its last two measurements, beyond what it was promised."""

@@ -82,6 +82,7 @@ class Folding:
     def finished(self, task: Task, form: Form, seconds: float) -> None:
         step = self.running.pop(task.id)
         self.work.busy_s += seconds
+        self.work.longest_task_s = max(self.work.longest_task_s, seconds)
         self.work.partial_bytes = max(self.work.partial_bytes, form.nbytes)
         if step.kind == "map":
             self._measure(step.span, form, seconds)
@@ -247,7 +248,6 @@ class Folding:
         self._longest_span = max(self._longest_span, length(span))
         self._mapped_bytes = max(form.nbytes, self._mapped_bytes // 2)
         self.work.items += length(span)
-        self.work.longest_task_s = max(self.work.longest_task_s, seconds)
         self.work.longest_item_s = max(self.work.longest_item_s, item_s)
 
     def _span_limit(self) -> int:

@@ -50,7 +50,11 @@ class Room:
         if warm and at_rest:
             self._crew.end(warm)
             return False
-        resting = [other for other in (self._tenants.values() if at_rest else silent) if not other.folding.running]
+        resting = [
+            other
+            for other in (self._tenants.values() if at_rest else silent)
+            if other.admitted and not other.folding.running
+        ]
         # With nothing running and nothing left to spill, only trying can tell.
         return not self._spill(nbytes - self.free_bytes(), resting, tenant) and at_rest
 

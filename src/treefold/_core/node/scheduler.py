@@ -27,6 +27,7 @@ from .room import Room
 from .tenant import Tenant
 
 RECONNECT_S = 2.0  # a connection may have been closed by corruption, and not by the driver's death
+MOST_OVERLAP_BYTES = 64 << 20
 UNWANTED_S = 1.0
 SILENT_S = 10.0
 FORGET_S = 86400.0
@@ -114,6 +115,21 @@ class Scheduler:
             return None
         return self._place(task.id, nbytes)
 
+    def store_in_background(self, worker_id: WorkerId, now: float) -> bool:
+        """Whether a worker whose result has been placed may begin another task while it copies that.
+
+        It then holds one more partial, so only small ones qualify, and only while memory is ample.
+        """
+        worker = self.crew.workers[worker_id]
+        if worker.task is None or worker.tenant is None:
+            return False
+        nbytes = self.ledger.in_memory(worker.task.id)
+        if not 0 < nbytes <= MOST_OVERLAP_BYTES or self.room.free_bytes() < 4 * self.cores * nbytes:
+            return False
+        worker.storing = (worker.tenant, worker.task, now)
+        self.crew.rest(worker, now)
+        return True
+
     def _place(self, value: ValueId, nbytes: int) -> bool:
         growth = nbytes - self.ledger.in_memory(value)
         short = growth - self.room.free_bytes() if growth > 0 else 0
@@ -124,9 +140,13 @@ class Scheduler:
     def task_done(self, task: Task, worker_id: WorkerId | None, form: Form, seconds: float, now: float) -> bool:
         """False if its result is not to be kept."""
         if worker_id is not None:
-            if self.crew.workers[worker_id].ending:
+            worker = self.crew.workers[worker_id]
+            if worker.ending:
                 return False
-            self.crew.rest(self.crew.workers[worker_id], now)
+            if worker.task is task:
+                self.crew.rest(worker, now)
+            else:
+                worker.storing = None
         tenant = self._admitted(task.job)
         if tenant is None or task.id not in tenant.folding.running:
             return False
@@ -148,6 +168,11 @@ class Scheduler:
         worker = self.crew.workers.pop(worker_id)
         tenant, task = worker.tenant, worker.task
         self.crew.rest(worker, now)
+        if worker.storing and worker.storing[0].admitted:
+            if task:  # which is the likelier cause
+                worker.storing[0].folding.interrupted(worker.storing[1], crashed=False)
+            else:
+                tenant, task, _ = worker.storing
         if tenant and task and tenant.admitted and not tenant.folding.interrupted(task, crashed=not worker.ending):
             self.job_failed(task.job, Failure("crashed", f"{task.describe()} killed a third worker, which {how}"))
 
@@ -334,5 +359,8 @@ class Scheduler:
         self._commands.append(Report(tenant.driver, self.status(tenant, now)))
 
     def status(self, tenant: Tenant, now: float) -> Status:
-        workers = self.crew.working_for(tenant)
-        return tenant.status([(worker.task.span, now - worker.since) for worker in workers if worker.task], now)
+        running = [(worker.task.span, now - worker.since) for worker in self.crew.working_for(tenant) if worker.task]
+        for owner, task, since in (worker.storing for worker in self.crew.workers.values() if worker.storing):
+            if owner is tenant and now - since > UNWANTED_S:  # the worker's next task is holding the GIL
+                running.append((task.span, now - since))
+        return tenant.status(running, now)
