@@ -86,6 +86,13 @@ def crash_named(history: History) -> Findings:
         yield _unless(named, call, f"item {call.spec['bad_item']} crashes, but it ended with {_ending(call)}")
 
 
+def crash_tried_twice(history: History) -> Findings:
+    for call in _ended_with(history, "crashes"):
+        if history.faults and history.was_healthy(call) and len(call.nodes) > 1:
+            crashes = [node["worker_crashes"] for node in call.nodes if node["worker_crashes"]]
+            yield _unless(sum(crashes) >= 3 and len(crashes) >= 2, call, f"it failed after crashes of {crashes} a node")
+
+
 def refused_at_submit(history: History) -> Findings:
     for call in _ended_with(history, "too large"):
         took_s = _running_s(history, call, call.start)
@@ -245,6 +252,7 @@ PROMISES: list[Callable[[History], Findings]] = [
     finishes,
     exception_named,
     crash_named,
+    crash_tried_twice,
     refused_at_submit,
     timeout_bounds,
     cancel_stops,

@@ -74,6 +74,8 @@ class SoundRecord:
         place = "in map_item\nRaised by fn on item 3, on node 10.0.0.1:7420."
         self.raises = self.call(error("BadShot", traceback=place), trouble="raises", bad_item=3)
         self.crashes = self.call(error("WorkerCrashed", "item 3 killed a worker"), trouble="crashes", bad_item=3)
+        self.crashed = [{"worker_crashes": 3, "address": NODE}, {"worker_crashes": 1, "address": "10.0.0.2:7420"}]
+        self.add("report", call=self.crashes["call"]["call"], report={"nodes": self.crashed})
         self.too_large = self.call(error("InputTooLarge"), trouble="too large")
         self.timeout = self.call(error("JobTimeout"), trouble="timeout", stop_after_s=0.4)
         self.cancel = self.call(error("CancelledError"), trouble="cancel")
@@ -153,6 +155,7 @@ PLANTED = {
     "an exception swallowed": ("exception_named", lambda r: r.plain["call"]["spec"].update(trouble="raises")),
     "the wrong item raised": ("exception_named", lambda r: r.raises["call"]["spec"].update(bad_item=33)),
     "the wrong item blamed": ("crash_named", lambda r: r.crashes["call"]["spec"].update(bad_item=33)),
+    "one node's word": ("crash_tried_twice", lambda r: r.crashed[1].update(worker_crashes=0)),
     "a late refusal": ("refused_at_submit", lambda r: r.delay_ending(r.too_large, 5)),
     "a late timeout": ("timeout_bounds", lambda r: r.delay_ending(r.timeout, 5)),
     "an early timeout": ("timeout_bounds", lambda r: r.timeout["call"]["spec"].update(stop_after_s=9)),
