@@ -111,4 +111,6 @@ class History:
             return False
         if self.faults:
             return not self.faults_during(call.start, call.stop)
-        return not any(node["note"] or node["worker_crashes"] for node in call.nodes)
+        redone = any(activity["kind"] == "redo" for node in call.nodes for activity in node["timeline"])
+        noted = any(node["note"] or node["worker_crashes"] for node in call.nodes)
+        return not (redone or noted or (call.report and call.report["rounds"] > 1))

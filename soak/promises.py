@@ -221,11 +221,10 @@ def ended_jobs_are_freed(history: History) -> Findings:
         driver = owners.get(job["owner"].partition("@")[2])
         calls = [call for call in history.by_driver.get(driver, ()) if call.spec["count"] == job["items"]]
         if stops := [min(call.stop, history.last_seen(driver)) for call in calls if call.start <= at]:
-            faults = history.faults_during(max(stops), at)
             # A partition holds the news up, and only the record of faults would show one.
-            excused = faults or (not history.faults and any(call.was_hit for call in calls))
+            excused, limit_s = history.faults_during(max(stops), at), FREED_S if history.faults else LONGEST_CALL_S
             late_s = at - max(stops) - history.stalled_s(driver, max(stops), at)
-            yield _unless(late_s <= FREED_S or excused, address, f"held {job} for {late_s:.0f} s after it ended")
+            yield _unless(late_s <= limit_s or excused, address, f"held {job} for {late_s:.0f} s after it ended")
 
 
 def nothing_left(history: History) -> Findings:

@@ -116,7 +116,7 @@ class SoundRecord:
                 **{"partials": 1, "partial_bytes_sent": 4000, "items_mapped": spec["count"]},
             }
             report = {"items": spec["count"], "wall_s": 0.5, "phases_s": {"map": 0.5}, "nodes": [events["node"]]}
-            sizes = {"model_bytes": MODEL_BYTES, "result_bytes": 4000, "reduction": "striped"}
+            sizes = {"model_bytes": MODEL_BYTES, "result_bytes": 4000, "reduction": "striped", "rounds": 1}
             self.add("report", call=number, report=report | sizes)
         self.now += 0.5
         return events
