@@ -8,7 +8,7 @@ from collections import Counter
 from concurrent.futures import wait
 
 import pytest
-from stage import BULK, DRIVER, PHASES, SEED
+from stage import BULK, DRIVER, MBIT, PHASES, SEED
 from traced_job import MB, TracedJob, this_host, wait_until
 
 LOSSES = {
@@ -37,7 +37,7 @@ def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
     assert stage.sent()[DRIVER] <= 1.5 * size
 
 
-@pytest.mark.parametrize("phase", ["map", "striped_round", "whole_round"])
+@pytest.mark.parametrize("phase", ["map", "striped_round", "last_hop"])
 @pytest.mark.parametrize("loss", LOSSES)
 def test_only_the_lost_nodes_items_are_mapped_again_and_survivors_share_them(stage, loss, phase):
     with PHASES[phase](stage, rebalance=False) as victim:
@@ -80,10 +80,10 @@ def test_an_item_that_hangs_on_one_node_is_run_on_another(stage, after, rebalanc
 
     stage.start(TracedJob(item_s=0.05), before_item=hang_on_the_seed, rebalance=rebalance)
     report = stage.finish()
-    ((_, item, pid),) = stage.trace.read("hung")
-    assert any(item in stage.trace.items("finished", host) for host in stage.others(SEED))
+    _, items, pids = zip(*stage.trace.read("hung"), strict=True)
+    assert set(items) <= {item for host, item, _ in stage.trace.read("finished") if host != SEED}
     assert {node.outcome for node in report.nodes} == {"ok"}
-    wait_until(lambda: pid not in stage.bed.pids(SEED))
+    wait_until(lambda: set(pids).isdisjoint(stage.bed.pids(SEED)))
 
 
 def test_a_slow_nodes_items_go_to_others(stage):
@@ -115,9 +115,10 @@ def test_a_worker_lost_halfway_through_a_merge_in_place_leaves_no_mark(stage, wh
         assert sum(node.worker_crashes for node in report.nodes) >= 1
 
 
-@pytest.mark.parametrize("phase", ["broadcast", "map"])
-def test_a_node_that_joins_in_mid_job_is_put_to_work(stage, phase):
+@pytest.mark.parametrize(("phase", "mbit"), [("broadcast", MBIT), ("map", MBIT), ("broadcast", MBIT // 6)])
+def test_a_node_that_joins_in_mid_job_is_put_to_work(stage, phase, mbit):
     newcomer = len(stage.hosts) + 1
+    stage.bed.set_rate(newcomer, mbit)
     job = TracedJob(model_bytes=BULK, items=512, item_s=0.01)
 
     def dawdle_until_it_works(trace, _item):
@@ -163,14 +164,15 @@ def test_a_link_that_keeps_corrupting_bytes_only_slows_the_job(stage, phase):
 
 
 @pytest.mark.parametrize("phase", ["broadcast", "striped_round", "whole_round"])
-def test_a_job_ends_although_some_node_is_always_paused(stage, phase):
+def test_a_job_ends_although_nodes_take_turns_to_pause(stage, phase):
     with PHASES[phase](stage, rebalance=False) as victim:
         stage.pause(victim)
     for host in itertools.cycle([*stage.others(victim), victim]):
         if wait([stage.call], timeout=2).done:
             break
-        stage.pause(host)
         stage.resume(victim)
+        wait([stage.call], timeout=0.25)
+        stage.pause(host)
         victim = host
     stage.finish()
     assert stage.trace.has("missed")

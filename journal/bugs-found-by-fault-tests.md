@@ -1,0 +1,65 @@
+# Bugs found by the fault tests
+
+The simulator runs the decisions. `tests/faults` runs real processes, so it also meets what the simulator only models:
+TLS handshakes, sockets' buffers, threads and signals.
+
+## How a fault is made to land in a phase
+
+A fault after a fixed delay hits another phase on another machine, and the test still passes. So each phase has a
+trigger and a proof, neither of which uses the clock:
+
+| Phase | Strikes when | Proof, taken after the strike |
+|---|---|---|
+| Admission | The job is offered to a node that is stopped | That node has received under 1% of the model |
+| Broadcast | Every node has 15% of the model; the victim has relayed the most | It still lacks some of the model |
+| Map | Every node has finished four items and waits at a gate | No reduction has begun |
+| Striped round | The driver has 15% of the result | It does not have all of it |
+| Whole round | A node has sent 15% of its partial | It has not sent all, and the driver has none |
+| Last hop | The driver has 15% of the root; the victim is its sender | It does not have all of it |
+
+Links of 80 Mbit/s make 20 MB last two seconds, so the tests mostly wait. Each starts with a small job, because warm
+workers and pooled connections are the usual state, and a pooled connection to a dead node is a case of its own.
+
+The first table, 23 faults in 6 phases, found nothing: every single, passing fault was survived with the right bits.
+The bugs were all in faults that last, or that hit a merge. None gave a wrong result.
+
+## A striped round never ended on a link that kept damaging bytes
+
+With 1% of packets damaged, a round of two seconds had not ended after 90. Any broken flow ended the round, and the next
+one began after the stripes that the driver had. That looked like enough to make progress. But a new round dials its
+flows again, and handshakes are damaged too: rounds 5 to 36, over 25 s, moved the driver from chunk 110 to chunk 134.
+Each break also doubled the flows' patience, to 30 s, and three breaks sent a flow through the driver, over more bad links.
+
+Now a flow resumes on a new connection, and the round goes on. A combined chunk cannot be computed twice, since its
+inputs are dropped as they are used, so the sender keeps its last 4 MB of each flow. If more than that is lost, the round
+is planned again as before. The same test then took one round and under 3 s, with 26 packets damaged.
+
+## A lost request to dial stalled a transfer
+
+The same trace stood still for 8 s at a time. The likely cause, found by reading and not isolated by a test: a driver
+does not listen, so a node asks it to dial, and a dial whose handshake failed was tried again only when the node's
+patience ran out. The driver now retries at once. That code had
+two more faults: two threads could wait for one connection, and a paused driver collected a request for every
+retry. A node now counts its waiting threads and open requests, and asks again only if it has heard from the driver since.
+
+## A merge across nodes that hung, hung the job
+
+Overdue work was raced only until pieces covered all the items. After that, a node with a stuck worker went on reporting,
+so nothing was suspected. The round is now planned again with that node's merges on another.
+
+## A merge that crashed on one node failed the job
+
+An item's last try was on another node, but a merge had all three on the same one. One bad machine thus failed a job
+that three good ones could finish. Such a node now sits the job out, and the job fails when a second node does no better.
+
+## A node that joined was never given work
+
+In 2 runs of 60, a node that joined during the broadcast sat idle beside four that had a minute of work each. It fetched
+from relays whose links were already full, so it was taken to have a slow link, and such nodes were given no items. The
+ban was wrong even for a link that really is slow: it costs only the time to send one partial, here 8 kB.
+
+## What is slow but not wrong
+
+With one of four nodes always paused, in turns of 2 s, a striped round of two seconds took 40 s and 80 s in two runs.
+Once every node's allowance has doubled past 2 s, none is suspected, and a striped round needs all its nodes at once.
+With a quarter of a second between pauses, the whole test took 21 s.
