@@ -1,11 +1,13 @@
 """Measures nodes and drivers from outside, by what the kernel says and not by their own ledgers."""
 
 import contextlib
+import itertools
 import os
 import re
 import secrets
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 
 import psutil
@@ -16,11 +18,17 @@ from treefold._launch.local import LocalNodes
 MB = 10**6
 
 
-def _kernel_bytes(path, field):
-    with contextlib.suppress(OSError):  # the process has ended
-        if found := re.search(rf"^{field}:\s+(\d+) kB", Path(path).read_text(), re.MULTILINE):
-            return 1024 * int(found[1])
-    return 0
+def _kernel_bytes(pid, file):
+    """The sizes in one of a process's files, all 0 if it has ended."""
+    with contextlib.suppress(OSError):
+        lines = re.findall(r"^(\w+):\s+(\d+) kB", Path(f"/proc/{pid}/{file}").read_text(), re.MULTILINE)
+        return Counter({name: 1024 * int(size) for name, size in lines})
+    return Counter()
+
+
+def _shared_with_forks(pid):
+    sizes = _kernel_bytes(pid, "smaps_rollup")
+    return sizes["Anonymous"] - sizes["Pss_Anon"]
 
 
 def _family(pid):
@@ -48,11 +56,7 @@ class Gauge:
 
     def memory_bytes(self):
         """All that the kernel could not reclaim: anonymous PSS, page tables, and shared memory, mapped or not."""
-        private = sum(
-            _kernel_bytes(f"/proc/{pid}/smaps_rollup", "Pss_Anon") + _kernel_bytes(f"/proc/{pid}/status", "VmPTE")
-            for pid in self.processes()
-        )
-        return private + self._allocated_bytes(in_memory=True)
+        return self._sample({pid: _shared_with_forks(pid) for pid in self.processes()})
 
     def disk_bytes(self):
         return self._allocated_bytes(in_memory=False)
@@ -63,8 +67,15 @@ class Gauge:
         stop, self.peak_bytes = threading.Event(), 0
 
         def sample():
+            # PSS takes milliseconds a process, in which memory moves from one to another and is counted twice. So
+            # samples use RSS, less a share that changes little and is read for one process every few samples.
+            shared, turns = {}, itertools.count()
             while not stop.wait(0.001):
-                self.peak_bytes = max(self.peak_bytes, self.memory_bytes())
+                pids, (due, skip) = self.processes(), divmod(next(turns), 8)
+                if not skip:
+                    shared.pop(pids[due % len(pids)], None)
+                shared = {pid: shared[pid] if pid in shared else _shared_with_forks(pid) for pid in pids}
+                self.peak_bytes = max(self.peak_bytes, self._sample(shared))
 
         sampler = threading.Thread(target=sample)
         sampler.start()
@@ -73,6 +84,11 @@ class Gauge:
         finally:
             stop.set()
             sampler.join()
+
+    def _sample(self, shared):
+        sizes = {pid: _kernel_bytes(pid, "status") for pid in shared}
+        private = sum(max(size["RssAnon"] - shared[pid], 0) + size["VmPTE"] for pid, size in sizes.items())
+        return private + self._allocated_bytes(in_memory=True)
 
     def _allocated_bytes(self, in_memory):
         files = {}
@@ -112,9 +128,9 @@ class WatchedNode(Gauge):
 def own_growth_bytes(call):
     """How far above its present size this process gets during `call()`, by the kernel's high-water mark."""
     Path("/proc/self/clear_refs").write_text("5")
-    before = _kernel_bytes("/proc/self/status", "VmRSS")
+    before = _kernel_bytes("self", "status")["VmRSS"]
     result = call()
-    return max(_kernel_bytes("/proc/self/status", "VmHWM") - before, 0), result
+    return max(_kernel_bytes("self", "status")["VmHWM"] - before, 0), result
 
 
 def wait_until(condition):

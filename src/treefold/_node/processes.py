@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -16,6 +17,7 @@ import msgspec
 from .._core.messages import JobId, Message
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
+from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output
 from .._worker.protocol import LENGTH, Exited, Fork, Forked, FromWorker, Kill, Log, framed
 from .arena import Segment
@@ -203,3 +205,5 @@ class Nursery:
     def _exited(self, worker: WorkerId, code: int) -> None:
         process = self.processes.pop(worker)
         self._on_exit(process, process.close(code))
+        # Not in the zygote, where a busy disk would hold up the killing of a worker that is filling the memory.
+        in_background(shutil.rmtree, f"{self._folder.name}/{worker}", True)

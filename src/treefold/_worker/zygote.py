@@ -99,7 +99,6 @@ class Zygote:
                 self._kill(worker)  # whatever it started, while the group's number is still its own
                 code = os.waitstatus_to_exitcode(os.waitpid(self._pids.pop(worker), 0)[1])
                 self._node.send(msgspec.msgpack.encode(Exited(worker, code)))
-                shutil.rmtree(f"{self._folder}/{worker}", ignore_errors=True)
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ class Worker:
     """An earlier task whose result it is still copying to shared memory, and since when."""
     private_bytes: int = 0
     growth_bytes: int = 0
-    """Between its last two measurements, beyond what it was promised."""
+    """From one recent measurement to the next, beyond what it was promised."""
     bytes_before_task: int = 0
     promised_bytes: int = 0
     """What its task was expected to reach when it began."""

@@ -10,12 +10,13 @@ from ..blocks import BlockKey
 from ..messages import JobId
 from .commands import Task
 from .crew import Crew, Worker
-from .ledger import Ledger
+from .ledger import HEADROOM, Ledger
 from .tenant import Tenant
 
 ALLOCATION_RATE = 8e9  # bytes a second: about the most that one worker can touch
 COASTING_TICKS = 3  # measurements from the last one that looks safe until a stopped worker's memory is back
 MOST_COASTING_BYTES = 128 << 20
+NOISE_BYTES = 1 << 20
 
 
 class Room:
@@ -63,7 +64,7 @@ class Room:
         target = self._ledger.used_bytes - nbytes
         self._ledger.evict(nbytes, keep)
         short = self._ledger.used_bytes - target
-        leaving = sum(worker.private_bytes for worker in self._crew.workers.values() if worker.ending)
+        leaving = self._leaving_bytes()
         for worker in sorted(self._crew.idle(), key=lambda worker: worker.since):
             if leaving < short and worker is not warm:
                 self._crew.end(worker)
@@ -72,7 +73,7 @@ class Room:
 
     def stop_overflow(self) -> tuple[Tenant, str] | None:
         """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
-        if self.spills or self._overflow() <= 0:
+        if self.spills or max(self._overflow(), self._overshoot()) <= 0:
             return None
         self.reclaim(self._overflow())
         running = [worker for worker in self._crew.busy.values() if not worker.ending]
@@ -81,16 +82,21 @@ class Room:
         while running and self._overflow() > 0:
             if hopeless := self._stop(running.pop(), running):
                 return hopeless
+        # Dying takes a while, in which the others must not outgrow the headroom.
+        running.sort(key=lambda worker: worker.growth_bytes)
+        while running and running[-1].growth_bytes > NOISE_BYTES and self._overshoot() > 0:
+            if hopeless := self._stop(running.pop(), running):
+                return hopeless
         return None
 
     def _stop(self, hog: Worker, others: list[Worker]) -> tuple[Tenant, str] | None:
         self._crew.end(hog)
         tenant, grown = hog.tenant, hog.private_bytes - hog.bytes_before_task
         assert tenant is not None and hog.task is not None
-        had_it_all = hog.promised_bytes >= self._usable and not others and not hog.bytes_before_task
-        if had_it_all or sum(tenant.admit.buffer_sizes) + grown > self._usable:
+        had_it_all = not (others or hog.bytes_before_task) and self._leaving_bytes() == hog.private_bytes
+        if (had_it_all and hog.promised_bytes >= self._usable) or sum(tenant.admit.buffer_sizes) + grown > self._usable:
             return tenant, self.explain(tenant, hog.task, grown)
-        if not others and not hog.bytes_before_task:
+        if had_it_all:
             tenant.worker_bytes = self._usable  # so that all else is spilled before its last try
         elif all(other.tenant is not tenant for other in others):  # else those will show what it needs
             tenant.worker_bytes = max(tenant.worker_bytes, int(1.5 * grown))
@@ -104,12 +110,22 @@ class Room:
         )
 
     def _overflow(self) -> int:
-        """Once the workers that are ending have gone, and before those that are growing could be stopped."""
-        staying = [worker for worker in self._crew.workers.values() if not worker.ending]
-        ahead = [min(COASTING_TICKS * worker.growth_bytes, MOST_COASTING_BYTES) for worker in staying if worker.task]
-        # The node's headroom covers one of them, so a task that runs alone is judged by its real size.
-        coasting = sum(ahead) - min(ahead, default=0)
-        return self._ledger.used_bytes + sum(worker.private_bytes for worker in staying) + coasting - self._usable
+        """What is too much even once the workers that are ending have gone."""
+        return self.used_bytes() + self._coasting_bytes() - self._leaving_bytes() - self._usable
+
+    def _overshoot(self) -> int:
+        """What is too much until then."""
+        return self.used_bytes() + self._coasting_bytes() - int((1 + HEADROOM / 2) * self._usable)
+
+    def _leaving_bytes(self) -> int:
+        return sum(worker.private_bytes for worker in self._crew.workers.values() if worker.ending)
+
+    def _coasting_bytes(self) -> int:
+        """What growing workers may yet take before they can be stopped."""
+        growth = [worker.growth_bytes for worker in self._crew.busy.values() if not worker.ending]
+        ahead = [min(COASTING_TICKS * nbytes, MOST_COASTING_BYTES) for nbytes in growth]
+        # The headroom covers one of them, so a task that runs alone is judged by its real size.
+        return sum(ahead) - min(ahead, default=0)
 
     def _spill(self, nbytes: int, resting: list[Tenant], needy: Tenant) -> bool:
         values = [value for tenant in resting for value in tenant.folding.resting_values()]

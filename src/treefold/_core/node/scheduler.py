@@ -99,7 +99,10 @@ class Scheduler:
 
     def measured(self, worker_id: WorkerId, private_bytes: int) -> None:
         worker = self.crew.workers[worker_id]
-        worker.growth_bytes = max(private_bytes - max(worker.private_bytes, worker.promised_bytes), 0)
+        if worker.ending:  # the kernel shows a dying process as empty before its memory is back
+            private_bytes = max(private_bytes, worker.private_bytes)
+        growth = private_bytes - max(worker.private_bytes, worker.promised_bytes)
+        worker.growth_bytes = max(growth, worker.growth_bytes // 2)  # it may only have been waiting for a core
         worker.private_bytes = private_bytes
         if worker.tenant:
             worker.tenant.worker_bytes = max(worker.tenant.worker_bytes, private_bytes - worker.bytes_before_task)
