@@ -26,7 +26,7 @@ def strike(world: "World", fault: Fault) -> None:
         mends = [_strike_node(world, fault.kind, machine) for machine in machines if machine.host]
     for mend in mends:
         if mend and fault.lasts_s is not None:
-            world.clock.after(fault.lasts_s, mend)
+            world.clock.after(fault.lasts_s, world.while_jobs_run, mend)
 
 
 def heal(world: "World", machines: list[Machine]) -> None:

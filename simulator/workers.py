@@ -1,5 +1,6 @@
 """A node's worker processes, after `_node/runtime.py` and `_worker/worker.py`."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -14,7 +15,7 @@ from .values import Violation, op, reference
 if TYPE_CHECKING:
     from .node import Node
 
-LOAD_S, EXIT_S = 0.005, 0.003
+LOAD_S, STORE_S, EXIT_S = 0.005, 0.004, 0.003
 
 
 @dataclass
@@ -23,6 +24,8 @@ class Worker:
     task: Task | None = None
     loaded: dict[JobId, JobSpec] = field(default_factory=dict)
     killed: bool = False
+    storing: bool = False
+    """It is copying its last result in the background, and says nothing of its next task before that is done."""
 
 
 class Workers:
@@ -52,7 +55,7 @@ class Workers:
             self._node.after(EXIT_S, self._exited, worker)
 
     def unload_ended_jobs(self, worker: Worker) -> None:
-        if not worker.task and worker.loaded.keys() - self._node.jobs.keys():
+        if not (worker.task or worker.storing) and worker.loaded.keys() - self._node.jobs.keys():
             worker.loaded = {job: spec for job, spec in worker.loaded.items() if job in self._node.jobs}
             self._measure(worker)
 
@@ -105,22 +108,37 @@ class Workers:
 
     def _computed(self, worker: Worker, spec: JobSpec, bits: int, seconds: float) -> None:
         node, task = self._node, worker.task
-        if worker.killed:
+        if not self._may_reply(worker, self._computed, spec, bits, seconds):
             return
         self._measure(worker)
         node.decide_soon()
-        on_disk = spec.partial_bytes <= INLINE_BYTES or self._scheduler.place_result(worker.id, spec.partial_bytes)
-        if on_disk is not None:
-            worker.task = None
-            if node.task_done(task, worker.id, bits, seconds):
-                node.memory.set(task.id, 0 if on_disk else spec.partial_bytes)
+        if spec.partial_bytes > INLINE_BYTES:
+            if (on_disk := self._scheduler.place_result(worker.id, spec.partial_bytes)) is None:
+                return
+            node.memory.set(task.id, 0 if on_disk else spec.partial_bytes)
+            worker.storing = self._scheduler.store_in_background(worker.id, node.clock.now)
+        worker.task = None
+        if worker.storing:
+            node.after(STORE_S * node.world.random.random(), self._stored, worker, task, bits, seconds)
+        else:
+            self._stored(worker, task, bits, seconds)
+
+    def _stored(self, worker: Worker, task: Task, bits: int, seconds: float) -> None:
+        worker.storing = False
+        if not worker.killed:
+            self._node.task_done(task, worker.id, bits, seconds)
             self.unload_ended_jobs(worker)
 
     def _raised(self, worker: Worker) -> None:
-        if not worker.killed:
+        if self._may_reply(worker, self._raised):
             worker.task = None
             self._scheduler.task_raised(worker.id, b"the user's exception", self._node.clock.now)
             self._node.decide_soon()
+
+    def _may_reply(self, worker: Worker, reply: Callable, *args) -> bool:
+        if worker.storing:
+            self._node.after(STORE_S / 4, reply, worker, *args)
+        return not (worker.storing or worker.killed)
 
     def _exited(self, worker: Worker) -> None:
         del self.processes[worker.id]

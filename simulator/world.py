@@ -1,6 +1,7 @@
 """Plays a scenario from start to end, and raises `Violation` if a promise is broken."""
 
 from collections import Counter
+from collections.abc import Callable
 from random import Random
 
 from treefold._core.job.coordinator import Coordinator
@@ -49,7 +50,7 @@ class World:
 
     def run_jobs(self) -> None:
         for machine, spec in self._node_specs.items():
-            self.clock.after(spec.joins_at, self._join, machine)
+            self.clock.after(spec.joins_at, self.while_jobs_run, self._join, machine)
         for job, spec in self.specs.items():
             self.drivers[spec.driver].after(spec.starts_at, Run, self.drivers[spec.driver], job)
         self.clock.after(self.scenario.jobs[0].starts_at - 0.002, self.reached, "start")
@@ -85,6 +86,10 @@ class World:
         for job, spec in self.specs.items():
             if self.drivers[spec.driver] is driver:
                 self.ended.setdefault(job, None)
+
+    def while_jobs_run(self, action: Callable, *args) -> None:
+        if not self._all_ended():
+            action(*args)
 
     def trace(self, who: str, verb: str, what: object) -> None:
         if self._tracing:
