@@ -6,6 +6,8 @@ import pprint
 import sys
 import time
 
+from tqdm import tqdm
+
 from .scenario import draw
 from .seeds import try_seed
 from .world import World
@@ -29,7 +31,8 @@ def main() -> int:
         return 0
     began, failures = time.monotonic(), 0
     with multiprocessing.Pool(options.processes) as pool:
-        for failure in pool.imap_unordered(try_seed, range(options.first, options.first + options.seeds), 4):
+        outcomes = pool.imap_unordered(try_seed, range(options.first, options.first + options.seeds), 4)
+        for failure in tqdm(outcomes, total=options.seeds, mininterval=10, delay=10, unit="seed"):
             if failure:
                 failures += 1
                 print(failure, flush=True)
