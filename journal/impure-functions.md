@@ -39,3 +39,8 @@ The checks for flush-to-zero and rounding are two float comparisons, 36 ns, and 
 | pairs of numbers, the user's own `op` | 187 | 1,415 | 583 to 848 |
 
 Small mutable results, such as a list or a four-element array, still cost 1.1 to 1.6 µs each over a plain loop.
+
+## Later: read-only inputs are watched by private memory too
+
+Huge read-only inputs were first looked at only now and then, so a native write near a job's end could be missed. Workers now keep their
+freed heap, which makes their private memory steady after the first spans, so the test "has private memory changed?" is cheap enough for them too.

@@ -26,7 +26,7 @@ class ImpureFunction(JobError):
 
 
 class InputChanged(JobError):
-    """An input was modified while a blocking call was sending it."""
+    """An input was modified while it was being read: by another thread, or by an iterator that reuses it."""
 
 
 class InputTooLarge(JobError):

@@ -9,7 +9,10 @@ from treefold._usercode.serial import NO_INITIAL
 
 
 def packed(fn, op, items, initial=NO_INITIAL, snapshot=False, workers=2, threads=1):
-    return pack(fn, op, items, initial=initial, snapshot=snapshot, threads_per_worker=threads, workers=workers)
+    job = pack(fn, op, items, initial=initial, snapshot=snapshot, threads_per_worker=threads, workers=workers)
+    if snapshot:
+        job.detach()
+    return job
 
 
 class Loaded:
@@ -35,7 +38,7 @@ class Loaded:
             page = memoryview(b"".join(self.job.page(span[0] // size))) if size else None
             encoded = self.runner.fold(*span, page)
         else:
-            encoded = self.runner.merge(*(self.partial(child, most) for child in tree.children(span)))
+            encoded = self.runner.merge(*(self.partial(child, most) for child in tree.children(span)), span)
         out = memoryview(bytearray(encoded.form.nbytes))
         encoded.write_into(out)
         return out

@@ -213,6 +213,8 @@ class Cluster:
         if not packed.count:
             return _finish_here(job, packed.empty_result(), updates)
         admit = _admit(packed, threads, links)
+        if snapshot:
+            packed.detach()
         blocks = cut_into_blocks(packed.buffers)
         deadline = None if timeout is None else tally.called_at + timeout
 

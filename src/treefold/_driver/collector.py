@@ -12,6 +12,10 @@ from .._wire.pool import Pool, Scope, in_background
 from .._wire.protocol import Chunk, PullPiece, PullStripes
 from .._wire.streams import new_buffer, pull_stripes, pull_value
 
+IN_FLIGHT_BYTES = 2 << 20
+"""Dozens of flows left to themselves overflow the queue of the driver's link, and heartbeats are lost with them."""
+UNPACED_FLOWS = 8
+
 
 class Collector:
     def __init__(
@@ -63,15 +67,25 @@ class Collector:
             self._signature, self._have, self._prefix = form.signature, set(), (form.signature, 0)
             self._root = np.zeros(form.dense_bytes, np.uint8).data
         root, lock = self._root, threading.Lock()
-        others = [in_background(self._receive, part, flow, root, lock, scope) for flow in part.inbound[1:]]
-        self._receive(part, part.inbound[0], root, lock, scope)
+        at_once = min(max(IN_FLIGHT_BYTES // part.chunk_bytes, 3), 16)
+        turns = threading.Semaphore(at_once) if len(part.inbound) > max(at_once, UNPACED_FLOWS) else None
+        others = [in_background(self._receive, part, flow, root, lock, turns, scope) for flow in part.inbound[1:]]
+        self._receive(part, part.inbound[0], root, lock, turns, scope)
         for thread in others:
             thread.join()
         if not self._have or len(self._have) < self._chunk_count:
             raise ConnectionError("the round ended with chunks missing")
         return root
 
-    def _receive(self, part: Round, flow: Flow, root: memoryview, lock: threading.Lock, scope: Scope) -> None:
+    def _receive(
+        self,
+        part: Round,
+        flow: Flow,
+        root: memoryview,
+        lock: threading.Lock,
+        turns: threading.Semaphore | None,
+        scope: Scope,
+    ) -> None:
         def read(channel: Channel, chunk: Chunk) -> None:
             if nbytes := channel.body_bytes:
                 again = chunk.number in self._have
@@ -85,6 +99,6 @@ class Collector:
 
         try:
             request = PullStripes(self._job, part.id, flow.span, flow.phases)
-            pull_stripes(self._pool, flow.peer, request, part.patience_s, scope, read)
+            pull_stripes(self._pool, flow.peer, request, part.patience_s, scope, read, turns)
         except OSError:
             self._on_broken(part.id)

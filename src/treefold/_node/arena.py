@@ -17,7 +17,7 @@ from .._libc import punch_hole
 from .._worker.protocol import INLINE_BYTES, Extent
 
 WINDOW_BYTES = 1 << 30  # one mapping serves many segments, because mappings and descriptors are limited
-POOL_S = 10.0
+POOL_S = 30.0
 
 
 @dataclass(frozen=True)
@@ -42,7 +42,8 @@ class Arena:
 
     def __init__(self, number: int, chores: Executor, *, on_disk: bool, pooled: bool = False) -> None:
         self._number, self._chores, self._on_disk, self._pooled = number, chores, on_disk, pooled
-        self.file = tempfile.TemporaryFile() if on_disk else open(os.memfd_create("treefold"), "r+b")  # noqa: SIM115
+        folder = os.environ.get("TMPDIR") or "/var/tmp"  # /tmp is often memory
+        self.file = tempfile.TemporaryFile(dir=folder) if on_disk else open(os.memfd_create("treefold"), "r+b")  # noqa: SIM115
         weakref.finalize(self, self.file.close)
         self._lock = threading.Lock()
         self._window: mmap.mmap | None = None

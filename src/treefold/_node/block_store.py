@@ -21,6 +21,9 @@ class Block:
         """Asked for, by whichever job."""
         self.verified = False
 
+    def tree_of(self, offset: int) -> int:
+        return self.offsets.index(offset) % 2
+
     def chunk(self, offset: int) -> memoryview:
         return self.segment.view[offset : offset + self.offsets.step]
 

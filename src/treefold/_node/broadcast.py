@@ -45,6 +45,8 @@ class Broadcast:
         self._unverified: dict[Block, int] = {}
         self._mismatches: Counter[Block] = Counter()
         self._lacking: tuple[list[Place], list[Place]] = ([], [])  # a heap for each tree
+        self._asked_by_children: tuple[dict[Place, None], dict[Place, None]] = ({}, {})
+        self._fetched_early: set[Place] = set()
         self._sources: list[Peer | None] = [None, None]
         self._pulling: set[tuple[int, Peer]] = set()
         with store.changed:
@@ -86,6 +88,7 @@ class Broadcast:
         self._advance()
 
     def serve(self, channel: Channel, request: PullChunks) -> None:
+        self._hurry(request.chunks)
         deadline = 0.0
         for number, offset in request.chunks:
             with self._store.changed:
@@ -101,12 +104,19 @@ class Broadcast:
                 channel.send(Chunk(waited=waited), body)
                 self._traffic.model_sent += len(body)
 
+    def _hurry(self, places: list[Place]) -> None:
+        """A child that lacks only an edit should not wait for a relay that lacks the whole model."""
+        with self._store.changed:
+            for number, offset in places:
+                if number < len(self.blocks) and offset in self.blocks[number].missing - self.blocks[number].claimed:
+                    self._asked_by_children[self.blocks[number].tree_of(offset)][number, offset] = None
+
     def _has(self, number: int, offset: int) -> bool:
         return number < len(self.blocks) and offset not in self.blocks[number].missing
 
     def _want(self, block: Block) -> None:
         for offset in block.missing:
-            heapq.heappush(self._lacking[block.offsets.index(offset) % 2], (self._unverified[block], offset))
+            heapq.heappush(self._lacking[block.tree_of(offset)], (self._unverified[block], offset))
 
     def _advance(self) -> None:
         if len(self.blocks) == self._block_count and not self._unverified:
@@ -178,14 +188,21 @@ class Broadcast:
         taken_by_others = []
         with self._store.changed:
             while len(batch) < BATCH and self._is_wanted(tree, source):
-                number, offset = place = heapq.heappop(self._lacking[tree])
-                block = self.blocks[number]
-                if offset in block.claimed:
+                hurried = self._asked_by_children[tree]
+                place = next(iter(hurried)) if hurried else heapq.heappop(self._lacking[tree])
+                block, offset = self.blocks[place[0]], place[1]
+                if place in hurried:
+                    del hurried[place]
+                    if offset in block.missing - block.claimed:
+                        block.claimed.add(offset)
+                        batch.append(place)
+                        self._fetched_early.add(place)
+                elif offset in block.claimed:
                     taken_by_others.append(place)
                 elif offset in block.missing:
                     block.claimed.add(offset)
                     batch.append(place)
-                else:
+                elif place not in self._fetched_early:
                     self._traffic.trees[tree].borrowed += block.offsets.step
             for place in taken_by_others:
                 heapq.heappush(self._lacking[tree], place)

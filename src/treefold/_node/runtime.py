@@ -15,6 +15,7 @@ from .._core.node.commands import Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._values.stripes import combine_in_place
 from .._wire.channel import Channel
+from .._wire.pool import in_background
 from .._wire.protocol import Later, PullChunks, PullPiece, PullStripes
 from .._worker.protocol import Compute, Computed, FromWorker, Load, Need, Raised, Store, Unload, Unloaded
 from .arena import Segment
@@ -212,17 +213,27 @@ class Runtime:
         self._decide_soon()
 
     def _place_result(self, process: WorkerProcess, nbytes: int) -> None:
-        on_disk = self.scheduler.place_result(process.id, nbytes)
-        if on_disk is None or process.task is None:
+        on_disk, task = self.scheduler.place_result(process.id, nbytes), process.task
+        if on_disk is None or task is None:
             return
-        try:
-            result = process.client.storage.allocate_value(nbytes, on_disk)
-        except OSError as error:
-            self.scheduler.job_failed(process.task.job, no_disk(error))
-            return
-        assert result.extent
-        process.storing = (process.task, result)
-        process.send(Store(result.extent, self.scheduler.store_in_background(process.id, time.monotonic())))
+
+        def store(result: Segment, *, overlap: bool = False) -> None:
+            assert result.extent
+            process.storing = (task, result)
+            process.send(Store(result.extent, overlap))
+
+        def allocate_on_disk() -> None:
+            try:
+                result = process.client.storage.allocate_value(nbytes, on_disk=True)
+                self._post(lambda: store(result))
+            except OSError as error:
+                self.job_failed(task.job, no_disk(error))
+
+        if on_disk:
+            in_background(allocate_on_disk)  # while the loop waited for a disk, nobody would stop a growing worker
+        else:
+            overlap = self.scheduler.store_in_background(process.id, time.monotonic())
+            store(process.client.storage.allocate_value(nbytes, on_disk=False), overlap=overlap)
 
     def _task_ended(self, process: WorkerProcess, message: Computed | Raised) -> None:
         process.flush_output()

@@ -15,7 +15,7 @@ from .._values.stripes import Stripes
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope, in_background
-from .._wire.protocol import Chunk, Done, Later, PullStripes
+from .._wire.protocol import Chunk, Done, Later, PullStripes, Ready
 from .._wire.streams import KEEPALIVE_S, new_buffer, pull_stripes
 
 LEAD_PERIODS = 2  # how far one outgoing flow may get ahead of another; further, and early levels starve late ones
@@ -69,7 +69,7 @@ class StripedRound:
                 raise BadFrame("chunks were lost that cannot be sent again")
             for number, body in outbox.recent:
                 if number >= request.first:
-                    self._send(channel, number, body)
+                    self._send(channel, number, body, request.paced)
             while outbox.unsent:
                 number = outbox.unsent[0]
                 self._wait(self._moved, lambda: self._is_in_step(number), channel)  # noqa: B023
@@ -78,7 +78,7 @@ class StripedRound:
                 if len(outbox.recent) * self.plan.chunk_bytes > RESEND_BYTES:
                     outbox.forgotten, _ = outbox.recent.popleft()
                 try:
-                    self._send(channel, number, body)
+                    self._send(channel, number, body, request.paced)
                 finally:
                     with self._moved:
                         outbox.unsent.popleft()
@@ -99,7 +99,10 @@ class StripedRound:
             outbox.channel = None
             outbox.lock.release()
 
-    def _send(self, channel: Channel, number: int, body: memoryview | None) -> None:
+    def _send(self, channel: Channel, number: int, body: memoryview | None, paced: bool) -> None:
+        if paced and body:
+            channel.send(Ready())
+            channel.receive()
         self._traffic.partials_sent += len(body) if body else 0
         channel.send(Chunk(self._stripes.bounds[number][0], len(self._stripes.bounds), number), body)
 

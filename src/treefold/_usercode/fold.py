@@ -65,7 +65,7 @@ class Folder:
             boundary = first
         return stack.pop()
 
-    def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int] | None = None) -> None:
+    def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
         """`bounds` are the left operand's start, the right one's start, and its stop."""
         try:
             right = stack[-1]
@@ -78,7 +78,7 @@ class Folder:
                 if type(stack[-1]) not in ATOMS:
                     make_private(stack, -1, self._memo(), _WIDEST_RECHECKED)
         except BaseException as error:
-            note_place(error, _merge_place(*bounds) if bounds else "op on two partial results")
+            note_place(error, _merge_place(*bounds))
             raise
 
     def _merge_finished(self, stack: list[Any], start: int, done: int, width: int) -> None:

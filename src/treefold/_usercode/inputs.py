@@ -29,8 +29,8 @@ _still_in_use: list[Mapping] = []
 class Inputs:
     """Looking for written pages takes 3 to 15 ms a GB, too long to do after every span if the inputs are huge.
 
-    So huge inputs start out as read-only arrays, which only native code can write to, and are looked at now and then.
-    Once they have had to be made writable, they are also looked at whenever the worker's private memory has changed.
+    So huge inputs start out as read-only arrays, which only native code can write to. They are looked at whenever the
+    size of the worker's private memory has changed, and now and then besides.
     """
 
     def __init__(self, extents: list[list[Extent]]) -> None:
@@ -94,7 +94,7 @@ class Inputs:
             return False
         if not self._are_huge or now >= self._next_look:
             return True
-        return not self.read_only and self._private_pages != _private_pages()
+        return self._private_pages != _private_pages()
 
     def _used_by(self, value: Any) -> list[Mapping]:
         try:

@@ -35,7 +35,7 @@ class PackedJob:
         threads_per_worker: int,
         workers: int,
     ) -> None:
-        """`workers` is a hint for the size of pages. With `snapshot`, the caller's later edits are not seen."""
+        """`workers` is a hint for the size of pages. `snapshot`, with `detach`, hides the caller's later edits."""
         check_arguments(fn, op)
         items = as_sequence(items)
         self.count = len(items)
@@ -71,11 +71,7 @@ class PackedJob:
             inline_items=self._pages.inline,
             page_items=self._pages.page_items,
         )
-        if snapshot:
-            self._pages.detach()
-        memories = (block.read() for block in broadcast.blocks)
-
-        self.buffers = [memoryview(pickle.dumps(manifest)), *(map(copy_memory, memories) if snapshot else memories)]
+        self.buffers = [memoryview(pickle.dumps(manifest)), *(block.read() for block in broadcast.blocks)]
         """The broadcast inputs."""
         self.page_items = self._pages.page_items
         """How many items a page holds, or 0 if the items are part of `buffers[0]`."""
@@ -85,6 +81,11 @@ class PackedJob:
         self.environment = f"{threads_per_worker}:{shipment.edits}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
         self.requirements = sources.requirements(reach.modules)
+
+    def detach(self) -> None:
+        """Complete the snapshot by copying large buffers. This waits until the job is known to fit."""
+        self._pages.detach()
+        self.buffers = [*map(copy_memory, self.buffers)]
 
     def page(self, number: int) -> list[memoryview]:
         return self._pages.page(number)

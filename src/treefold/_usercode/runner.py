@@ -7,6 +7,7 @@ import types
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
+from treefold._core.tree import Span, children
 from treefold._errors import JobError
 from treefold._usercode import classes, importer
 from treefold._usercode.failure import add_note, note_place
@@ -46,9 +47,9 @@ class Runner:
         """The value of a span. `page` holds its items, unless the job has no pages."""
         return self._run(lambda job: job.fold(start, stop, page))
 
-    def merge(self, left: memoryview, right: memoryview) -> Encoded:
-        """`op` of two encoded partials, which it may overwrite."""
-        return self._loaded().merge(left, right)
+    def merge(self, left: memoryview, right: memoryview, span: Span) -> Encoded:
+        """`op` of the encoded partials of the span's children, which it may overwrite."""
+        return self._loaded().merge(left, right, span)
 
     def _run(self, action: Callable[["_LoadedJob"], _T]) -> _T:
         if self._inputs.read_only:
@@ -141,11 +142,11 @@ class _LoadedJob:
         self._auditor.audit(value, seconds, repeater, is_first=start == 0)
         return encode(value, self._op_name)
 
-    def merge(self, left: memoryview, right: memoryview) -> Encoded:
+    def merge(self, left: memoryview, right: memoryview, span: Span) -> Encoded:
         self._overlay.apply()
         reset_float_state()
         stack = [decode(left), decode(right)]
-        self._folder.merge_last_two(stack)
+        self._folder.merge_last_two(stack, (span[0], *children(span)[1]))
         if self._folder.op_name is None:
             self._inputs.check(self._roots)
         return encode(stack.pop(), self._op_name)

@@ -97,6 +97,7 @@ class PullStripes(Message):
     span: Span
     phases: int
     first: int = 0
+    paced: bool = False
     """Chunks with lower numbers came before the connection broke."""
 
 
@@ -124,9 +125,13 @@ class Later(Message):
     """The sender is alive, but has nothing to send yet."""
 
 
+class Ready(Message):
+    """In a paced flow: the next chunk is at hand, and follows when the receiver says this too."""
+
+
 class Done(Message):
     pass
 
 
 Request = PullChunks | PullPage | PullPiece | PullStripes | Relay | Register
-Reply = Chunk | Later | Done | Members
+Reply = Chunk | Later | Ready | Done | Members

@@ -2,6 +2,7 @@
 
 import contextlib
 import ssl
+import threading
 from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
@@ -11,7 +12,7 @@ from .._core.messages import Peer
 from .channel import Channel
 from .frames import BadFrame
 from .pool import Pool, Scope
-from .protocol import Chunk, Done, Later, PullPage, PullPiece, PullStripes, Request
+from .protocol import Chunk, Done, Later, PullPage, PullPiece, PullStripes, Ready, Request
 
 CHUNK_BYTES = 512 << 10
 KEEPALIVE_S = 0.25
@@ -32,9 +33,13 @@ def answer_requests(channel: Channel, answer: Callable[[Channel, Request], None]
             answer(channel, request)
 
 
-def _chunks(channel: Channel) -> Iterator[Chunk]:
+def _chunks(channel: Channel, turns: threading.Semaphore | None) -> Iterator[Chunk]:
     """A stream's chunks, whose bodies the caller reads."""
     while not isinstance(reply := channel.receive(), Done):
+        if isinstance(reply, Ready) and turns:
+            with turns:
+                channel.send(Ready())
+                reply = channel.receive()
         if isinstance(reply, Chunk):
             yield reply
         elif not isinstance(reply, Later):
@@ -80,8 +85,9 @@ def pull_stripes(
     patience_s: float,
     scope: Scope,
     read: Callable[[Channel, Chunk], None],
+    turns: threading.Semaphore | None = None,
 ) -> None:
-    """Has `read` take each chunk's body once."""
+    """Has `read` take each chunk's body once. With `turns`, a chunk travels only while this flow holds one."""
     first = 0
 
     def read_and_count(channel: Channel, chunk: Chunk) -> None:
@@ -89,7 +95,10 @@ def pull_stripes(
         read(channel, chunk)
         first = chunk.number + 1
 
-    _pull(pool, source, lambda: msgspec.structs.replace(request, first=first), patience_s, scope, read_and_count)
+    def the_rest() -> PullStripes:
+        return msgspec.structs.replace(request, first=first, paced=turns is not None)
+
+    _pull(pool, source, the_rest, patience_s, scope, read_and_count, turns)
 
 
 def _pull(
@@ -99,6 +108,7 @@ def _pull(
     patience_s: float,
     scope: Scope,
     read: Callable[[Channel, Chunk], None],
+    turns: threading.Semaphore | None = None,
 ) -> None:
     """Resumes after a break for as long as that gets anywhere."""
     fruitless = 0
@@ -106,7 +116,7 @@ def _pull(
         try:
             with pool.channel(source, patience_s, scope) as channel:
                 channel.send(request_the_rest())
-                for chunk in _chunks(channel):
+                for chunk in _chunks(channel, turns):
                     read(channel, chunk)
                     fruitless = 0
             return

@@ -76,8 +76,10 @@ class Worker:
             runner = self._runner(task.job)
             began = time.perf_counter()
             operands = [self._read(operand) for operand in task.operands]
-            page = operands[0] if operands else None
-            result = runner.merge(*operands) if len(operands) == 2 else runner.fold(*task.span, page)
+            if len(operands) == 2:
+                result = runner.merge(operands[0], operands[1], task.span)
+            else:
+                result = runner.fold(*task.span, operands[0] if operands else None)
         except BaseException as error:
             self._reply(Raised(capture(error)))
             return

@@ -48,7 +48,9 @@ class _Window:
     clock: float
     arrived: int
     starved_s: float
-    crawling: bool = False
+    was_fed: bool = False
+    """Whether the source had data to send for most of the window before this one."""
+    crawled_before: bool = False
 
 
 class LinkWatch:
@@ -64,8 +66,8 @@ class LinkWatch:
     def observe(self, node: NodeId, status: Status, sources: tuple[NodeId, NodeId]) -> None:
         least_s = max(WINDOW_S, WINDOW_CHUNKS * self._chunk_bytes / self.usual_rate if self.usual_rate else 0)
         for tree, traffic in enumerate(status.traffic.trees):
-            key, crawling, arrived = (node, tree), False, traffic.received + traffic.borrowed
-            window = self._windows.get(key)
+            key, was_fed, arrived = (node, tree), False, traffic.received + traffic.borrowed
+            window, before = self._windows.get(key), self._crawls(key)
             if window and window.source == sources[tree] and arrived:
                 seconds = status.clock - window.clock
                 # The first window may be short, so that a tree which is soon over still shows what a link can do.
@@ -75,24 +77,29 @@ class LinkWatch:
                 if (seconds >= least_s and not traffic.done) or (is_telling and seconds > 0):
                     self._rates[key] = (arrived - window.arrived) / seconds
                 # Nothing is judged by the time that it took to connect.
-                crawling = window.arrived > 0 and traffic.starved_s - window.starved_s < seconds / 2
+                was_fed = window.arrived > 0 and traffic.starved_s - window.starved_s < seconds / 2
             if traffic.done:
                 self._windows.pop(key, None)
             else:
-                self._windows[key] = _Window(sources[tree], status.clock, arrived, traffic.starved_s, crawling)
+                self._windows[key] = _Window(sources[tree], status.clock, arrived, traffic.starved_s, was_fed, before)
 
     def culprits(self) -> set[NodeId]:
-        """A node that crawls in both trees has a slow link. If it crawls in one, its source there has."""
+        """A node that crawls in both trees has a slow link. If it goes on crawling in one, its source there has.
+
+        A single slow window in a single flow is as likely to be TCP recovering from a lost packet.
+        """
         if self._rates:
             self.usual_rate = sorted(self._rates.values())[len(self._rates) * 3 // 4]
-        crawling = {
-            key: window.source
-            for key, window in self._windows.items()
-            if window.crawling and self._rates[key] < CRAWL_SHARE * self.usual_rate
+        crawling = {key: window for key, window in self._windows.items() if self._crawls(key)}
+        slow = {node for node, tree in crawling if (node, 1 - tree) in crawling}
+        sources = {
+            window.source for (node, _), window in crawling.items() if window.crawled_before and node not in slow
         }
-        return {node if (node, 1 - tree) in crawling else source for (node, tree), source in crawling.items()} - {
-            DRIVER
-        }
+        return (slow | sources) - {DRIVER}
+
+    def _crawls(self, key: tuple[NodeId, int]) -> bool:
+        window = self._windows.get(key)
+        return window is not None and window.was_fed and self._rates[key] < CRAWL_SHARE * self.usual_rate
 
     def forget(self, node: NodeId) -> None:
         for tree in TREES:

@@ -47,6 +47,9 @@ class Crew:
     def idle(self) -> Iterator[Worker]:
         return (worker for worker in self.workers.values() if not worker.task and not worker.ending)
 
+    def dispensable(self) -> Iterator[Worker]:
+        return (worker for worker in self.idle() if not worker.storing)
+
     def warm_for(self, tenant: Tenant) -> Worker | None:
         suitable = (w for w in self.idle() if w.driver == tenant.driver and w.environment == tenant.admit.environment)
         return max(suitable, key=lambda worker: worker.since, default=None)
@@ -54,7 +57,7 @@ class Crew:
     def assign(self, tenant: Tenant, task: Task, now: float) -> Worker:
         worker = self.warm_for(tenant)
         if worker is None:
-            for surplus in sorted(self.idle(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
+            for surplus in sorted(self.dispensable(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
                 self.end(surplus)
             worker = Worker(next(self._ids), tenant.driver, tenant.admit.environment, now)
         worker.task, worker.tenant, worker.since, worker.bytes_before_task = task, tenant, now, worker.private_bytes

@@ -65,7 +65,7 @@ class Room:
         self._ledger.evict(nbytes, keep)
         short = self._ledger.used_bytes - target
         leaving = self._leaving_bytes()
-        for worker in sorted(self._crew.idle(), key=lambda worker: worker.since):
+        for worker in sorted(self._crew.dispensable(), key=lambda worker: worker.since):
             if leaving < short and worker is not warm:
                 self._crew.end(worker)
                 leaving += worker.private_bytes

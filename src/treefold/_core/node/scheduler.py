@@ -76,7 +76,9 @@ class Scheduler:
     def place_fetched(self, job: JobId, value: ValueId, nbytes: int) -> bool | None:
         """A page or a piece is about to come. Says whether it goes on disk, or None if it is no longer wanted."""
         tenant = self._admitted(job)
-        return self._place(value, nbytes) if tenant and tenant.folding.expects(value) else None
+        if tenant is None or not tenant.folding.expects(value):
+            return None
+        return self._place(value, nbytes, keep_free=tenant.working_bytes)  # it cannot be spilled while it arrives
 
     def fetched(self, job: JobId, value: ValueId, nbytes: int) -> bool:
         """A page or a piece has come. False if it is no longer wanted."""
@@ -133,9 +135,9 @@ class Scheduler:
         self.crew.rest(worker, now)
         return True
 
-    def _place(self, value: ValueId, nbytes: int) -> bool:
+    def _place(self, value: ValueId, nbytes: int, keep_free: int = 0) -> bool:
         growth = nbytes - self.ledger.in_memory(value)
-        short = growth - self.room.free_bytes() if growth > 0 else 0
+        short = growth + keep_free - self.room.free_bytes() if growth > 0 else 0
         on_disk = short > 0 and not self.room.reclaim(short)
         self.ledger.resize(value, nbytes, on_disk)
         return on_disk
