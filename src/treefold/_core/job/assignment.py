@@ -10,7 +10,7 @@ from .. import ranges
 from ..messages import Admit, NodeId
 from ..node.folding import MOST_PAGE_FETCHES
 from ..ranges import Ranges
-from ..tree import Span
+from ..tree import Span, length
 from .layout import Load, Move, one_span_each, spread, steal
 from .member import Member
 
@@ -18,7 +18,7 @@ OVERDUE_TIMES = 4  # the longest task that has finished
 LEAST_OVERDUE_S = 2.0
 BLIND_OVERDUE_S = 10.0  # while no task has finished
 ROBBED_S = 1.0  # or nodes that look idle but can start nothing would pass one item round and round
-LOOK_S_PER_NODE = 300e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
+LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
 
 
 class Assignment:
@@ -51,7 +51,10 @@ class Assignment:
         if self._has_spares:
             finished = ranges.union(*(member.pieces for member in live))
             for member in live:
-                if needless := ranges.intersect(member.outstanding(LEAST_OVERDUE_S), finished):
+                needless = ranges.intersect(member.outstanding(LEAST_OVERDUE_S), finished)
+                if needless and not self._rebalance:
+                    needless = ranges.subtract(needless, self._merely_long(member, live))
+                if needless:
                     its_own = ranges.subtract(needless, ranges.union(member.spares))
                     self.take(member, needless)
                     if any(ranges.contains(its_own, span) for span, _ in member.running):
@@ -119,6 +122,12 @@ class Assignment:
             victim.steals_from = now + ROBBED_S
             self.take(victim, [move.span])
             self._give(thief, move.span)
+
+    def _merely_long(self, member: Member, live: list[Member]) -> Ranges:
+        """Its tasks that a copy may have beaten only by sharing their items among several workers."""
+        item_s = max(other.status.work.longest_item_s for other in live if other.status)
+        workers = sum(other.slots for other in live)
+        return ranges.union(span for span, age_s in member.running if age_s < min(length(span), workers) * item_s)
 
     def _relieve_the_beaten(self, member: Member, live: list[Member], now: float) -> None:
         """A copy that began later has finished first, so it is the node that is slow and not the item."""
