@@ -318,17 +318,17 @@ class Coordinator:
         """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
         relieved = {node for node in self._shunned if self.members[node].longest_running_s < BLIND_OVERDUE_S}
         self._shunned -= relieved
+        overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * max(member.longest_task_s for member in live))
         stuck = {
             member.id
             for member in live
-            if member.longest_running_s >= self._merge_patience_s
-            and member.longest_running_s >= OVERDUE_TIMES * member.longest_task_s
+            if member.longest_running_s >= overdue_s
             and member.round
             and not member.pieces.keys() >= set(member.round.merges)
         }
         if stuck - self._shunned:
             self._shunned |= stuck
-            self._merge_patience_s *= 2  # so that an op that is merely slow is seldom moved
+            self._merge_patience_s = min(2 * self._merge_patience_s, MOST_PATIENCE_S)  # the op may be merely slow
             return True
         return bool(relieved)
 
