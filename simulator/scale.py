@@ -57,6 +57,7 @@ def driver_cost(scenario: Scenario, meter: Callable[[], float] = time.process_ti
 def balance(scenario: Scenario) -> tuple[float, Counter[NodeId]]:
     """The share of cores that were busy from the first node's start to the round's, and each node's pieces."""
     world = World(scenario)
+    world.drivers[0].link_rate = scenario.link_rate  # which the broadcast of a large model would have measured
     world.run_jobs()
     run: Run = world.ended["job0"]
     coordinator, cores = run.coordinator, sum(node.workers for node in scenario.nodes)
