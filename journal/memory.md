@@ -1,0 +1,55 @@
+# Keeping a node within its memory
+
+A node knows exactly what it has put in shared memory. It cannot know what `fn` will allocate, so it polls its workers.
+A cgroup for each worker would be exact, but needs a delegation that Slurm jobs and containers often lack. `RLIMIT_DATA`
+counts address space, so it would refuse a large `np.zeros` that is never touched. Neither was tried.
+
+## Measuring from outside
+
+The ledger always said that the node was within its limit. The kernel did not:
+
+| Case | Limit | Measured | Cause |
+|---|---|---|---|
+| `fn` runs a program that takes 500 MB | 1,000 MB | 2,093 MB | Workers' children were not counted. |
+| 32 workers begin 100 MB items together | 2,000 MB | 2,176 MB | They grew between two measurements. |
+| A 600 MB partial on 4 workers | 1,000 MB | 1,023 MB | The same. |
+| 32 workers that do nothing | 400 MB | 219 MB, with 3 MB in the ledger | Pages that a fork has copied look like those it shares. |
+
+So a worker now counts with its children, its page tables and a flat 8 MB, and tasks are stopped by where their growth is
+heading. PSS would be exact for forks, but reading it walks the page tables, which the node's event loop cannot wait for.
+
+The first gauge made that mistake itself: it read PSS from 34 processes in turn, so one sample mixed different moments. It
+showed 8.09 GB on an 8 GB node, and we suspected the gauge. A faster one showed 9.09 GB.
+
+That overshoot had two causes, found by timing the node's loop. Reserving disk space for a result blocked the loop for
+35 to 185 ms, just when memory was short. And a killed worker that had mapped a 2 GB model took 60 to 330 ms to go, while
+the node counted its memory as free and let the others grow. With disk reserved on a thread, six runs peaked at 7.43 to
+8.06 GB. With growing workers also stopped while others are dying, eight runs peaked at 6.74 to 7.59 GB.
+
+The victim used to be the largest worker, which may belong to a well-behaved job. It is now the one furthest beyond the
+estimate that it was started with.
+
+## What keeping freed memory costs
+
+Workers tell malloc to keep freed blocks. With 8 workers, a 400 MB model and 100 MB partials, two runs each:
+
+| Job | Peak, keeping | Peak, not keeping | The bound |
+|---|---|---|---|
+| `operator.add` | 2,523 to 2,623 MB | 1,958 to 2,288 MB | 3,500 MB |
+| A user's `op` | 2,932 to 3,132 MB | 2,712 to 2,784 MB | 3,500 MB |
+| `fn` with temporaries | 3,019 to 3,120 MB | 2,463 to 2,516 MB | 3,400 MB |
+
+It costs up to about one partial a worker. It cannot break `--memory`, because kept memory is measured like any other. But
+it did break the bound of three partials a worker, once every sixteenth item was slow: finished partials piled up behind
+the slow ones, workers went idle, and each idle worker's kept partial was in nobody's count. With a user's `op` the peak was
+3,859 MB against 3,558. Counting one partial for every worker, and checking the count before merges too, gave 3,357 MB.
+An `op` that writes to its operand went from 4,019 to 3,612 MB, still over, by its copy-on-write copies. Reserving for those
+too gave 3,606 MB and took 10% longer, so we did not.
+
+## Other finds
+
+- The first "user's op" in the tests was `left += right; return left`. treefold recognised it as elementwise, so those runs
+  measured the wrong path. The workload now asserts which reduction ran.
+- One sealed message with invalid UTF-8 stopped a whole node: msgspec raises `UnicodeDecodeError` for it, not `DecodeError`.
+- After 1,000 jobs a node had 69 descriptors, against 33 after 10. A reference cycle kept departed drivers' files open
+  until a full collection. Running a node with the collector off showed it to be the only kind of cycle.
