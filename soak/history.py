@@ -10,6 +10,8 @@ from itertools import pairwise
 from soak.jobs import Spec
 from soak.record import Event
 
+WAITED_FOR_MEMORY = "it waited for memory"
+HARMLESS_NOTES = ("", WAITED_FOR_MEMORY, "its link was slow")  # load alone can cause these
 STALL_S = 1.5
 AFTERMATH_S = 5.0  # connections are made again, and suspicion ends, some time after a fault does
 
@@ -54,7 +56,10 @@ class Call:
         """Whether the report shows a fault in mid-job. A node that was silent from the start doesn't count."""
         return any(
             (node["worker_crashes"] and self.spec["trouble"] != "crashes")
-            or (node["note"] and any(activity["kind"] != "silent" for activity in node["timeline"]))
+            or (
+                node["note"] not in HARMLESS_NOTES
+                and any(activity["kind"] != "silent" for activity in node["timeline"])
+            )
             for node in self.nodes
         )
 

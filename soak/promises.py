@@ -7,7 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 
 from soak import reference
-from soak.history import Call, History
+from soak.history import WAITED_FOR_MEMORY, Call, History
 from soak.jobs import MIB
 
 Findings = Iterator[str]
@@ -164,7 +164,8 @@ def only_changes_travel(history: History) -> Findings:
 
 def one_partial(history: History) -> Findings:
     for call in history.succeeded:
-        if not call.spec["rebalance"] and history.was_healthy(call):
+        waited = any(node["note"] == WAITED_FOR_MEMORY for node in call.nodes)  # so others took its items
+        if not call.spec["rebalance"] and not waited and history.was_healthy(call):
             for node in call.nodes:
                 yield _unless(node["partials"] <= 1, call, f"{node['address']} gave {node['partials']} partials")
                 if call.spec["kind"] in ("striped", "maximum", "whole", "in place"):
