@@ -48,21 +48,23 @@ def driver_cost(scenario: Scenario, meter: Callable[[], float] = time.process_ti
             totals["messages"] += sum(isinstance(command, Send) for command in commands)
             return commands
 
-    world = World(scenario, coordinator_type=Metered)
-    world.run_jobs()
+    world = _run(World(scenario, coordinator_type=Metered))
     totals["job_s"] = world.clock.now
     return totals
 
 
 def balance(scenario: Scenario) -> tuple[float, Counter[NodeId]]:
     """The share of cores that were busy from the first node's start to the round's, and each node's pieces."""
-    world = World(scenario)
-    world.drivers[0].link_rate = scenario.link_rate  # which the broadcast of a large model would have measured
-    world.run_jobs()
-    run: Run = world.ended["job0"]
+    run: Run = _run(World(scenario)).ended["job0"]
     coordinator, cores = run.coordinator, sum(node.workers for node in scenario.nodes)
     map_s = coordinator.reducing_since - min(member.ready_at for member in coordinator.members.values())
     return run.spec.elapsed_s[-1] / cores / map_s, Counter(coordinator.holders.values())
+
+
+def _run(world: World) -> World:
+    world.drivers[0].link_rate = world.scenario.link_rate  # which the broadcast of a large model would have measured
+    world.run_jobs()
+    return world
 
 
 def main() -> None:

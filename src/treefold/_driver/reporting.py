@@ -88,6 +88,7 @@ def _node_report(coordinator: Coordinator, member: Member, tally: Tally, process
         "it went silent": member.suspected,
         "its link was slow": member.role == "slow",
         "it was silent for a while": any(doing == "silent" for _, doing in member.timeline),
+        "it waited for memory": member.waited,
         "it could not reach some other nodes": any(coordinator.members[node].live for node in member.cut_from),
     }
     return NodeReport(

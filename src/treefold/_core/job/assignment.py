@@ -44,7 +44,7 @@ class Assignment:
             return
         kept = ranges.union(*(member.wanted for member in live), *(member.pieces for member in live))
         if orphans := ranges.subtract([(0, self._count)], kept):
-            self._give_spares(orphans, [member for member in live if member.role != "slow"] or live, now)
+            self._give_spares(orphans, self._worth_using(live, orphans) or live, now)
 
     def drop_finished_elsewhere(self, live: list[Member], now: float) -> None:
         """Where two nodes have the same items, the first to finish counts."""
@@ -102,7 +102,10 @@ class Assignment:
         if self._rebalance and any(member.unstarted for member in live):
             elapsed_s = now - min(member.ready_at or now for member in idle)
             transfer_s = max(member.status.work.partial_bytes for member in ready if member.status) / link_rate
-            for move in steal(self._count, self._loads(live, now), elapsed_s, transfer_s):
+            loads, useful = self._loads(live, now), {member.id for member in self._worth_using(live, [])}
+            for load in loads:
+                load.can_take &= load.node in useful
+            for move in steal(self._count, loads, elapsed_s, transfer_s):
                 if move.victim in supplied or self._members[move.victim].state != "ready":
                     self._move(move, now)
         for member in supplied.values():
@@ -122,6 +125,15 @@ class Assignment:
             victim.steals_from = now + ROBBED_S
             self.take(victim, [move.span])
             self._give(thief, move.span)
+
+    def _worth_using(self, live: list[Member], orphans: Ranges) -> list[Member]:
+        """A node with a slow link has to save the others more time than it takes to send a partial."""
+        if all(member.role != "slow" for member in live):
+            return live
+        partial_bytes = max(member.status.work.partial_bytes if member.status else 0 for member in live)
+        items = ranges.size(orphans) + sum(ranges.size(member.unstarted) for member in live)
+        saved_s = items * _usual_item_s(live) / sum(member.slots for member in live) ** 2  # by each further worker
+        return [m for m in live if m.role != "slow" or 0 < partial_bytes < saved_s * m.slots * m.crawl_rate]
 
     def _merely_long(self, member: Member, live: list[Member]) -> Ranges:
         """Its tasks that a copy may have beaten only by sharing their items among several workers."""
@@ -167,6 +179,10 @@ class Assignment:
         self._touched.add(member.id)
 
     def _loads(self, members: list[Member], now: float) -> list[Load]:
-        known = [member.status.item_s for member in members if member.status and member.status.item_s]
-        usual_item_s = median(known) if known else 1e-3
+        usual_item_s = _usual_item_s(members)
         return [member.load(self._count, self._model_bytes, usual_item_s, now) for member in members]
+
+
+def _usual_item_s(members: list[Member]) -> float:
+    known = [member.status.item_s for member in members if member.status and member.status.item_s]
+    return median(known) if known else 1e-3

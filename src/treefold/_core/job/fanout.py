@@ -97,6 +97,11 @@ class LinkWatch:
         }
         return (slow | sources) - {DRIVER}
 
+    def crawl_rate(self, culprit: NodeId) -> float:
+        """Bytes a second on its whole link, going by the slowest flow into or out of it."""
+        flows = [key for key, window in self._windows.items() if culprit in (key[0], window.source)]
+        return 2 * min(self._rates[key] for key in flows if self._crawls(key))
+
     def _crawls(self, key: tuple[NodeId, int]) -> bool:
         window = self._windows.get(key)
         return window is not None and window.was_fed and self._rates[key] < CRAWL_SHARE * self.usual_rate

@@ -1,22 +1,16 @@
 """What the driver believes about one node's part in one job."""
 
 from dataclasses import dataclass, field
-from functools import lru_cache
 from typing import Literal
 
 from .. import ranges
 from ..form import Form
 from ..messages import NodeId, Peer, Round, Status
 from ..ranges import Ranges
-from ..tree import Span, cover, length
-from .layout import Load
+from ..tree import Span, length
+from .layout import Load, count_spans
 
 Doing = Literal["broadcast", "map", "redo", "reduce", "silent"] | None
-
-
-@lru_cache(1 << 14)
-def _count_spans(items: Span, count: int) -> int:
-    return sum(1 for _ in cover(*items, count))
 
 
 @dataclass
@@ -31,6 +25,10 @@ class Member:
     gone: bool = False
     sits_out: str = ""
     role: Literal["relay", "late", "slow"] = "relay"
+    crawl_rate: float = 0.0
+    """Bytes a second, if its role is "slow"."""
+    waited: bool = False
+    """For memory that other jobs were using."""
     status: Status | None = None
     pieces: dict[Span, Form] = field(default_factory=dict)
     broken_serial: int = 0
@@ -91,6 +89,7 @@ class Member:
             self.progress_clock, self.steals_from = status.clock, 0.0
         elif not self.unfinished:
             self.progress_clock = status.clock
+        self.waited |= status.state == "waiting"
         if status.serial == self.serial:
             self.unstarted = status.unstarted
         if status.state == "ready" and self.ready_at is None:
@@ -138,8 +137,8 @@ class Member:
             free_in_s = left_s / self.slots if len(status.running) >= self.slots or self.unstarted else 0
         else:
             free_in_s = status.quiet_s
-        pieces = sum(_count_spans(items, count) for items in self.wanted)
-        can_take = ready and self.role != "slow" and now >= self.steals_from
+        pieces = sum(count_spans(items, count) for items in self.wanted)
+        can_take = ready and now >= self.steals_from
         return Load(self.id, self.slots, self.unstarted, item_s, free_in_s, pieces, can_take, self.wanted)
 
     def note_activity(self, now: float) -> None:

@@ -39,7 +39,7 @@ class Relays:
         for node in sorted(self._watch.culprits()):
             member = self._members[node]
             if member.role != "slow" and sum(other.role == "slow" for other in live) < max(len(live) // 4, 1):
-                member.role, self.outdated = "slow", True
+                member.role, member.crawl_rate, self.outdated = "slow", self._watch.crawl_rate(node), True
 
     def _route(self, live: list[Member]) -> None:
         relays, late, slow = ([m.id for m in live if m.role == role] for role in ("relay", "late", "slow"))
