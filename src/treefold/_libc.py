@@ -9,7 +9,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
 _PUNCH_HOLE_KEEP_SIZE = 3
 _MADV_POPULATE_WRITE = 23
-_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
+_M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 
 
 def die_with_parent() -> None:
@@ -30,6 +30,11 @@ def keep_freed_memory() -> None:
     """Have malloc reuse large blocks. Otherwise the kernel clears fresh pages for every array that `fn` makes."""
     _libc.mallopt(_M_MMAP_MAX, 0)
     _libc.mallopt(_M_TRIM_THRESHOLD, 2**31 - 1)
+
+
+def share_one_heap() -> None:
+    """Otherwise malloc keeps a heap, and what was freed in it, for each of dozens of threads."""
+    _libc.mallopt(_M_ARENA_MAX, 1)
 
 
 def return_freed_memory() -> None:

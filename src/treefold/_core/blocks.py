@@ -23,4 +23,4 @@ def all_block_sizes(buffer_sizes: Iterable[int]) -> list[int]:
 
 def chunk_offsets(block_bytes: int) -> range:
     """Chunk k travels down tree k % 2. That depends on the block alone, so jobs can share a fetch."""
-    return range(0, block_bytes, min(max(ceil_power_of_two(block_bytes) // 16, 32 << 10), 1 << 20))
+    return range(0, block_bytes, min(max(ceil_power_of_two(block_bytes) // 8, 32 << 10), 1 << 20))

@@ -13,6 +13,7 @@ from .._core.messages import DriverId, Failure, JobId, NodeId, ToNode
 from .._core.node import commands as do
 from .._core.node.commands import Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
+from .._libc import return_freed_memory, share_one_heap
 from .._values.stripes import combine_in_place
 from .._wire.channel import Channel
 from .._wire.pool import in_background
@@ -26,10 +27,12 @@ from .job_transfers import JobTransfers, no_disk
 from .processes import Nursery, WorkerProcess
 
 SOONEST_TICK_S, BUSY_TICK_S, IDLE_TICK_S = 0.005, 0.05, 0.5
+TRIM_S = 5.0
 
 
 class Runtime:
     def __init__(self, workers: int, memory: int) -> None:
+        share_one_heap()
         self.scheduler = Scheduler(workers, memory)
         self.clients: dict[DriverId, Client] = {}
         self.chores = ThreadPoolExecutor(4, "treefold-chore")
@@ -43,6 +46,7 @@ class Runtime:
         self._values: dict[ValueId, Segment] = {}
         self._forms: dict[ValueId, Form] = {}
         self._due = False
+        self._trim_at = 0.0
         self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)
 
     def close(self) -> None:
@@ -136,6 +140,9 @@ class Runtime:
         self._decide()
         for client in self.clients.values():
             client.pool.sweep()
+        if self._loop.time() >= self._trim_at:
+            self._trim_at = self._loop.time() + TRIM_S
+            self.chores.submit(return_freed_memory)
 
     def _carry_out(self, command: do.Command) -> None:
         match command:

@@ -2,6 +2,7 @@
 
 import heapq
 from dataclasses import dataclass, field
+from functools import lru_cache
 
 from .. import ranges
 from ..messages import NodeId
@@ -12,6 +13,11 @@ LATE_SHARE = 0.05  # how far past the balanced finish a node may run before it l
 LEAST_GAIN_S = 0.05  # below this, estimates are noise
 CROWDING = 0.25  # of a transfer, for each piece beyond a node's first
 ROUND_UP = 1.4  # floor_power_of_two(x * ROUND_UP) is the power of two nearest to x
+
+
+@lru_cache(1 << 14)
+def count_spans(items: Span, count: int) -> int:
+    return sum(1 for _ in cover(*items, count))
 
 
 @dataclass
@@ -34,7 +40,7 @@ class Load:
 
     def pieces_without(self, span: Span, count: int) -> int:
         """Seven eighths of a span are three pieces."""
-        return sum(1 for items in ranges.subtract(self.wanted, [span]) for _ in cover(*items, count))
+        return sum(count_spans(items, count) for items in ranges.subtract(self.wanted, [span]))
 
     @property
     def eta_s(self) -> float:
@@ -121,6 +127,7 @@ def steal(count: int, loads: list[Load], elapsed_s: float, transfer_s: float) ->
     return moves
 
 
+@lru_cache(1 << 14)
 def _tail(items: Span, count: int, most: int) -> Span:
     """The longest span of at most `most` items with which a range ends."""
     *_, span = cover(*items, count)

@@ -9,13 +9,14 @@ from ..messages import Admit, Orders, Round, Work
 from ..ranges import Ranges
 from ..tree import Span, children, first_span, floor_power_of_two, length, parent
 from .commands import Command, FetchPage, FetchPiece, Publish, SetRound, Task, ValueId
-from .ledger import Ledger
+from .ledger import Ledger, least_bytes
 
 TASK_S = 0.05  # long enough to hide the cost of a task, short enough to share cores and move work
 PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
 STRIKES = 3
+PARTIALS_IN_STEP = {"map": 1, "add": 2, "merge": 3}  # operands and result, in shared memory
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,7 @@ class Folding:
     def __init__(self, admit: Admit, slots: int, usable: int, ledger: Ledger, commands: list[Command]) -> None:
         self._admit, self._count, self._slots = admit, admit.count, slots
         self._ledger, self._commands = ledger, commands
-        self._spare_bytes = max(usable - sum(admit.buffer_sizes), 0) // 4
+        self._spare_bytes = max(usable - least_bytes(admit), 0) // 4
         self.work = Work()
         self.item_s = 0.0
         self.unstarted: Ranges = []
@@ -113,10 +114,13 @@ class Folding:
 
     def next_merge(self) -> Step | None:
         merge = self._merges[-1] if self._merges else self._next_round_merge()
+        merging = any(step.kind == "merge" for step in self.running.values())
+        if merge and merge.kind == "merge" and merging and self._partials() + 2 > self._most_partials():
+            return None
         return merge if merge and (merge.kind == "add" or self._may_start(merge.span)) else None
 
     def next_map(self) -> Step | None:
-        if not self.unstarted or (self.running and self._partials() + 2 > self._most_partials()):
+        if not self.unstarted or (self.running and self._partials() + 3 > self._most_partials()):
             return None
         span = first_span(*self.unstarted[0], self._count, self._span_limit())
         while length(span) > 1 and any(span[0] <= start and stop <= span[1] for start, stop in self._strikes):
@@ -176,11 +180,12 @@ class Folding:
         return task.kind == "map" and not ranges.intersect([task.span], self._wanted)
 
     def resting_values(self) -> list[ValueId]:
-        """The partials that no task is using."""
+        """The partials and pages that no task is using."""
         waiting = [operand for step in self._merges for operand in step.operands]
         in_use = {operand for step in self.running.values() for operand in step.operands}
         everything = (*self.pieces.values(), *self._lonely.values(), *self._fetched.values(), *waiting)
-        return [partial.value for partial in everything if partial not in in_use]
+        pages = [] if self.running else [value for value in self._pages.values() if value not in self._fetching]
+        return [partial.value for partial in everything if partial not in in_use] + pages
 
     # Internals
 
@@ -261,9 +266,9 @@ class Folding:
         return floor_power_of_two(min(limits))
 
     def _partials(self) -> int:
-        """How many are alive. A map holds one in its worker and one in shared memory."""
-        steps = (*self.running.values(), *self._merges)
-        return len(self._lonely) + sum(4 if step.kind == "merge" else 2 for step in steps)
+        """How many take up memory. Each worker keeps room for one, even while it is idle."""
+        running = sum(PARTIALS_IN_STEP[step.kind] for step in self.running.values())
+        return self._slots + len(self._lonely) + 2 * len(self._merges) + running
 
     def _most_partials(self) -> int:
         if_small = min(self._spare_bytes, PRIVATE_PARTIAL_BYTES) // max(self._mapped_bytes, 1)
