@@ -25,6 +25,18 @@ def test_the_peak_is_the_model_and_three_partials_a_worker(op):
 
 
 @either_op
+def test_partials_that_wait_for_stragglers_do_not_raise_the_peak(op):
+    def fn(item):
+        time.sleep(3 if item % 16 == 5 else 0.01)
+        return model[: 100 * MB // 8] * item
+
+    model = distinct_model(500 * MB)
+    with WatchedNode(workers=8, memory=20_000 * MB) as node, node.watching():
+        assert node.cluster.map_reduce(fn, op, range(96))[1] == sum(range(96))
+    assert node.peak_bytes <= promised_peak(500 * MB, 100 * MB, 8, 96)
+
+
+@either_op
 @pytest.mark.parametrize("memory", [1000 * MB, 500 * MB])
 def test_with_less_memory_a_node_runs_fewer_items_at_once(op, memory):
     with WatchedNode(workers=16, memory=memory) as node, node.watching():
