@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import queue
-import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import InvalidStateError
@@ -66,7 +65,6 @@ class Run:
         self._flush_output, self._on_closed = flush_output, on_closed
         self._loop = asyncio.get_running_loop()
         self._scope = Scope()
-        self._chunks_sent, self._chunk_sent = [0, 0], threading.Condition()
         self._collector = Collector(self.id, pool, self._finish, self._collection_broke)
         self._processors: dict[NodeId, str] = {}
         self._timer = self._loop.call_later(0, self._decide)
@@ -152,7 +150,6 @@ class Run:
                 for number, offset in request.chunks:
                     body = blocks[number][offset : offset + chunk_offsets(len(blocks[number])).step]
                     self.tally.model_sent += len(body)
-                    self._keep_trees_in_step(offset // chunk_offsets(len(blocks[number])).step % 2)
                     channel.send(Chunk(), body)
             elif packed:
                 try:
@@ -178,14 +175,6 @@ class Run:
                 job.set_exception(error)
             else:
                 job.set_result(result)
-
-    def _keep_trees_in_step(self, tree: int) -> None:
-        """A tree that is far behind has a slow root, and is not waited for."""
-        sent = self._chunks_sent
-        with self._chunk_sent:
-            sent[tree] += 1
-            self._chunk_sent.notify()
-            self._chunk_sent.wait_for(lambda: not 2 < sent[tree] - sent[1 - tree] < 40, 0.004)
 
     def _count_items(self, nbytes: int) -> None:
         self.tally.items_sent += nbytes
