@@ -56,9 +56,12 @@ that three good ones could finish. Such a node now sits the job out, and the job
 
 In 2 runs of 60, a node that joined during the broadcast sat idle beside four that had a minute of work each. It fetched
 from relays whose links were already full, so it was taken to have a slow link, and such nodes were given no items. The
-ban was wrong even for a link that really is slow: it costs only the time to send one partial, here 8 kB.
+ban was wrong even for a link that really is slow: it costs only the time to send one partial, here 8 kB. The ban is gone.
 
 ## What is slow but not wrong
+
+When three of nine relays were cut off in turn, every live node received 1.01 models, but the driver sent 1.02 to 1.52
+(median 1.29, 16 runs). Probably a node that starved during the wait then fetches from the driver what others have.
 
 With one of four nodes always paused, in turns of 2 s, a striped round of two seconds took 40 s and 80 s in two runs.
 Once every node's allowance has doubled past 2 s, none is suspected, and a striped round needs all its nodes at once.
