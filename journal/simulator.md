@@ -1,0 +1,81 @@
+# The simulator
+
+Faults that matter come in combinations, and a run on real processes takes seconds and cannot be repeated. So
+`simulator/` runs the real `Coordinator` and `Scheduler` on virtual time, with every message encoded and decoded as on
+the wire.
+
+    python -m simulator --seeds 1000 --processes 8
+    python -m simulator --seed 7 --trace
+    python -m simulator.scale driver
+    python -m simulator.scale balance --items 1250000 --costs clustered
+
+A seed draws 1 to 1,000 nodes (nine times in ten, fewer than ten), up to five jobs and up to 14 faults. At a drawn time the
+faults stop, and only the drivers and the first node are mended. Each job must then end with the reference's bits, or
+with an error that the scenario justifies. No node may receive more than one model or allocate more than its memory, and
+none may keep anything but cached blocks.
+
+## Choices
+
+- **The I/O is rewritten, not run.** The real shells are threads on blocking sockets, which no seed can schedule. Each
+  has a small twin, a generator for each thread. The price is that a twin can drift, and that bugs in the shells are left to
+  the tests on real processes. The twins move a block's chunks in one tree as one, move a striped flow in three batches, and
+  never resume a flow or borrow chunks. A worker grows in one step, and one that has been told to end counts as gone.
+- **Memory is counted apart from the ledger.** The commonest bug below was invisible in the ledger.
+- **Striped rounds are evaluated from the plans alone**, one value for each phase, with an `op` that is neither
+  commutative nor associative.
+- **Planted bugs test the checks.** `tests/core/test_simulator.py` plants a double count, a dropped span, a resend, a
+  forgotten node, overspent memory and a leak. Each is caught within the first 400 seeds.
+
+## Bugs found
+
+No seed gave wrong bits or a resend.
+
+| What happened | How often | Fix |
+|---|---|---|
+| Pieces arriving in a whole round all saw the same free memory, and overfilled the node | 34 of 4,000 seeds | The scheduler places each one when its size is known |
+| A hung item that had been done elsewhere kept its memory, and the node's merges waited for ever | 2 of 4,000 | The node ends it; the driver races blocked merges |
+| Each spare of a hung item went to a node that could not start it, and was stolen back by the node that hung | 1 of 4,000 | Spares go to unhindered nodes; no steal by a node that has the item |
+| A spare of an item that the first node had finished split that node's piece, also with `rebalance=False` | 1 of 4,000 | Only items that are running or unstarted are taken away |
+| A spill listed the released values of a job that had failed there, and `KeyError` stopped the node | 1 of 400 | Only admitted jobs spill |
+| One item was passed between nodes that were short of memory, over 100 orders in 4 s | seen in that trace | A victim steals nothing for a second, or until it finishes a task |
+| Nodes waiting for 100 MB items looked late, and their items were sent again: 260 s for a floor of 84 s | 1 of 4,000 | Items on their way stay where they are: 86 s |
+| Arriving pieces left no room for the merge that needed them, and a large enough node sat out | once | They go to disk unless one step still fits |
+| A worker that was storing its result was ended as idle, so the item ran again for ever | 9 of about 4,000 | Such a worker is not dispensable |
+| Prefetched items left no room for the worker in a job that just fitted | 1 of about 50,000 | The prefetch allows for the worker, and can be spilled |
+| With `rebalance=False`, a copy of two long items won by running them side by side, and split the piece | 1 of about 50,000 | The first node gets the time that they take in turn |
+| The wait for a stuck merge doubled with each stuck node | 2 of about 50,000 | It stops at 30 s |
+
+A merge that hangs in a whole round is moved to the other operand's node, or to a stand-in. Redoing the stuck node's
+items would have needed no change to the plan, but a merely slow `op` would then cost a node's whole map.
+
+## The driver's cost
+
+A healthy job of 100 items of 0.1 s for each two-worker node. CPU seconds are those inside `Coordinator`, without
+heartbeats, from one run each on a machine with more busy processes than cores.
+
+| Nodes | Even: messages | CPU s | Clustered costs: messages | CPU s |
+|---|---|---|---|---|
+| 10 | 143 | 0.009 | 189 | 0.019 |
+| 100 | 1,454 | 0.044 | 2,157 | 0.17 |
+| 300 | 4,053 | 0.11 | 5,618 | 0.44 |
+| 1,000 | 13,502 | 0.61 | 16,558 | 1.11 |
+
+The first version took 1.9 s and 3.2 s at 1,000 nodes, because every decision priced every node's outlook. That search now
+runs at most once in 0.5 ms times the number of nodes. It is still most of the cost, and it grows with the job's length.
+
+## Balance
+
+300 nodes of 32 workers, items of 0.1 s on average, 400 MB partials, 10 Gbit/s. Clustered costs are log-normal, in 1,000
+runs of equal items. Busy is measured from the first node's start to the round's. One seed each.
+
+| Items | Costs | Cores busy | Pieces a node: mean (most) |
+|---|---|---|---|
+| 1,200,000 | even | 97.5% | 1 (1) |
+| 1,250,000 | even | 95.6% | 1.3 (2) |
+| 1,200,000 | clustered | 94.5% | 4.1 (10) |
+| 1,250,000 | clustered | 92.4% | 3.9 (10) |
+
+A wrong guess: these fell to 75.5% and 73.9% on clustered costs, and we suspected the slower search. With no pause in
+the search, a smaller version of the job stayed at 75.5%. The cause was the simulated model: 4 MB is too little to measure a link
+by, so each further partial was priced at the assumed 1 Gbit/s. A real first job with a small model and large partials on a
+fast network pays the same.
