@@ -58,7 +58,8 @@ class Nemesis:
 
     def _episode(self) -> None:
         rng, hosts = self._rng, self._site.nodes.hosts
-        self._spare_nodes = rng.sample(hosts, len(hosts) - 1)  # the promise needs one node to survive
+        # The promise needs one node to survive. It is always the same one, so that a leak there has time to show.
+        self._spare_nodes = rng.sample(hosts[:-1], len(hosts) - 1)
         self._spare_drivers = rng.sample(list(self._site.clients), len(self._site.clients))
         begun = []
         for _ in range(rng.randint(1, 3)):
