@@ -61,7 +61,10 @@ ban was wrong even for a link that really is slow: it costs only the time to sen
 ## What is slow but not wrong
 
 When three of nine relays were cut off in turn, every live node received 1.01 models, but the driver sent 1.02 to 1.52
-(median 1.29, 16 runs). Probably a node that starved during the wait then fetches from the driver what others have.
+(median 1.29, 16 runs). We guessed that starved nodes fetch from the driver what others have. A trace of the routes showed otherwise.
+While one tree is stalled, the other's root gets the driver's whole link and runs ahead of its children (19 MB against 12). If that root is
+lost, no live node has its lead, and the driver must send it again. So the test's bound of 1.5 models on all that the driver sends was wrong,
+and failed one run in 15. It now counts what the driver sends to the survivors, and allows 1.1.
 
 With one of four nodes always paused, in turns of 2 s, a striped round of two seconds took 40 s and 80 s in two runs.
 Once every node's allowance has doubled past 2 s, none is suspected, and a striped round needs all its nodes at once.

@@ -177,8 +177,19 @@ class Testbed:
     def corrupted(self) -> int:
         """How many packets corrupt() has changed so far."""
         self._add_rules()
-        listing = json.loads(self._in_router("nft", "--json", "list", "counter", "ip", "faults", "corrupted"))
-        return listing["nftables"][-1]["counter"]["packets"]
+        return self._counter("corrupted")["packets"]
+
+    def count_from(self, source: int) -> None:
+        """From now on, count the bytes that `source` sends to each host, delivered or not."""
+        counters = (f"add counter ip faults from{source}to{i}" for i in range(self.hosts))
+        rules = (
+            f"add rule ip faults counting {self._match(source, i)} counter name from{source}to{i}"
+            for i in range(self.hosts)
+        )
+        self._change_faults("add chain ip faults counting { type filter hook forward priority -1; }", *counters, *rules)
+
+    def counted(self, source: int, target: int) -> int:
+        return self._counter(f"from{source}to{target}")["bytes"]
 
     def heal(self) -> None:
         """Undo every cut(), isolate(), lose() and corrupt(). Rates stay as they are."""
@@ -267,6 +278,10 @@ class Testbed:
         if rate < 1:
             terms.append(f"numgen random mod 1000000 < {round(rate * 1_000_000)}")
         return " ".join(terms)
+
+    def _counter(self, name: str) -> dict[str, int]:
+        listing = json.loads(self._in_router("nft", "--json", "list", "counter", "ip", "faults", name))
+        return listing["nftables"][-1]["counter"]
 
     def _add_rules(self, *rules: str) -> None:
         self._change_faults(*(f"add rule ip faults forward {rule}" for rule in rules))

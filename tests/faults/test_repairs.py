@@ -21,11 +21,13 @@ LOSSES = {
 @pytest.mark.parametrize("loss", LOSSES)
 def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
     stage, size = new_stage(nodes=9), 2 * BULK
+    stage.bed.count_from(DRIVER)
     stage.start(TracedJob(model_bytes=size))
     left = set(stage.hosts)
     for share in (0.1, 0.3, 0.5):
         before = stage.sent()
         stage.wait_for(lambda: stage.received()[list(left)].min() > share * size)  # noqa: B023
+        stage.wait_for(lambda: (stage.sent() - before)[list(left)].max() > 0.05 * size)  # noqa: B023
         relayed = stage.sent() - before
         relay = max(left, key=relayed.__getitem__)
         LOSSES[loss](stage, relay)
@@ -34,7 +36,8 @@ def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
         assert stage.received()[list(left)].min() < size
     stage.finish()
     assert stage.received()[list(left)].max() <= 1.1 * size
-    assert stage.sent()[DRIVER] <= 1.5 * size
+    # What only a lost root had, the driver has to send again. But the survivors together need one copy from it.
+    assert 0 < sum(stage.bed.counted(DRIVER, host) for host in left) <= 1.1 * size
 
 
 @pytest.mark.parametrize("phase", ["map", "striped_round", "last_hop"])
