@@ -139,3 +139,27 @@ def marks_after_travel(kind, size):
             model = marked() if kind == "array" else marked().tobytes()
             found = cluster.map_reduce(lambda i: marks(model), max, range(2))
     return found
+
+
+def test_a_script_that_calls_from_a_spawned_process(tmp_path):
+    script = """
+        import dataclasses, multiprocessing
+        import treefold
+
+        @dataclasses.dataclass
+        class Total:
+            value: int
+
+        def square(item):
+            return Total(item.value**2)
+
+        def call():
+            print(treefold.map_reduce(square, treefold.add, [Total(i) for i in range(4)]) == Total(14))
+
+        if __name__ == "__main__":
+            child = multiprocessing.get_context("spawn").Process(target=call)
+            child.start()
+            child.join()
+            raise SystemExit(child.exitcode)
+    """
+    assert run_script(tmp_path, script) == ["True"]

@@ -6,6 +6,8 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
+import cloudpickle
+
 from treefold._usercode import sources
 from treefold._usercode.arrays import LARGE_BYTES, Block
 from treefold._usercode.drawing import as_sequence
@@ -37,6 +39,8 @@ class PackedJob:
     ) -> None:
         """`workers` is a hint for the size of pages. `snapshot`, with `detach`, hides the caller's later edits."""
         check_arguments(fn, op)
+        if sys.modules["__main__"].__name__ == sources.SPAWNED_SCRIPT:  # cloudpickle takes it to be importable
+            cloudpickle.register_pickle_by_value(sys.modules["__main__"])
         items = as_sequence(items)
         self.count = len(items)
 

@@ -18,6 +18,9 @@ from typing import NamedTuple
 
 from treefold._usercode.importer import ModuleFile, file_stamp
 
+SPAWNED_SCRIPT = "__mp_main__"
+"""The script's name in a process that `multiprocessing` has spawned."""
+_SCRIPTS = ("__main__", SPAWNED_SCRIPT)
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _CHECKED_BY_THE_ENGINE = {"treefold", "numpy", "cloudpickle"}
 
@@ -75,12 +78,12 @@ def absolute_imports(facts: CodeFacts, package: str | None) -> set[str]:
 def is_user_module(name: str | None) -> bool:
     """Whether a loaded module of this name is the user's own, and can be imported. A script cannot."""
     spec = getattr(sys.modules.get(name or ""), "__spec__", None)
-    return spec is not None and name != "__main__" and is_user_spec(spec)
+    return spec is not None and name not in _SCRIPTS and is_user_spec(spec)
 
 
 def is_library_module(name: str | None) -> bool:
     spec = getattr(sys.modules.get(name or ""), "__spec__", None)
-    return spec is not None and name != "__main__" and not is_user_spec(spec)
+    return spec is not None and name not in _SCRIPTS and not is_user_spec(spec)
 
 
 def is_user_spec(spec: ModuleSpec) -> bool:
@@ -114,7 +117,7 @@ def requirements(module_names: Iterable[str]) -> dict[str, str]:
 
 @functools.cache
 def _providers(top: str) -> list[tuple[str, str]]:
-    spec = None if top == "__main__" else _find_spec(top)
+    spec = None if top in _SCRIPTS else _find_spec(top)
     if spec is None or is_user_spec(spec):
         return []
     # Most distributions are named after their package, and the full search reads every installed file list.
@@ -192,7 +195,7 @@ class _Catalogue:
 
     def _closure(self, roots: frozenset[str]) -> dict[str, _Known]:
         found: dict[str, _Known] = {}
-        pending, visited = list(roots), {"", "__main__"}
+        pending, visited = list(roots), {"", *_SCRIPTS}
         while pending:
             name = pending.pop()
             if name not in visited:
