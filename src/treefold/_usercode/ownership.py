@@ -22,6 +22,7 @@ import numpy as np
 from treefold._errors import NotSerializable
 from treefold._usercode.arrays import is_plain_tensor
 from treefold._values.add import add
+from treefold._values.window import Window
 
 ATOMS = frozenset(
     {int, float, complex, bool, str, bytes, range, type(None), decimal.Decimal, fractions.Fraction}
@@ -83,6 +84,8 @@ def make_private(container: Any, key: Any, memo: _Memo, widest: int = 1 << 62, d
                 if type(value[part]) not in ATOMS:
                     make_private(value, part, memo, widest, depth + 1)
             container[key] = tuple(value) if kind is tuple else value
+    elif kind is Window and alone and _is_fresh(container[key]):
+        pass
     elif not issubclass(kind, _CONSTANTS) and not (alone and _holds_only_private_parts(container[key], widest)):
         container[key] = private_copy(container[key], memo)
 
@@ -110,6 +113,16 @@ def _owns_its_memory(array: Any) -> bool:
             and array.base.flags.owndata
             and array.base.nbytes <= 2 * array.nbytes
         )
+    )
+
+
+def _is_fresh(window: Window) -> bool:
+    """A quicker proof than `_holds_only_private_parts`, for a Window of one box."""
+    return (
+        () in window._boxes
+        and getrefcount(window._boxes) == getrefcount(window._boxes[()]) == _ONE_HOLDER
+        and getrefcount(window._boxes[()][2]) == _ONE_HOLDER
+        and _owns_its_memory(window._boxes[()][2])
     )
 
 

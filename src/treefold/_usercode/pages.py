@@ -1,6 +1,8 @@
 """Cuts the items into pages, and finds the large buffers that several pages share."""
 
+import functools
 import pickle
+import statistics
 import struct
 from collections.abc import Callable, Hashable, Sequence
 from typing import Any
@@ -20,6 +22,10 @@ _MOST_INLINE_ITEMS = 1024
 _MOST_INLINE_BYTES = 16 << 10
 _MOST_CACHED_BYTES = 32 << 20
 _SAMPLED_ITEMS = 64
+_MANY_PAGES = 1024
+_SMALL_PAGE_BYTES = 64 << 10
+_ODD_PAGE_BYTES = 16 << 20
+_TYPICAL_OF_ITEMS = 9
 _LENGTH = struct.Struct("<Q")
 
 
@@ -110,8 +116,7 @@ class Pages:
         page_items, size = 1, self._size(self._pickle(0, 1))
         while page_items < most:
             doubled = self._size(self._pickle(0, 2 * page_items))
-            # A page that hardly grows consists of something that its items share.
-            if doubled > max(PAGE_BYTES, 1.1 * size):
+            if doubled > max(PAGE_BYTES, 1.1 * size) and self._halving_helps(0, 2 * page_items, doubled):
                 break
             page_items, size = 2 * page_items, doubled
         return page_items
@@ -125,7 +130,7 @@ class Pages:
         for number, start in enumerate(range(0, len(self._items), self.page_items)):
             page = self._examine(start, start + self.page_items)
             size = self._size(page)
-            if size > 2 * PAGE_BYTES and self._halving_helps(start, size):
+            if size > 2 * PAGE_BYTES and self._halving_helps(start, self.page_items, size):
                 return False
             sizes.append((size, {key: block.nbytes for key, block in self._own_blocks(page).items()}))
             if self._snapshot or kept_bytes + size <= _MOST_CACHED_BYTES:
@@ -137,9 +142,19 @@ class Pages:
         self.largest_bytes += self.largest_bytes // 16 if len(self._kept) < len(sizes) else 0
         return True
 
-    def _halving_helps(self, start: int, size: int) -> bool:
-        half = self.page_items // 2
-        return half > 0 and all(self._size(self._pickle(at, at + half)) < 0.9 * size for at in (start, start + half))
+    def _halving_helps(self, start: int, count: int, size: int) -> bool:
+        """All pages hold as many items, and each costs a task, so a few large items must not make them all tiny."""
+        half = count // 2
+        is_odd = len(self._items) > _MANY_PAGES * half and size <= _ODD_PAGE_BYTES
+        if not half or (is_odd and half * self._typical_item_bytes < _SMALL_PAGE_BYTES):
+            return False
+        # A page that hardly shrinks consists of one item, or of something that its items share.
+        return all(self._size(self._pickle(at, at + half)) < 0.9 * size for at in (start, start + half))
+
+    @functools.cached_property
+    def _typical_item_bytes(self) -> float:
+        places = (len(self._items) * k // _TYPICAL_OF_ITEMS for k in range(_TYPICAL_OF_ITEMS))
+        return statistics.median(self._size(self._pickle(at, at + 1)) for at in places)
 
     def _examine(self, start: int, stop: int) -> Pickled:
         """Pickle some items, and note what they share with items that were examined before."""

@@ -29,6 +29,13 @@ class ItemPickler(DataPickler):
     def __init__(self, file: Any, reach: Reach) -> None:
         super().__init__(file)
         self._reach = reach
+        self._ordinary: set[type] = set()
+        """Classes whose instances have turned out to need nothing from us."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) in self._ordinary and id(obj) not in self._reach.captured:
+            return NotImplemented
+        return DataPickler.reducer_override(self, obj)
 
     def reduce_other(self, obj: Any) -> Any:
         if id(obj) in self._reach.captured:
@@ -71,8 +78,14 @@ class ItemPickler(DataPickler):
         elif callable(obj):
             return self._reduce_callable(obj)
         else:
+            self._note_ordinary(kind)
             return NotImplemented
         return DataPickler.reduce_other(self, obj)
+
+    def _note_ordinary(self, kind: type) -> None:
+        # A library may have single instances of its own classes, which must be looked for one by one.
+        if not is_library_module(str(kind.__module__).partition(".")[0]):
+            self._ordinary.add(kind)
 
     def reduce_class(self, kind: type, token: str) -> Any:
         return classes.class_named, (token,)
@@ -109,6 +122,10 @@ class JobPickler(ItemPickler):
         if kind.__eq__ is object.__eq__ and not is_named:
             self._reach.captured[id(obj)] = obj
         return self._reduce_anew(obj)
+
+    def _note_ordinary(self, kind: Any) -> None:
+        if kind.__eq__ is not object.__eq__:  # the others must each be noted as captured
+            super()._note_ordinary(kind)
 
     def reduce_class(self, kind: type, token: str) -> Any:
         return DataPickler.reduce_other(self, kind)

@@ -14,6 +14,8 @@ import numpy as np
 
 from treefold._usercode import arrays
 from treefold._usercode.arrays import LARGE_BYTES, Block
+from treefold._values.arrays import reduce_tiny
+from treefold._values.garbage import no_collections
 
 
 class Pickled(NamedTuple):
@@ -80,6 +82,8 @@ class DataPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
         if kind is np.ndarray:
+            if not self.keep_aliases and obj.flags.writeable and (tiny := reduce_tiny(obj)):
+                return tiny
             if not arrays.is_raw(obj):
                 return NotImplemented
             memory, offset, strides = arrays.take_apart(obj, self.keep_aliases)
@@ -120,7 +124,8 @@ def dump(pickler_type: type[DataPickler], write: Callable[[Any], None], *argumen
     file: io.BytesIO = _Stream()
     try:
         pickler = pickler_type(file, *arguments)
-        write(pickler)
+        with no_collections():
+            write(pickler)
     except _LargeBytes:
         # Only `persistent_id` sees `bytes`, and it costs a call for every object, so it is not the first attempt.
         file = io.BytesIO()
@@ -142,6 +147,10 @@ class Loader(pickle.Unpickler):
         super().__init__(io.BytesIO(stream), buffers=buffers)
         self._as_bytes = as_bytes
         self._captured = captured
+
+    def load(self) -> Any:
+        with no_collections():
+            return super().load()
 
     def persistent_load(self, pid: Any) -> bytes:
         return self._as_bytes(memoryview(pid))

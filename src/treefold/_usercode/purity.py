@@ -39,6 +39,9 @@ _LONG_SPAN_SECONDS = 0.25
 _TRIES_WITH_A_GENERATOR = 20
 """One coin toss comes out the same half of the time."""
 
+_COLLECTIONS = (list, tuple, dict, set, frozenset)
+_LONG_COLLECTION = 4096
+_MOST_BYTES_AN_ENTRY = 256
 _MERSENNE_TWISTER_BYTES = 625 * 4
 
 
@@ -68,9 +71,13 @@ class _Fingerprinter(DataPickler):
 def fingerprint(value: Any, with_large_memory: bool) -> bytes | None:
     """Equal for values with the same bits, or None if the value cannot be pickled."""
     # Without a memo, it makes no difference which equal parts are one object. But a cycle needs the memo.
-    for without_memo in (with_large_memory, False):
+    is_long = type(value) in _COLLECTIONS and len(value) > _LONG_COLLECTION and not with_large_memory
+    for without_memo in (with_large_memory or is_long, False):
         hasher = blake3()
+        write: Callable[[Any], Any]
         write = hasher.update if with_large_memory else functools.partial(_update_unless_large, hasher)
+        if is_long and without_memo:  # much quicker, unless its entries share their parts
+            write = _Limited(write, _MOST_BYTES_AN_ENTRY * len(value))
         pickler = _Fingerprinter(types.SimpleNamespace(write=write))
         pickler.fast = without_memo
         try:
@@ -81,6 +88,17 @@ def fingerprint(value: Any, with_large_memory: bool) -> bytes | None:
             hasher.update(block.read())
         return hasher.digest()
     return None
+
+
+class _Limited:
+    def __init__(self, write: Callable[[Any], Any], most_bytes: int) -> None:
+        self._write, self._room = write, most_bytes
+
+    def __call__(self, data: Any) -> None:
+        self._room -= len(data)
+        if self._room < 0:
+            raise OverflowError("the pickle is too long")
+        self._write(data)
 
 
 def _update_unless_large(hasher: blake3, data: Any) -> None:

@@ -26,6 +26,7 @@ from treefold._usercode.reach import is_importable
 from treefold._usercode.sources import is_user_module
 from treefold._usercode.threads import set_worker_threads
 from treefold._values.encoding import Encoded, decode, encode
+from treefold._values.joined import join_lists
 
 _T = TypeVar("_T")
 
@@ -143,6 +144,8 @@ class _LoadedJob:
         return encode(value, self._op_name)
 
     def merge(self, left: memoryview, right: memoryview, span: Span) -> Encoded:
+        if joined := join_lists(self._folder.op_name, left, right):
+            return joined
         self._overlay.apply()
         reset_float_state()
         stack = [decode(left), decode(right)]

@@ -11,9 +11,19 @@ Index = tuple[int, ...]
 PLAIN_CODES = "?bBhHiIlLqQefdFD"
 """Booleans, integers, floats and complex numbers. Long doubles are left out: their padding bytes are arbitrary."""
 
+_TINY_BYTES = 1024
+
 
 def is_plain(dtype: np.dtype[Any]) -> bool:
     return dtype.char in PLAIN_CODES and dtype.isnative and dtype.metadata is None
+
+
+def reduce_tiny(array: Array) -> tuple[Any, ...] | None:
+    """A pickle's reduction for an array that is cheaper to copy than to describe. It loads as a writable one."""
+    dtype = array.dtype
+    if 0 < array.nbytes <= _TINY_BYTES and dtype.isbuiltin == 1 and not dtype.hasobject and array.flags.c_contiguous:
+        return np.ndarray, (array.shape, dtype, bytearray(array.tobytes()))
+    return None
 
 
 def can_hold_result(left: Any, right: Any) -> bool:

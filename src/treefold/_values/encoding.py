@@ -4,7 +4,9 @@ from typing import Any, Protocol
 
 from treefold._core.form import Form
 from treefold._values.flat import FlatValue, NotFlat, unflatten
-from treefold._values.layout import Pickled, read_index
+from treefold._values.garbage import no_collections
+from treefold._values.joined import list_parts
+from treefold._values.layout import Layout, Pickled, read_index
 from treefold._values.pickled import PickledValue, unpickle
 
 
@@ -33,4 +35,9 @@ def encode(value: Any, op_name: str | None) -> Encoded:
 def decode(data: memoryview) -> Any:
     """The value, with its arrays over `data`. A Window that filled most of its shape may come back dense."""
     index, body_start = read_index(data)
-    return unpickle(index, data[body_start:]) if isinstance(index, Pickled) else unflatten(index, data)
+    if isinstance(index, Layout):
+        return unflatten(index, data)
+    with no_collections():
+        if isinstance(index, Pickled):
+            return unpickle(index, data[body_start:])
+        return [element for part in list_parts(data) for element in decode(part)]

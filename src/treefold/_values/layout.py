@@ -1,8 +1,8 @@
 """The stored format of a partial. Reading it needs no pickle, so a node can combine partials without user code.
 
-A partial is an 8-byte length, an index of that length, padding, and a body. The index is `Pickled` or `Layout`.
-A `Layout`'s body holds the containers' skeleton (a pickle, opaque here), the scalars, and then the arrays. Its
-*header* is everything before the arrays.
+A partial is an 8-byte length, an index of that length, padding, and a body. The index is `Pickled`, `Joined` or
+`Layout`. A `Layout`'s body holds the containers' skeleton (a pickle, opaque here), the scalars, and then the
+arrays. Its *header* is everything before the arrays.
 """
 
 import struct
@@ -29,6 +29,13 @@ class Pickled(Struct, frozen=True, array_like=True, tag=0):
     pickle_bytes: int
     buffers: list[tuple[int, int]]
     """Where each out-of-band buffer starts and stops in the body."""
+    is_list: bool
+
+
+class Joined(Struct, frozen=True, array_like=True, tag=2):
+    """A list, as the pickled partials of its consecutive parts. Each is padded to the alignment."""
+
+    part_bytes: list[int]
 
 
 class Sparse(Struct, frozen=True, array_like=True):
@@ -79,20 +86,20 @@ class Places(NamedTuple):
         return slice(len(self.prefix), self.scalars.start)
 
 
-_INDEX_DECODER = msgspec.msgpack.Decoder(Pickled | Layout)
+_INDEX_DECODER = msgspec.msgpack.Decoder(Pickled | Joined | Layout)
 
 
 def aligned(size: int) -> int:
     return size + -size % ALIGNMENT
 
 
-def prefix_of(index: Pickled | Layout) -> bytes:
+def prefix_of(index: Pickled | Joined | Layout) -> bytes:
     """All that comes before the body."""
     packed = msgspec.msgpack.encode(index)
     return (_LENGTH.pack(len(packed)) + packed).ljust(aligned(_LENGTH.size + len(packed)), b"\0")
 
 
-def read_index(partial: memoryview) -> tuple[Pickled | Layout, int]:
+def read_index(partial: memoryview) -> tuple[Pickled | Joined | Layout, int]:
     """The index, and where the body starts."""
     stop = _LENGTH.size + _LENGTH.unpack_from(partial)[0]
     return _INDEX_DECODER.decode(partial[_LENGTH.size : stop]), aligned(stop)

@@ -8,11 +8,14 @@ import numpy as np
 
 from treefold._core.form import Form
 from treefold._errors import NotSerializable
-from treefold._values.arrays import Array, Index, memory_order, usable_array_over, write_array
+from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over, write_array
 from treefold._values.classes import ResultPickler
+from treefold._values.garbage import no_collections
 from treefold._values.layout import Pickled, aligned, prefix_of
 
 _LONG_COPY_BYTES = 1 << 16
+_MANY_ARRAYS = 16
+"""After this many, tiny arrays go inside the pickle, which is several times quicker for each."""
 
 
 class PickledValue:
@@ -20,7 +23,8 @@ class PickledValue:
         self._frames: list[Any] = []
         self._arrays: list[tuple[Array, Index]] = []
         try:
-            _Pickler(self._frames, self._arrays).dump(value)
+            with no_collections():
+                _Pickler(self._frames, self._arrays).dump(value)
         except MemoryError:
             raise
         except Exception as error:
@@ -31,7 +35,7 @@ class PickledValue:
             start = aligned(stop)
             stop = start + array.nbytes
             self._buffers.append((start, stop))
-        self._prefix = prefix_of(Pickled(pickle_bytes, self._buffers))
+        self._prefix = prefix_of(Pickled(pickle_bytes, self._buffers, type(value) is list))
         self.form = Form(len(self._prefix) + stop, why_whole=why_whole)
 
     def write_into(self, out: memoryview) -> None:
@@ -60,12 +64,14 @@ class _Pickler(ResultPickler):
             ours = id(buffer) in stand_ins
             arrays.append(stand_ins.pop(id(buffer)) if ours else (np.frombuffer(buffer.raw(), np.uint8), ()))
 
-        self._stand_ins = stand_ins
+        self._stand_ins, self._arrays = stand_ins, arrays
         super().__init__(SimpleNamespace(write=frames.append), protocol=5, buffer_callback=collect)
 
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is not np.ndarray or obj.dtype.hasobject or not obj.itemsize:
             return super().reducer_override(obj)
+        if len(self._arrays) >= _MANY_ARRAYS and (tiny := reduce_tiny(obj)):
+            return tiny
         stand_in, order = pickle.PickleBuffer(bytearray()), memory_order(obj)
         self._stand_ins[id(stand_in)] = obj, order
         dtype = obj.dtype.char if obj.dtype.isbuiltin == 1 else obj.dtype

@@ -1,0 +1,79 @@
+"""The shortcuts for many small items, long lists and large captured collections."""
+
+import gc
+import operator
+
+import numpy as np
+import pytest
+from in_process import packed, run
+
+import treefold
+from treefold._usercode.purity import fingerprint
+from treefold._values.encoding import decode, encode
+from treefold._values.joined import join_lists
+
+
+def stored(encoded):
+    out = memoryview(bytearray(encoded.form.nbytes))
+    encoded.write_into(out)
+    return out
+
+
+@pytest.mark.parametrize("large", [{7: 3_000_000}, {7: 20_000_000}, dict.fromkeys(range(900, 906), 1_000_000)])
+def test_a_few_large_items_do_not_make_every_page_tiny(large):
+    items = ["x" * large.get(i, 20) for i in range(100_000)]
+    assert packed(len, operator.add, items).page_items >= 512
+    assert run(len, operator.add, items, most=1 << 20) == sum(map(len, items))
+
+
+@pytest.mark.parametrize("op", [operator.add, operator.iadd, lambda a, b: a + b, lambda a, b: b + a])
+def test_long_lists_of_tiny_arrays_come_back_in_order_and_writable(remotely, op):
+    def fn(item):
+        return [item * 2, item.astype("i1").reshape(1, -1)]
+
+    items = [np.arange(i, i + 1 + i % 5) for i in range(1500)]
+    result, expected = remotely(fn, op, items), treefold.serial_map_reduce(fn, op, items)
+    assert type(result) is list
+    assert [(a.dtype, a.tolist()) for a in result] == [(a.dtype, a.tolist()) for a in expected]
+    assert all(array.flags.behaved for array in result)
+
+
+def test_only_plain_lists_under_plus_are_joined_as_pickles():
+    class Reversing(list):
+        def __add__(self, other):
+            return list(other) + list(self)
+
+    numbers = list(range(20_000))
+    plain = stored(encode(numbers, "operator.add"))
+    joined = stored(join_lists("operator.add", plain, plain))
+    assert decode(stored(join_lists("operator.iadd", joined, plain))) == numbers * 3
+    for name in (None, "treefold.add", "np.add"):
+        assert join_lists(name, plain, plain) is None
+    for other in (Reversing(numbers), tuple(numbers), np.array(numbers)):
+        assert join_lists("operator.add", stored(encode(other, "operator.add")), plain) is None
+
+
+@pytest.mark.parametrize("entry", [lambda i: [i], lambda i, text="x" * 100_000: [text]])
+def test_a_change_deep_in_a_long_collection_is_seen(entry):
+    table = [entry(i) for i in range(10_000)]
+    before = fingerprint(table, False)
+    assert fingerprint(table, False) == before
+    table[9000].append(0)
+    assert fingerprint(table, False) not in (before, None)
+    table.append(table)
+    assert fingerprint(table, False) is not None
+
+
+def test_a_window_that_fn_keeps_is_not_added_into(anywhere):
+    window = treefold.Window(np.ones(4), 0, 8)
+    assert anywhere(lambda i: window, operator.add, range(8)).tolist() == [8] * 4 + [0] * 4
+
+
+@pytest.mark.parametrize("enabled", [True, False])
+def test_the_cycle_collector_is_left_as_it_was(enabled):
+    (gc.enable if enabled else gc.disable)()
+    try:
+        assert run(lambda item: [item], operator.add, [(1,), (2,)]) == [(1,), (2,)]
+        assert gc.isenabled() == enabled
+    finally:
+        gc.enable()
