@@ -156,9 +156,11 @@ class Assignment:
             if not other.unstarted and other.has_free_slot and not ranges.intersect([items], other.wanted)
         ]
         unhindered = [other for other in takers if not other.is_hindered(overdue_s)]
+        # If a copy has stuck as well, the fault may be common, and a node that has finished something is free of it.
+        proven = [other for other in unhindered if other.pieces] if self._copies[member.id, items] else []
         if takers:
             self._copies[member.id, items] += 1
-            self._give_spares([items], unhindered or takers, now)
+            self._give_spares([items], proven or unhindered or takers, now)
 
     def _is_spare(self, holder: Member, items: Span, live: list[Member]) -> bool:
         """Whether the node that had these items first is still at them. Its clock then paces the copies."""
