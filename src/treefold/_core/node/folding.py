@@ -12,6 +12,8 @@ from .commands import Command, FetchPage, FetchPiece, Publish, SetRound, Task, V
 from .ledger import Ledger, least_bytes
 
 TASK_S = 0.05  # long enough to hide the cost of a task, short enough to share cores and move work
+LONG_PAGE_ITEMS = 4096
+LONG_PAGE_TASK_S = 0.25  # several times what it takes to unpickle such a page
 PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
@@ -262,7 +264,10 @@ class Folding:
         private_bytes = min(PRIVATE_PARTIAL_BYTES, self._spare_bytes // self._slots)
         levels = min(max(private_bytes // max(self._mapped_bytes, 1) - 3, 0), 40)
         share = ranges.size(self.unstarted) / (2 * self._slots)
-        limits = (TASK_S / self.item_s, 1 << levels, share, 64 * self._longest_span, self._admit.page_items or share)
+        task_s, per_page = TASK_S, self._admit.page_items
+        if per_page >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page has to unpickle all of it
+            task_s, share = LONG_PAGE_TASK_S, max(share, min(per_page, LONG_PAGE_TASK_S / 2 / self.item_s))
+        limits = (task_s / self.item_s, 1 << levels, share, 64 * self._longest_span, per_page or share)
         return floor_power_of_two(min(limits))
 
     def _partials(self) -> int:
