@@ -163,3 +163,13 @@ def test_a_script_that_calls_from_a_spawned_process(tmp_path):
             raise SystemExit(child.exitcode)
     """
     assert run_script(tmp_path, script) == ["True"]
+
+
+def test_windows_come_back_dense_to_a_process_that_has_made_none(tmp_path):
+    script = """
+        import operator
+        import treefold
+
+        print(treefold.map_reduce(lambda i: [treefold.Window([1], i, 3)], operator.add, range(2)))
+    """
+    assert run_script(tmp_path, script) == ["[array([1, 0, 0]), array([0, 1, 0])]"]

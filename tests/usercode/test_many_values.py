@@ -77,3 +77,9 @@ def test_the_cycle_collector_is_left_as_it_was(enabled):
         assert gc.isenabled() == enabled
     finally:
         gc.enable()
+
+
+def test_a_set_that_fn_keeps_is_not_added_into(anywhere):
+    shared = {-1}
+    assert anywhere(lambda i: {i} if i % 2 else shared, operator.ior, range(4)) == {-1, 1, 3}
+    assert shared == {-1}

@@ -84,8 +84,6 @@ def make_private(container: Any, key: Any, memo: _Memo, widest: int = 1 << 62, d
                 if type(value[part]) not in ATOMS:
                     make_private(value, part, memo, widest, depth + 1)
             container[key] = tuple(value) if kind is tuple else value
-    elif kind is Window and alone and _is_fresh(container[key]):
-        pass
     elif not issubclass(kind, _CONSTANTS) and not (alone and _holds_only_private_parts(container[key], widest)):
         container[key] = private_copy(container[key], memo)
 
@@ -117,7 +115,7 @@ def _owns_its_memory(array: Any) -> bool:
 
 
 def _is_fresh(window: Window) -> bool:
-    """A quicker proof than `_holds_only_private_parts`, for a Window of one box."""
+    """A quick proof that a Window of one box is private."""
     return (
         () in window._boxes
         and getrefcount(window._boxes) == getrefcount(window._boxes[()]) == _ONE_HOLDER
@@ -127,6 +125,10 @@ def _is_fresh(window: Window) -> bool:
 
 
 def _holds_only_private_parts(value: Any, widest: int) -> bool:
+    if type(value) is set and (len(value) > widest or ATOMS.issuperset(map(type, value))):
+        return True
+    if type(value) is Window and _is_fresh(value):
+        return True
     pending = [value]
     while pending:
         value = pending.pop()

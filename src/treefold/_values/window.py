@@ -3,7 +3,7 @@
 import copy
 import operator
 from collections.abc import Sequence
-from typing import Any, Self, SupportsIndex
+from typing import Any, ClassVar, Self, SupportsIndex
 
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
@@ -30,6 +30,14 @@ class Window(NDArrayOperatorsMixin):
     _boxes: Boxes
     _has_nan: bool
     """Whether any data held a NaN. Those that sums make, as in inf - inf, are all alike and do not count."""
+
+    _any_made: ClassVar[bool] = False
+    """Until this process has made or loaded a Window, no result needs to be searched for one."""
+
+    def __new__(cls, *_: Any, **__: Any) -> Self:
+        if not Window._any_made:
+            Window._any_made = True
+        return object.__new__(cls)
 
     def __init__(
         self,
@@ -123,7 +131,7 @@ def absorb(left: Window, right: Window, *, own_left: bool = True, own_right: boo
 
 def densify(value: Any) -> Any:
     """`value` with each Window in it replaced by its dense array. What holds no Window is returned as it is."""
-    return _densify(value, {})
+    return _densify(value, {}) if Window._any_made else value
 
 
 def _densify(value: Any, seen: dict[int, Any]) -> Any:
