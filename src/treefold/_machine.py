@@ -1,4 +1,4 @@
-"""What this process's software and processor are, so that a driver can compare them with a node's."""
+"""This process's software, processor and limits. A driver compares the first two with its nodes'."""
 
 import functools
 import hashlib
@@ -6,6 +6,7 @@ import importlib.metadata
 import os
 import platform
 import re
+import resource
 import sys
 from pathlib import Path
 
@@ -34,6 +35,12 @@ def installed_versions() -> dict[str, str]:
 def _scan(_folder_times: tuple[int, ...]) -> dict[str, str]:
     found = [distribution.metadata for distribution in importlib.metadata.distributions()]
     return {canonical(entry["Name"]): entry["Version"] for entry in reversed(found) if "Name" in entry}
+
+
+def raise_descriptor_limit() -> None:
+    """The usual 1,024 are too few for a connection to each of a thousand nodes."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def processor() -> str:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import queue
-import resource
 import secrets
 import threading
 import time
@@ -20,6 +19,7 @@ from .._core.messages import Admit
 from .._errors import EnvironmentMismatch, NotSerializable
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
+from .._machine import raise_descriptor_limit
 from .._report.model import Progress, Report
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
@@ -65,8 +65,7 @@ class Cluster:
         if min_nodes is not None and min_nodes < 1:
             raise ValueError(f"min_nodes must be at least 1, not {min_nodes}")
         keys = credentials(find_key() if key is None else key)
-        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        raise_descriptor_limit()
         self.address = ",".join(seeds)
         self._pid = os.getpid()
         self._jobs: set[Job[Any]] = set()

@@ -5,7 +5,6 @@ import contextlib
 import ipaddress
 import logging
 import os
-import resource
 import secrets
 import signal
 import socket
@@ -15,7 +14,7 @@ from typing import Any
 
 import msgspec
 
-from .._machine import installed_versions, processor
+from .._machine import installed_versions, processor, raise_descriptor_limit
 from .._wire.addresses import join_address, split_address
 from .._wire.channel import Channel
 from .._wire.control import Control
@@ -58,25 +57,24 @@ def run_node(
     stop_fd: int | None,
 ) -> None:
     """Serve until SIGTERM or SIGINT, or until `stop_fd` reaches its end."""
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    raise_descriptor_limit()
     seeds = [join_address(*split_address(seed)) for seed in join]
     host, port = split_address(listen)
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
+
+    async def serve(listener: socket.socket) -> None:
+        stopped, bugs = _watch_for_the_end(stop_fd)
+        with contextlib.closing(_Node(listener, key, workers, memory)) as node:
+            on_ready(node.announce(seeds, advertise))
+            await stopped.wait()
+        if bugs:
+            raise bugs[0]
+
     with socket.create_server((host, port), family=family, backlog=4096) as listener:
-        asyncio.run(_serve(listener, key, seeds, workers, memory, advertise, on_ready, stop_fd))
+        asyncio.run(serve(listener))
 
 
-async def _serve(
-    listener: socket.socket,
-    key: str,
-    seeds: list[str],
-    workers: int,
-    memory: int,
-    advertise: str | None,
-    on_ready: Callable[[str], None],
-    stop_fd: int | None,
-) -> None:
+def _watch_for_the_end(stop_fd: int | None) -> tuple[asyncio.Event, list[BaseException]]:
     loop = asyncio.get_running_loop()
     stopped = asyncio.Event()
     bugs: list[BaseException] = []
@@ -96,11 +94,7 @@ async def _serve(
         loop.add_signal_handler(number, stopped.set)
     if stop_fd is not None:
         loop.add_reader(stop_fd, stop_at_end, stop_fd)
-    with contextlib.closing(_Node(listener, key, workers, memory)) as node:
-        on_ready(node.announce(seeds, advertise))
-        await stopped.wait()
-    if bugs:
-        raise bugs[0]
+    return stopped, bugs
 
 
 class _Node:

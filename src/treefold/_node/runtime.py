@@ -1,6 +1,7 @@
 """Carries out the scheduler's commands, and tells it what came of them. It runs on the node's event loop."""
 
 import asyncio
+import contextlib
 import itertools
 import threading
 import time
@@ -99,7 +100,8 @@ class Runtime:
             event()
             self._decide_soon()
 
-        self._loop.call_soon_threadsafe(deliver)
+        with contextlib.suppress(RuntimeError):  # the node is stopping
+            self._loop.call_soon_threadsafe(deliver)
 
     def _off_loop(self, executor: ThreadPoolExecutor, work: Callable[..., None], *args: object) -> None:
         """An exception there reaches the loop's handler, where an executor would only keep it."""

@@ -12,6 +12,8 @@ from .handshake import Connection
 from .protocol import Reply, Request
 
 UNSENT_BYTES = 64 << 10  # with more queued in the kernel, a sender could not keep its flows in step
+KEEPALIVE = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 12}
+"""Or an idle connection from a machine that lost power would keep its thread for two hours."""
 _DECODER: msgspec.msgpack.Decoder[Request | Reply] = msgspec.msgpack.Decoder(Request | Reply)
 
 
@@ -19,6 +21,8 @@ class Channel:
     def __init__(self, connection: Connection) -> None:
         self._socket, self._sending, self._receiving = connection.socket, connection.sending, connection.receiving
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+        for option, value in KEEPALIVE.items():
+            self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
         self._header = bytearray(HEADER_BYTES)
         self._body = memoryview(b"")
 

@@ -73,7 +73,7 @@ class Room:
 
     def stop_overflow(self) -> tuple[Tenant, str] | None:
         """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
-        if self.spills or max(self._overflow(), self._overshoot()) <= 0:
+        if max(self._overflow(), self._overshoot()) <= 0:
             return None
         self.reclaim(self._overflow())
         running = [worker for worker in self._crew.busy.values() if not worker.ending]

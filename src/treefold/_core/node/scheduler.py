@@ -19,10 +19,12 @@ from ..messages import (
     Status,
     ToNode,
 )
-from .commands import AddBlocks, Close, Command, FetchBlocks, ForgetDriver, Open, Report, Run, Task, ValueId, WorkerId
+from .admission import Admission
+from .commands import AddBlocks, Close, Command, FetchBlocks, ForgetDriver, Open, Report, Task, ValueId, WorkerId
 from .crew import Crew
-from .folding import Folding, Step
-from .ledger import WORKER_BYTES, Ledger, least_bytes, usable_bytes
+from .dispatch import Dispatch
+from .folding import Folding
+from .ledger import WORKER_BYTES, Ledger, usable_bytes
 from .room import Room
 from .tenant import Tenant
 
@@ -42,6 +44,8 @@ class Scheduler:
         self.ledger = Ledger(self.usable, self._commands)
         self.crew = Crew(max(64, 8 * workers), self._commands)
         self.room = Room(self.usable, self.ledger, self.crew, self.tenants)
+        self._admission = Admission(self.usable, self.ledger, self.room)
+        self._dispatch = Dispatch(workers, self.crew, self.room, self._commands)
         self._heard_at: dict[DriverId, float] = {}
         self._forget_at: dict[DriverId, float] = {}
         self._broken_serials = count(1)
@@ -190,11 +194,11 @@ class Scheduler:
         if hopeless := self.room.stop_overflow():
             self.job_failed(hopeless[0].admit.job, Failure("memory", hopeless[1]))
         silent = [tenant for tenant in self.tenants.values() if now - self._heard_at[tenant.driver] > SILENT_S]
-        needs_room = self._admit_in_turn(silent)
+        needs_room = self._admission.admit_in_turn(list(self.tenants.values()), silent, self._admit)
         ready = [tenant for tenant in self.tenants.values() if tenant.state == "ready"]
-        self._start_merges(ready, silent, now)
+        self._dispatch.start_merges(ready, silent, now)
         if not needs_room:
-            self._share_cores(ready, silent, now)
+            self._dispatch.share_cores(ready, silent, now)
         for tenant in self.tenants.values():
             if tenant.admitted:
                 tenant.folding.stream_items()
@@ -212,81 +216,6 @@ class Scheduler:
             overdue = now - worker.since > UNWANTED_S
             if overdue and worker.task and worker.tenant and worker.tenant.folding.is_unwanted(worker.task):
                 self.crew.end(worker)
-
-    def _admit_in_turn(self, silent: list[Tenant]) -> bool:
-        """Admit the queued jobs that fit. True if one only needs running tasks to give back their memory."""
-        tenants = list(self.tenants.values())
-        for position, tenant in enumerate(tenants):
-            if tenant.state not in ("asked", "waiting"):
-                continue
-            inputs = self.ledger.unpinned_bytes(tenant.keys) + tenant.unnamed_bytes
-            new = self.ledger.new_bytes(tenant.keys) + tenant.unnamed_bytes
-            if tenant.unnamed_bytes and new + tenant.working_bytes > self.room.free_bytes():
-                continue  # its names may show that the blocks are here already
-            active = [other for other in tenants if other.admitted and other not in silent]
-            idle_bytes = sum(sum(other.admit.buffer_sizes) for other in silent if other.admitted)
-            promised = self.ledger.pinned_bytes - idle_bytes + sum(t.unnamed_bytes + t.working_bytes for t in active)
-            fits = not active or promised + inputs + tenant.working_bytes <= self.usable
-            if not fits or self._would_starve(tenants, position, silent):
-                tenant.state = "waiting"
-            elif self.room.make(new, tenant, silent):
-                self._admit(tenant)
-            else:
-                return True
-        return False
-
-    def _would_starve(self, tenants: list[Tenant], position: int, silent: list[Tenant]) -> bool:
-        """A job may pass one that waits only if that one could run beside all that have passed it."""
-        for index, ahead in enumerate(tenants[:position]):
-            if ahead.state == "waiting" and ahead not in silent:
-                passers = [tenants[position], *(other for other in tenants[index:] if other.admitted)]
-                return sum(least_bytes(tenant.admit) for tenant in (ahead, *passers)) > self.usable
-        return False
-
-    def _start_merges(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
-        """Merges free memory and finish jobs, so each job may run one even when every core is taken."""
-        for tenant in ready:
-            while step := tenant.folding.next_merge():
-                merging = any(other.kind == "merge" for other in tenant.folding.running.values())
-                if step.kind == "merge" and merging and self._free_cores() < tenant.cores:
-                    break
-                if not self._start(tenant, step, silent, now):
-                    break
-
-    def _share_cores(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
-        """Each free core goes to the job that has the fewest."""
-        cores = dict.fromkeys(ready, 0)
-        for worker in self.crew.busy.values():
-            if worker.tenant and worker.tenant in cores:
-                cores[worker.tenant] += worker.tenant.cores
-        candidates, free = list(ready), self._free_cores()
-        while candidates and free > 0:
-            tenant = min(candidates, key=lambda tenant: (cores[tenant], tenant.served_at))
-            step = tenant.folding.next_map()
-            if step and free >= tenant.cores and self._start(tenant, step, silent, now):
-                cores[tenant] += tenant.cores
-                free -= tenant.cores
-            elif step and not cores[tenant]:
-                break  # if others went on, what it needs might never be free at once
-            else:
-                candidates.remove(tenant)
-
-    def _free_cores(self) -> int:
-        return self.cores - sum(worker.tenant.cores for worker in self.crew.busy.values() if worker.tenant)
-
-    def _start(self, tenant: Tenant, step: Step, silent: list[Tenant], now: float) -> bool:
-        if step.kind == "add":
-            if not self.room.spills:
-                self._commands.append(Run(tenant.folding.start(step), None))
-            return not self.room.spills
-        warm = self.crew.warm_for(tenant)
-        private = max(tenant.worker_bytes - (warm.private_bytes if warm else 0), 0)
-        if not self.room.make(private + tenant.folding.output_bytes(step), tenant, silent, warm):
-            return False
-        task = tenant.folding.start(step)
-        tenant.served_at = now
-        self._commands.append(Run(task, self.crew.assign(tenant, task, now).id))
-        return True
 
     # A job's life here
 

@@ -1,0 +1,57 @@
+"""Which task starts next on a node's cores."""
+
+from .commands import Command, Run
+from .crew import Crew
+from .folding import Step
+from .room import Room
+from .tenant import Tenant
+
+
+class Dispatch:
+    def __init__(self, cores: int, crew: Crew, room: Room, commands: list[Command]) -> None:
+        self._cores, self._crew, self._room, self._commands = cores, crew, room, commands
+
+    def start_merges(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
+        """Merges free memory and finish jobs, so each job may run one even when every core is taken."""
+        for tenant in ready:
+            while step := tenant.folding.next_merge():
+                merging = any(other.kind == "merge" for other in tenant.folding.running.values())
+                if step.kind == "merge" and merging and self._free_cores() < tenant.cores:
+                    break
+                if not self._start(tenant, step, silent, now):
+                    break
+
+    def share_cores(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
+        """Each free core goes to the job that has the fewest."""
+        cores = dict.fromkeys(ready, 0)
+        for worker in self._crew.busy.values():
+            if worker.tenant and worker.tenant in cores:
+                cores[worker.tenant] += worker.tenant.cores
+        candidates, free = list(ready), self._free_cores()
+        while candidates and free > 0:
+            tenant = min(candidates, key=lambda tenant: (cores[tenant], tenant.served_at))
+            step = tenant.folding.next_map()
+            if step and free >= tenant.cores and self._start(tenant, step, silent, now):
+                cores[tenant] += tenant.cores
+                free -= tenant.cores
+            elif step and not cores[tenant]:
+                break  # if others went on, what it needs might never be free at once
+            else:
+                candidates.remove(tenant)
+
+    def _free_cores(self) -> int:
+        return self._cores - sum(worker.tenant.cores for worker in self._crew.busy.values() if worker.tenant)
+
+    def _start(self, tenant: Tenant, step: Step, silent: list[Tenant], now: float) -> bool:
+        if step.kind == "add":
+            if not self._room.spills:
+                self._commands.append(Run(tenant.folding.start(step), None))
+            return not self._room.spills
+        warm = self._crew.warm_for(tenant)
+        private = max(tenant.worker_bytes - (warm.private_bytes if warm else 0), 0)
+        if not self._room.make(private + tenant.folding.output_bytes(step), tenant, silent, warm):
+            return False
+        task = tenant.folding.start(step)
+        tenant.served_at = now
+        self._commands.append(Run(task, self._crew.assign(tenant, task, now).id))
+        return True
