@@ -44,9 +44,21 @@ No seed gave wrong bits or a resend.
 | Prefetched items left no room for the worker in a job that just fitted | 1 of about 50,000 | The prefetch allows for the worker, and can be spilled |
 | With `rebalance=False`, a copy of two long items won by running them side by side, and split the piece | 1 of about 50,000 | The first node gets the time that they take in turn |
 | The wait for a stuck merge doubled with each stuck node | 2 of about 50,000 | It stops at 30 s |
+| Workers grew unchecked while a spill was under way, and overfilled the node | 1 of 100,000 | The check goes on during a spill |
+| Copies of a hung merge tried 19 faulty nodes in turn, at doubling intervals | 1 of 100,000 | Further copies go to a node that has finished something |
 
 A merge that hangs in a whole round is moved to the other operand's node, or to a stand-in. Redoing the stuck node's
 items would have needed no change to the plan, but a merely slow `op` would then cost a node's whole map.
+
+## 100,000 seeds
+
+Seeds 30,000 to 129,999 at commit 6393873 took 870 s on 14 processes, and four failed. Two are the last rows above; their
+fixes were checked on those seeds and on 1,500 others, not on all 100,000. Two are open:
+
+- 92112 hangs. One job's hung items hold a node's memory, so a second job's merge cannot start there, and the first job
+  waits on the other nodes for memory that the second holds. The driver cannot see a merge that has not started.
+- 106310 ends with extra partials under `rebalance=False`. Its link is a thousand times slower than assumed and its model too
+  small to measure that, so nodes that wait for their items are taken for stuck.
 
 ## The driver's cost
 
