@@ -172,6 +172,7 @@ class Status(Message):
     failure: Failure | None
     traffic: Traffic
     work: Work
+    awaits_items: bool = False
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

@@ -17,6 +17,7 @@ from .member import Member
 OVERDUE_TIMES = 4  # the longest task that has finished
 LEAST_OVERDUE_S = 2.0
 BLIND_OVERDUE_S = 10.0  # while no task has finished
+AWAITING_ITEMS_S = 60.0  # the link may be far slower than it is taken for
 ROBBED_S = 1.0  # or nodes that look idle but can start nothing would pass one item round and round
 LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
 
@@ -109,6 +110,8 @@ class Assignment:
                 if move.victim in supplied or self._members[move.victim].state != "ready":
                     self._move(move, now)
         for member in supplied.values():
+            if member.status and member.status.awaits_items and member.stalled_s < AWAITING_ITEMS_S:
+                continue
             for items, age_s in member.overdue(overdue_s):
                 # Each further copy waits twice as long, so an item that is merely long costs few.
                 if age_s >= overdue_s * 2 ** self._copies[member.id, items] and not self._is_spare(member, items, live):

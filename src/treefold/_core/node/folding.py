@@ -127,11 +127,14 @@ class Folding:
         span = first_span(*self.unstarted[0], self._count, self._span_limit())
         while length(span) > 1 and any(span[0] <= start and stop <= span[1] for start, stop in self._strikes):
             span = children(span)[0]
-        if self._admit.page_items:
-            page = self._pages.get(span[0] // self._admit.page_items)
-            if page is None or page in self._fetching:
-                return None
-        return Step("map", span) if self._may_start(span) else None
+        return Step("map", span) if self._may_start(span) and not self.awaits_items() else None
+
+    def awaits_items(self) -> bool:
+        """Whether the page of the next item has yet to come."""
+        if not self._admit.page_items or not self.unstarted:
+            return False
+        page = self._pages.get(self.unstarted[0][0] // self._admit.page_items)
+        return page is None or page in self._fetching
 
     def output_bytes(self, step: Step) -> int:
         if step.kind == "map":

@@ -202,7 +202,7 @@ class Scheduler:
         for tenant in self.tenants.values():
             if tenant.admitted:
                 tenant.folding.stream_items()
-            if not tenant.folding.running and not tenant.folding.unstarted:
+            if not (tenant.folding.running or tenant.folding.unstarted or tenant.blocked_merge()):
                 tenant.progress_at = now
             if now - tenant.reported_at >= tenant.admit.beat_s or tenant.news() != tenant.reported:
                 self._report(tenant, now)
@@ -297,4 +297,6 @@ class Scheduler:
         for owner, task, since in (worker.storing for worker in self.crew.workers.values() if worker.storing):
             if owner is tenant and now - since > UNWANTED_S:  # the worker's next task is holding the GIL
                 running.append((task.span, now - since))
+        if blocked := tenant.blocked_merge():  # to the driver it is as good as hung
+            running.append((blocked, now - tenant.progress_at))
         return tenant.status(running, now)

@@ -52,6 +52,11 @@ class Tenant:
         if names.first == len(self.keys):
             self.keys += zip(digests, self.block_sizes[names.first :], strict=False)
 
+    def blocked_merge(self) -> Span | None:
+        """A merge of the round that has its operands, but no room to start."""
+        step = self.folding.next_merge() if self.admitted and self.folding.round and not self.folding.running else None
+        return step.span if step and step.for_round else None
+
     def news(self) -> object:
         """Changes when the driver should hear at once, and not with the next heartbeat."""
         folding = self.folding
@@ -83,4 +88,5 @@ class Tenant:
             failure=self.failure,
             traffic=self.traffic,
             work=folding.work,
+            awaits_items=folding.awaits_items(),
         )
