@@ -6,7 +6,7 @@ from functools import cache
 from typing import TYPE_CHECKING
 
 from treefold._core.blocks import TREES, BlockKey, all_block_sizes, chunk_offsets
-from treefold._core.job.coordinator import MOST_PATIENCE_S, PATIENCE_S
+from treefold._core.job.member import MOST_PATIENCE_S, PATIENCE_S
 from treefold._core.messages import DRIVER, Peer
 
 from .clock import Steps

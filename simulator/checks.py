@@ -20,9 +20,9 @@ def check_outcome(world: "World", run: Run, outcome: set[int] | Exception) -> No
     elif outcome != {reference(world.salt(run.id), 0, run.spec.count)}:
         raise Violation(f"wrong bits: {run.id}")
     elif not run.spec.rebalance and _is_undisturbed(world):
-        partials = Counter(run.coordinator.holders.values())
+        partials = Counter(run.coordinator.reduction.holders.values())
         if max(partials.values()) > 1:
-            raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.holders}")
+            raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
 
 
 def check_nothing_is_left(node: Node) -> None:

@@ -4,7 +4,8 @@ import hashlib
 from typing import TYPE_CHECKING
 
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
-from treefold._core.job.coordinator import TICK_S, Collect, Fail, Reraise, Send, beat_s
+from treefold._core.job.coordinator import TICK_S, Fail, Reraise, Send, beat_s
+from treefold._core.job.reduction import Collect
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Round, Status
 from treefold._driver.run import DECIDE_S_PER_NODE, STALE_S
 
@@ -104,7 +105,7 @@ class Run:
             return
         self._due = float("inf")
         self._decide_in(TICK_S)
-        self.coordinator.collected(*self._prefix)
+        self.coordinator.reduction.collected(*self._prefix)
         for command in self.coordinator.decide(self._clock.now):
             match command:
                 case Send(node, message):
@@ -152,7 +153,7 @@ class Run:
             if not self._flows_left and part.chunk_bytes and len(self._chunks) * part.chunk_bytes < nbytes:
                 raise ConnectionError("the round ended with chunks missing")
         except OSError:
-            self.coordinator.collection_broke(part.id, self._clock.now)
+            self.coordinator.reduction.collection_broke(part.id, self._clock.now)
             return
         if not self._flows_left:
             self._driver.after(0, self.end, set(self._chunks.values()))

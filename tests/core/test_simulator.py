@@ -35,7 +35,7 @@ def test_a_thousand_nodes_survive_a_fault_in_each_phase():
     ]
     world = World(replace(healthy_job(1000, 1, 2000, 0.1, "noisy"), faults=faults, heal_at=60))
     world.play()
-    assert world.ended["job0"].coordinator.rounds > 1
+    assert world.ended["job0"].coordinator.reduction.rounds > 1
 
 
 @pytest.mark.parametrize("seed", [3, 11, 20])

@@ -27,13 +27,13 @@ def test_a_long_item_that_was_raced_in_vain_splits_no_piece():
     costs = [0, 5, 9, *(9 + 0.1 * item for item in range(1, 7))]
     _, coordinator = play(healthy_job(2, 1, 8, 0.1, "even"), elapsed_s=costs, rebalance=False)
     assert sum(mapped(coordinator)) > 8
-    assert list(coordinator.holders) == [(0, 4), (4, 8)]
+    assert list(coordinator.reduction.holders) == [(0, 4), (4, 8)]
 
 
 def test_merges_that_hang_in_a_round_are_done_elsewhere():
     hang = Fault("hang_merge", "round", 0.0, None, (1, 2, 3), 0)
     world, coordinator = play(healthy_job(4, 1, 4, 0.1, "even"), hang, kind="whole")
-    assert coordinator.rounds > 1
+    assert coordinator.reduction.rounds > 1
     assert mapped(coordinator) == [1, 1, 1, 1]
     assert world.clock.now < 100
 

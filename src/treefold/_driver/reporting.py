@@ -30,7 +30,7 @@ class Tally:
 def phase(coordinator: Coordinator) -> Phase:
     if coordinator.waiting_for():
         return "waiting"
-    if coordinator.is_tiled:
+    if coordinator.reduction.is_tiled:
         return "reduce"
     return "map" if any(member.state == "ready" for member in coordinator.members.values()) else "broadcast"
 
@@ -39,7 +39,7 @@ def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool =
     members, count = coordinator.members.values(), coordinator.admit.count
     live = [member for member in members if member.live]
     to_do = ranges.union(*(member.unstarted for member in live), *([s for s, _ in m.running] for m in live))
-    items_done = count if done or coordinator.is_tiled else count - ranges.size(to_do) if live else 0
+    items_done = count if done or coordinator.reduction.is_tiled else count - ranges.size(to_do) if live else 0
     mapping_s = now - min((member.ready_at for member in members if member.ready_at), default=now)
     return Progress(
         phase="done" if done else phase(coordinator),
@@ -54,14 +54,16 @@ def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool =
 
 
 def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]) -> Report:
-    members, pieces = coordinator.members.values(), len(coordinator.holders)
-    reducing_at = coordinator.reducing_since or tally.ended_at
+    members, pieces = coordinator.members.values(), len(coordinator.reduction.holders)
+    reducing_at = coordinator.reduction.reducing_since or tally.ended_at
     ready_at = min(median_low([member.ready_at for member in members if member.ready_at] or [reducing_at]), reducing_at)
     marks = pairwise([tally.called_at, tally.admitted_at, ready_at, reducing_at, tally.ended_at])
     if pieces <= 1:
         reason = "one node held the whole result" if pieces else "the job ended before the map did"
     else:
-        reason = coordinator.why_whole or "op is elementwise and the partials are arrays of one shape and type"
+        reason = (
+            coordinator.reduction.why_whole or "op is elementwise and the partials are arrays of one shape and type"
+        )
     return Report(
         items=coordinator.admit.count,
         wall_s=tally.ended_at - tally.called_at,
@@ -73,9 +75,9 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         driver_item_bytes_sent=tally.items_sent,
         driver_partial_bytes_received=tally.partials_received,
         driver_bytes_relayed=tally.relayed,
-        reduction="none" if pieces <= 1 else "whole" if coordinator.why_whole else "striped",
+        reduction="none" if pieces <= 1 else "whole" if coordinator.reduction.why_whole else "striped",
         reduction_reason=reason,
-        rounds=coordinator.rounds,
+        rounds=coordinator.reduction.rounds,
         nodes=tuple(_node_report(coordinator, member, tally, processors[member.id]) for member in members),
     )
 
@@ -100,7 +102,7 @@ def _node_report(coordinator: Coordinator, member: Member, tally: Tally, process
         model_bytes_received=traffic.model_received,
         model_bytes_sent=traffic.model_sent,
         model_bytes_cached=traffic.model_cached,
-        partials=sum(node == member.id for node in coordinator.holders.values()),
+        partials=sum(node == member.id for node in coordinator.reduction.holders.values()),
         partial_bytes_received=traffic.partials_received,
         partial_bytes_sent=traffic.partials_sent,
         items_mapped=work.items,

@@ -10,7 +10,8 @@ from concurrent.futures import InvalidStateError
 from typing import Any
 
 from .._core.blocks import chunk_offsets
-from .._core.job.coordinator import TICK_S, Collect, Coordinator, Fail, Reraise, Send
+from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
+from .._core.job.reduction import Collect
 from .._core.messages import End, Names, NodeId, Status
 from .._machine import canonical, core_versions
 from .._report.model import Progress
@@ -187,7 +188,7 @@ class Run:
 
     def _collection_broke(self, round_id: int) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
-            self._loop.call_soon_threadsafe(self.coordinator.collection_broke, round_id, time.monotonic())
+            self._loop.call_soon_threadsafe(self.coordinator.reduction.collection_broke, round_id, time.monotonic())
 
     def _decide_soon(self) -> None:
         due = self._loop.time() + DECIDE_S_PER_NODE * max(len(self.coordinator.members) - 20, 0)
@@ -198,7 +199,7 @@ class Run:
     def _decide(self) -> None:
         now = time.monotonic()
         self._timer = self._loop.call_later(TICK_S, self._decide)
-        self.coordinator.collected(*self._collector.prefix())
+        self.coordinator.reduction.collected(*self._collector.prefix())
         for command in self.coordinator.decide(now):
             match command:
                 case Send(node, message):

@@ -6,7 +6,7 @@ from collections import Counter, deque
 from collections.abc import Callable
 
 from .._core.blocks import TREES
-from .._core.job.coordinator import MOST_PATIENCE_S, PATIENCE_S
+from .._core.job.member import MOST_PATIENCE_S, PATIENCE_S
 from .._core.messages import Peer, Traffic
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Protocol, TypeVar
 
 from .._core.blocks import all_block_sizes
-from .._core.job.coordinator import MOST_PATIENCE_S
+from .._core.job.member import MOST_PATIENCE_S
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
 from .._core.tree import Span

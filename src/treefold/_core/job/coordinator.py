@@ -5,21 +5,16 @@ from dataclasses import dataclass
 from ... import _errors as errors
 from ..._sizes import format_size
 from .. import ranges
-from ..form import Form
-from ..messages import DRIVER, Admit, Broken, Failure, Names, NodeId, Orders, Peer, Round, Status, ToNode
+from ..messages import Admit, Broken, Failure, Names, NodeId, Orders, Status, ToNode
 from ..node.ledger import least_bytes, usable_bytes
-from ..tree import Span, tile
-from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES, Assignment
-from .member import Member
+from .assignment import Assignment
+from .member import MOST_PATIENCE_S, PATIENCE_S, Member
+from .reduction import Collect, Reduction
 from .relays import Relays
-from .rounds import plan_round, stripe_bytes, stripe_period, why_whole
 
-PATIENCE_S = 1.5
-MOST_PATIENCE_S = 30.0
 TICK_S = 0.05
 """`decide` is due at least this often. A much longer gap means that the driver itself was paused."""
 PAUSE_S = 0.5
-GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
 REFUSED_S = 60.0
 ASSUMED_LINK_RATE = 125e6
 
@@ -28,14 +23,6 @@ ASSUMED_LINK_RATE = 125e6
 class Send:
     node: NodeId
     message: ToNode
-
-
-@dataclass(frozen=True)
-class Collect:
-    """Stop any earlier collection, and pull the root as `part.inbound` says."""
-
-    part: Round
-    form: Form
 
 
 @dataclass(frozen=True)
@@ -82,11 +69,6 @@ class Coordinator:
         self.admit = admit
         self.members: dict[NodeId, Member] = {}
         self.link_rate = link_rate
-        self.rounds = 0
-        self.reducing_since: float | None = None
-        self.holders: dict[Span, NodeId] = {}
-        """The pieces of the current round."""
-        self.why_whole = ""
         self._deadline = deadline
         self._decided_at = self._somebody_at = now
         self._commands: list[Command] = []
@@ -94,17 +76,11 @@ class Coordinator:
         self._touched: set[NodeId] = set()
         self._assignment = Assignment(admit, self.members, self._touched, rebalance)
         self._relays = Relays(admit, self.members, self._touched)
+        self.reduction = Reduction(admit.count, self.members, self._touched)
         self._started = self._over = False
         self._membership_changed = self._pieces_changed = False
         self._live: list[Member] = []
-        self._held_items = 0  # by all members, spare copies included
         self._crash: errors.WorkerCrashed | None = None
-        self.is_tiled = False
-        self._shunned: set[NodeId] = set()
-        self._merge_patience_s = BLIND_OVERDUE_S
-        self._round_broken_at: float | None = None
-        self._flow_patience_s = PATIENCE_S
-        self._collected = (b"", 0)
 
     # Events
 
@@ -152,7 +128,7 @@ class Coordinator:
             return
         if (pieces := dict(status.pieces)).keys() != member.pieces.keys():
             self._membership_changed |= not member.pieces.keys() <= pieces.keys()
-            self._held_items += ranges.size(pieces) - ranges.size(member.pieces)
+            self.reduction.held_items += ranges.size(pieces) - ranges.size(member.pieces)
             member.pieces, self._pieces_changed = pieces, True
         if status.failure and not member.sits_out:
             self._node_failed(member, status.failure)
@@ -172,14 +148,6 @@ class Coordinator:
                 self._relays.demote(member)
                 self._assignment.take(member, member.wanted)
         member.note_activity(now)
-
-    def collected(self, signature: bytes, chunks: int) -> None:
-        """The driver has the root's first `chunks` chunks. They are the same whichever pieces made them."""
-        self._collected = (signature, chunks)
-
-    def collection_broke(self, round_id: int, now: float) -> None:
-        if round_id == self.rounds and self._round_broken_at is None:
-            self._round_broken_at = now
 
     def end(self, now: float) -> None:
         """The job is over, however that came about."""
@@ -226,13 +194,12 @@ class Coordinator:
         self.link_rate = self._relays.link_rate or self.link_rate
         if self._membership_changed:
             self._assignment.cover_orphans(live, now)
-        broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
-        merges_move = self.is_tiled and bool(self.why_whole) and self._shun_the_stuck(live)
-        if self._membership_changed or self._pieces_changed or broken or merges_move:
-            self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
-        if self._membership_changed or self._pieces_changed:
+        changed = self._membership_changed or self._pieces_changed
+        if collect := self.reduction.plan(live, now, changed=changed):
+            self._commands.append(collect)
+        if changed:
             self._assignment.drop_finished_elsewhere(live, now)
-        if not self.is_tiled:
+        if not self.reduction.is_tiled:
             self._assignment.help_the_late(live, self.link_rate, now)
         self._membership_changed = self._pieces_changed = False
 
@@ -305,79 +272,9 @@ class Coordinator:
 
     def _transfer_broke(self, member: Member, broken: Broken, now: float, *, excused: bool) -> None:
         if broken.round:
-            self.collection_broke(broken.round, now)
+            self.reduction.collection_broke(broken.round, now)
         other = self.members.get(broken.peer)
         if other and broken.unreachable and not excused and not other.suspected:
             member.cut_from.add(other.id)
             other.cut_from.add(member.id)
             self._relays.outdated = True
-
-    # Rounds
-
-    def _shun_the_stuck(self, live: list[Member]) -> bool:
-        """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
-        relieved = {node for node in self._shunned if self.members[node].longest_running_s < BLIND_OVERDUE_S}
-        self._shunned -= relieved
-        overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * max(member.longest_task_s for member in live))
-        stuck = {
-            member.id
-            for member in live
-            if member.longest_running_s >= overdue_s
-            and member.round
-            and not member.pieces.keys() >= set(member.round.merges)
-        }
-        if stuck - self._shunned:
-            self._shunned |= stuck
-            self._merge_patience_s = min(2 * self._merge_patience_s, MOST_PATIENCE_S)  # the op may be merely slow
-            return True
-        return bool(relieved)
-
-    def _reduce_if_tiled(self, live: list[Member], now: float, *, broken: bool, merges_move: bool) -> None:
-        self.is_tiled = False
-        if self._held_items < self.admit.count:
-            return
-        held = {span: member.id for member in sorted(live, key=lambda m: m.role != "slow") for span in member.pieces}
-        if not (tiling := tile(held, self.admit.count)):
-            return
-        self.is_tiled = True
-        intact = all(member.live for member in self.members.values() if member.round) and all(
-            span in self.members[node].pieces for span, node in self.holders.items()
-        )
-        if broken and intact:
-            self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
-        if broken or merges_move or not intact or not self.holders:
-            self._start_round({span: held[span] for span in tiling}, live, now)
-
-    def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> None:
-        self.holders, self._round_broken_at = holders, None
-        self.rounds += 1
-        self.reducing_since = now if self.reducing_since is None else self.reducing_since
-        forms = [self.members[node].pieces[span] for span, node in holders.items()]
-        form, self.why_whole = forms[0], why_whole(forms)
-        chunk_bytes, period, skip = 0, 1, 0
-        if not self.why_whole:
-            chunk_bytes = stripe_bytes(form.dense_bytes)
-            period = stripe_period(len(holders), form.dense_bytes // chunk_bytes)
-            skip = self._collected[1] if self._collected[0] == form.signature else 0
-        isolated = {
-            member.id for member in self.members.values() if sum(self.members[n].live for n in member.cut_from) > 2
-        }
-
-        def reach(node: NodeId, source: NodeId) -> Peer:
-            cut = node != DRIVER and (node in self.members[source].cut_from or node in isolated or source in isolated)
-            return Peer(source, self.members[source].address, cut)
-
-        able = (member.id for member in live if member.state == "ready" and member.id not in self._shunned)
-        stand_in = next(able, None) if self.why_whole else None
-        parts = plan_round(
-            self.admit.count,
-            holders,
-            lambda: Round(self.rounds, chunk_bytes, period, skip, self._flow_patience_s),
-            reach,
-            dict.fromkeys(self._shunned, stand_in) if stand_in else {},
-        )
-        for member in self.members.values():
-            if member.round or member.id in parts:
-                member.round = parts.get(member.id)
-                self._touched.add(member.id)
-        self._commands.append(Collect(parts[DRIVER], form))

@@ -10,6 +10,10 @@ from ..ranges import Ranges
 from ..tree import Span, length
 from .layout import Load, count_spans
 
+PATIENCE_S = 1.5
+"""How long a node or a transfer may be silent. It doubles after a false alarm."""
+MOST_PATIENCE_S = 30.0
+
 Doing = Literal["broadcast", "map", "redo", "reduce", "silent"] | None
 
 

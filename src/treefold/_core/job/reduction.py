@@ -1,0 +1,123 @@
+"""When a round starts, and when it has to be planned again."""
+
+from dataclasses import dataclass
+
+from ..form import Form
+from ..messages import DRIVER, NodeId, Peer, Round
+from ..tree import Span, tile
+from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
+from .member import MOST_PATIENCE_S, PATIENCE_S, Member
+from .rounds import plan_round, stripe_bytes, stripe_period, why_whole
+
+GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
+
+
+@dataclass(frozen=True)
+class Collect:
+    """Stop any earlier collection, and pull the root as `part.inbound` says."""
+
+    part: Round
+    form: Form
+
+
+class Reduction:
+    def __init__(self, count: int, members: dict[NodeId, Member], touched: set[NodeId]) -> None:
+        self._count, self._members, self._touched = count, members, touched
+        self.rounds = 0
+        self.reducing_since: float | None = None
+        self.holders: dict[Span, NodeId] = {}
+        """The pieces of the current round."""
+        self.why_whole = ""
+        self.held_items = 0
+        """By all members, spare copies included."""
+        self.is_tiled = False
+        self._shunned: set[NodeId] = set()
+        self._merge_patience_s = BLIND_OVERDUE_S
+        self._round_broken_at: float | None = None
+        self._flow_patience_s = PATIENCE_S
+        self._collected = (b"", 0)
+
+    def collected(self, signature: bytes, chunks: int) -> None:
+        """The driver has the root's first `chunks` chunks. They are the same whichever pieces made them."""
+        self._collected = (signature, chunks)
+
+    def collection_broke(self, round_id: int, now: float) -> None:
+        if round_id == self.rounds and self._round_broken_at is None:
+            self._round_broken_at = now
+
+    def plan(self, live: list[Member], now: float, *, changed: bool) -> Collect | None:
+        """`changed`: the live nodes, or their pieces, are not those of the last call."""
+        broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
+        merges_move = self.is_tiled and bool(self.why_whole) and self._shun_the_stuck(live)
+        if changed or broken or merges_move:
+            return self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
+        return None
+
+    def _shun_the_stuck(self, live: list[Member]) -> bool:
+        """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
+        relieved = {node for node in self._shunned if self._members[node].longest_running_s < BLIND_OVERDUE_S}
+        self._shunned -= relieved
+        overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * max(member.longest_task_s for member in live))
+        stuck = {
+            member.id
+            for member in live
+            if member.longest_running_s >= overdue_s
+            and member.round
+            and not member.pieces.keys() >= set(member.round.merges)
+        }
+        if stuck - self._shunned:
+            self._shunned |= stuck
+            self._merge_patience_s = min(2 * self._merge_patience_s, MOST_PATIENCE_S)  # the op may be merely slow
+            return True
+        return bool(relieved)
+
+    def _reduce_if_tiled(self, live: list[Member], now: float, *, broken: bool, merges_move: bool) -> Collect | None:
+        self.is_tiled = False
+        if self.held_items < self._count:
+            return None
+        held = {span: member.id for member in sorted(live, key=lambda m: m.role != "slow") for span in member.pieces}
+        if not (tiling := tile(held, self._count)):
+            return None
+        self.is_tiled = True
+        intact = all(member.live for member in self._members.values() if member.round) and all(
+            span in self._members[node].pieces for span, node in self.holders.items()
+        )
+        if broken and intact:
+            self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
+        if broken or merges_move or not intact or not self.holders:
+            return self._start_round({span: held[span] for span in tiling}, live, now)
+        return None
+
+    def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> Collect:
+        self.holders, self._round_broken_at = holders, None
+        self.rounds += 1
+        self.reducing_since = now if self.reducing_since is None else self.reducing_since
+        forms = [self._members[node].pieces[span] for span, node in holders.items()]
+        form, self.why_whole = forms[0], why_whole(forms)
+        chunk_bytes, period, skip = 0, 1, 0
+        if not self.why_whole:
+            chunk_bytes = stripe_bytes(form.dense_bytes)
+            period = stripe_period(len(holders), form.dense_bytes // chunk_bytes)
+            skip = self._collected[1] if self._collected[0] == form.signature else 0
+        isolated = {
+            member.id for member in self._members.values() if sum(self._members[n].live for n in member.cut_from) > 2
+        }
+
+        def reach(node: NodeId, source: NodeId) -> Peer:
+            cut = node != DRIVER and (node in self._members[source].cut_from or node in isolated or source in isolated)
+            return Peer(source, self._members[source].address, cut)
+
+        able = (member.id for member in live if member.state == "ready" and member.id not in self._shunned)
+        stand_in = next(able, None) if self.why_whole else None
+        parts = plan_round(
+            self._count,
+            holders,
+            lambda: Round(self.rounds, chunk_bytes, period, skip, self._flow_patience_s),
+            reach,
+            dict.fromkeys(self._shunned, stand_in) if stand_in else {},
+        )
+        for member in self._members.values():
+            if member.round or member.id in parts:
+                member.round = parts.get(member.id)
+                self._touched.add(member.id)
+        return Collect(parts[DRIVER], form)
