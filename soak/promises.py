@@ -135,6 +135,8 @@ def model_once_by_kernel(history: History) -> Findings:
         if first < 0 or last == len(times):
             continue
         faults = history.faults_during(call.start, call.stop)
+        if any(fault["kind"] == "driver killed" for fault in faults):
+            continue  # nodes go on with its job for a moment, so this one was not alone
         restarted = {node for fault in faults if fault["restarts"] for node in fault["nodes"]}
         for node in sorted(samples[last]["received"].keys() - restarted):
             models = (samples[last]["received"][node] - samples[first]["received"][node]) / call.spec["model"]["bytes"]
