@@ -20,6 +20,9 @@ machine, one node would be 0.35 s late, one item was stolen, and the round took 
 instead of 1.77 s). Taking one item of sixteen leaves the *victim* with four pieces. So a cut is now priced by the pieces of both,
 against the most that any node already has, since nodes send in parallel. Three sizes are tried, because a larger cut can be cheaper.
 
+A thief must have a free worker, or have finished a task. Without that rule, a node that had just begun two 60 s items looked nearly
+free, took the items of a neighbour that was 50 ms behind, and gave them back a second later. A fault test saw the items start twice.
+
 ## How much to take
 
 We ran `steal` alone, without a network, at 16x2 with a transfer of 0.34 s. Skewed costs are log-normal for each of 32

@@ -142,7 +142,8 @@ class Member:
         else:
             free_in_s = status.quiet_s
         pieces = sum(count_spans(items, count) for items in self.wanted)
-        can_take = ready and now >= self.steals_from
+        # Until it has finished a task, there is no telling when a node whose workers are all busy will be free.
+        can_take = ready and now >= self.steals_from and (self.has_free_slot or self.longest_task_s > 0)
         return Load(self.id, self.slots, self.unstarted, item_s, free_in_s, pieces, can_take, self.wanted)
 
     def note_activity(self, now: float) -> None:
