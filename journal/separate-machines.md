@@ -1,0 +1,77 @@
+# Separate machines
+
+## The problem
+
+The test bed shares one kernel. Its links add no delay, and a killed process still closes its sockets. So we ran
+`benchmarks.target_job` and the soak on virtual machines, each with 2 cores, 8 GB and its own kernel. The driver had 4 or 8
+cores. Every finished run of the target job is in `benchmarks/results/separate_machines.jsonl`, and gave the digest of `--local`.
+
+Traffic went through tunnels that use the machines' own cores, with BBR and a 60,000-byte MTU. Speeds vary between clusters,
+and processors by up to a factor of 2.
+
+## Choosing the link rate
+
+A floor means something only if the links can carry it. Each machine sent raw TCP to two others and received from two, all at once.
+
+| Machines | Cap | MTU | Mbit/s received: least, median | Median CPU |
+|---|---|---|---|---|
+| 32 | none | 60,000 | 1,439, 1,877 | 70% |
+| 32 | 500 | 60,000 | 466, 490 | 22% |
+| 32 | 500 | 9,000 | 224, 416 | 66% |
+| 300 | 500 | 60,000 | 304, 490 (a tenth were under 419) | 28% |
+
+We chose 500 Mbit/s and the large MTU. Floors use the nominal 500. At MTU 9,000 the tunnels can't carry that, and the main
+job took 1.58 to 1.66 times the floor.
+
+## Results
+
+Ideal math time counts only the shots' sleep, shared evenly among all workers. Their arithmetic is charged to the overhead.
+The floor is 3.84 s for the main job's shape and 38.4 s at full size.
+
+| Job | Machines | Commit | Runs | Broadcast, s | Map, s (ideal) | Reduce, s | Times the floor | Partials a node |
+|---|---|---|---|---|---|---|---|---|
+| Main job's shape | 32 | 606fcc3 | 5 | 3.3-3.4 | 1.2-1.8 (1) | 0.9-1.1 | 1.14-1.32 | 1 |
+| Main job's shape | 32 | 4b6bc3d | 5 | 3.4-3.5 | 1.1-1.3 (1) | 0.8-0.9 | 1.12-1.23 | 1 |
+| Full size, no sleep | 32 | 606fcc3 | 3 | 33.4-35.6 | 2.0-2.2 (0) | 7.6-8.7 | 1.13-1.18 | 6.9-10.1 |
+| Full size, three machines destroyed | 32 | 4b6bc3d | 1 | 35.0 | 16.5 (9.4) | 10.6 | 1.37 | 6.7 |
+| Full size, 10 ms a shot | 300 | a9513a6 | 3 | 34.9-35.4 | 24.2-24.5 (20) | 7.0-7.5 | 1.21-1.23 | 1.7-1.8 |
+| 1,024 dense 400 MB shots of 2 s | 300 | a9513a6 | 2 | 34.8-35.2 | 11.0-11.3 (3.4) | 16.4-19.7 | 1.54-1.63 | 1.6-1.9 |
+
+In the healthy full-size runs on 300 machines the driver sent 2,000 MB, received 400 MB and relayed nothing. By its kernel's
+counters, two of those runs with their warm-up sent 4,021 MB and received 842 MB.
+
+These are not the target's 32-core nodes. There were 600 workers, not 9,600, so nothing here tests merging or memory with 32
+workers on a node. The links are slow, which hides fixed costs: at 10 Gbit/s the floor is 1.9 s, and the same seconds of
+delay would count 20 times as much. Windowed partials cover a thin strip of the image, so only the dense runs load every link in the round.
+
+## What only separate machines showed
+
+**The root's flows overflowed the driver's link.** Healthy nodes went silent for about 3 s in a round. A sleeper on each machine
+showed no stall, and `ss` showed control connections in TCP's second back-off: 32 flows at once had filled the link's queue.
+
+| On 32 machines; the round's floor is 6.4 s | Runs | With a false loss | Planned again | Reduce, s |
+|---|---|---|---|---|
+| As it was | 7 | 4 | 3 | 8.4-11.0 |
+| `TCP_THIN_LINEAR_TIMEOUTS`, our first guess | 7 | 3 | 6 | 8.8-12.2 |
+| MTU 9,000 | 5 | 0 | 1 | 8.0-13.9 |
+| MTU 9,000 and 32 KiB receive buffers | 5 | 0 | 0 | 8.3-9.7 |
+| The driver paces the root's flows (kept) | 6 | 0 | 0 | 7.3-7.8 |
+
+**Time-outs sent a round through the driver.** At a9513a6, with a machine of 300 destroyed 1.7 s into the round, the job was
+still stuck 140 s later. One time-out counted as a cut link, and three cuts sent all of a node's flows through the driver.
+It was relaying 823 flows, mostly keep-alives, and their threads starved the loop that would have noticed the loss.
+
+**Steals doubled a dense round.** With 400 MB partials, 186 and 265 of the 300 nodes ended with two pieces, to save less than
+one item's time. That is most of why those two runs missed 1.5 times the floor.
+
+**Half-open connections stayed.** See the soak.
+
+## The soak
+
+At a82798e, four drivers ran on 16 machines for 12 minutes, then one metered driver for 40 s. The 42 faults were 17 one-way and 7
+two-way partitions, 8 power losses, 7 paused nodes, one pause of all drivers, and 2 machines destroyed and replaced, one of them a seed.
+Of 4,768 calls, 3,877 gave a result, 294 of those after a fault in mid-job. The rest ended with the error that they were built to cause.
+
+Nineteen of the 20 checks passed in every case. `nothing_left` failed on 11 nodes, which held 66 to 132 descriptors against a limit
+of 64. Nodes that had outlived more power losses held more, which points to accepted connections whose other end had vanished.
+bd9a659 addresses that; the soak was not repeated on separate machines.
