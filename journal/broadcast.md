@@ -41,6 +41,10 @@ Three things were wrong in the baseline:
 At 16x2 with a 200 MB model, the broadcast took 2.56 to 2.71 s with chunks of 32 KiB, 1.84 to 1.87 s with 64 KiB, 1.76 to 1.79 s with 128 KiB and
 1.75 to 1.83 s with 256 KiB. Each chunk costs a node several handovers of the GIL. At 32x1, 128 KiB took 1.87 to 1.91 s, so we took 256 KiB.
 
+Larger chunks made leaving a slow source slower, since a node first reads the 12 chunks that it has asked for. With a slow relay the broadcast
+took 2.6 to 2.8 s and the job up to 1.41 times its healthy time. Asking for 6 at a time gave 2.4 to 2.6 s and up to 1.34 (on another machine), and
+changed nothing at 1 or 10 Gbit/s. The price is that a link with a long round trip carries only six chunks a trip in each tree.
+
 Arrival times showed the last node 50 to 70 ms behind the driver, about 15 ms a hop. We guessed that the driver's two flows drift apart, since a
 relay cannot make up for a late tree. Keeping them in step (commit 2fc57e1) gave 1.77 to 1.79 s against 1.76 to 1.78 s, so we removed it. The lag
 builds in the first tenth of the transfer and then stays, which fits the links' 20 ms queues.

@@ -14,8 +14,8 @@ from .._wire.pool import Pool, Scope, in_background
 from .._wire.protocol import Chunk, Later, PullChunks
 from .block_store import Block, BlockStore
 
-BATCH = 4
-MOST_ASKED = 12  # chunks: enough to fill a link, and all that a broken connection can lose
+BATCH = 2
+MOST_ASKED = 6  # chunks: enough to fill a link, and all that a broken connection can lose
 STARVED_S = 0.1
 """A source says "later" after this long. The chunk is then free for another job, whose source may have it."""
 MOST_MISMATCHES = 4
