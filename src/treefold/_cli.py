@@ -13,7 +13,7 @@ from treefold._errors import JobError
 from treefold._launch import supervised
 from treefold._launch.key import find_key
 from treefold._launch.resources import available_cores, available_memory
-from treefold._sizes import parse_size
+from treefold._sizes import format_size, parse_size
 
 _STATUS_TIMEOUT_S = 5
 
@@ -111,14 +111,18 @@ def _up(args: argparse.Namespace) -> int:
 def _node(args: argparse.Namespace) -> int:
     os.environ.update(supervised.SINGLE_THREADED)
     key = supervised.read_key(0) if args.supervised else find_key()
+    from treefold._core.node.ledger import usable_bytes
     from treefold._node.daemon import run_node
 
+    memory = args.memory or available_memory()
+    if not usable_bytes(memory):
+        raise ValueError(f"{format_size(memory)} of memory leaves none for jobs: give a node more, such as 8GB")
     run_node(
         key=key,
         listen=args.listen,
         join=[address.strip() for address in args.join.split(",") if address.strip()],
         workers=args.workers or available_cores(),
-        memory=args.memory or available_memory(),
+        memory=memory,
         advertise=args.advertise,
         on_ready=supervised.announce,
         stop_fd=0 if args.supervised else None,

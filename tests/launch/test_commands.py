@@ -118,6 +118,7 @@ def test_a_node_stops_cleanly_on_sigterm_and_its_job_goes_on(monkeypatch, tmp_pa
         ("run missing.py", "there is no script 'missing.py'"),
         ("up --nodes 0", "not a whole number above 0"),
         ("up --memory lots", "'lots' is not a size"),
+        ("up --memory 8", "8 B of memory leaves none for jobs"),
         ("up --nodes 2 --hosts missing", "not allowed with"),
         ("up --hosts missing", "No such file or directory: 'missing'"),
         ("up --ssh ssh", "--ssh needs --hosts"),
