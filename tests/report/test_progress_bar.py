@@ -61,6 +61,16 @@ def test_a_line_from_a_worker_goes_above_the_bar(monkeypatch):
     assert line == "[n1] careful" and bar.endswith("waiting for memory")
 
 
+def test_a_folded_repeat_does_not_redraw_the_bar(monkeypatch):
+    screen, printer = stderr_is(Terminal, monkeypatch), OutputPrinter()
+    with progress_sink(None) as sink:
+        sink(HALFWAY)
+        printer.write("n1", 2, "careful\n")
+        before = screen.getvalue()
+        printer.write("n2", 2, "careful\n")
+        assert screen.getvalue() == before
+
+
 def test_a_callback_gets_the_progress():
     seen = []
     with progress_sink(seen.append) as sink:

@@ -38,7 +38,7 @@ class OutputPrinter:
         self._shown: dict[Hashable, _Shown] = {}  # oldest first
 
     def write(self, node: str, stream: int, text: str) -> None:
-        with self._lock, bars_hidden():
+        with self._lock:
             for line in text.removesuffix("\n").split("\n"):
                 self._fold(node, (stream, line), functools.partial(_print_line, stream, line.removesuffix("\r")))
 
@@ -46,11 +46,11 @@ class OutputPrinter:
         fields = json.loads(record)
         if logging.getLogger(fields["name"]).isEnabledFor(fields["levelno"]):
             identity = (fields["name"], fields["levelno"], fields["msg"], fields["exc_text"])
-            with self._lock, bars_hidden():
+            with self._lock:
                 self._fold(node, identity, functools.partial(_handle_record, fields))
 
     def flush(self) -> None:
-        with self._lock, bars_hidden():
+        with self._lock:
             while self._shown:
                 self._forget_oldest()
 
@@ -79,14 +79,16 @@ def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:
     if file is None:
         return
     encoding = getattr(file, "encoding", None) or "utf-8"
-    with contextlib.suppress(OSError, ValueError):  # a closed output, as under `| head`, must not fail the job
+    # A closed output, as under `| head`, must not fail the job.
+    with contextlib.suppress(OSError, ValueError), bars_hidden():
         file.write(f"[{origin}] {line}{suffix}\n".encode(encoding, "backslashreplace").decode(encoding))
         file.flush()
 
 
 def _handle_record(fields: dict[str, Any], origin: str, suffix: str) -> None:
     record = logging.makeLogRecord({**fields, "msg": f"[{origin}] {fields['msg']}{suffix}", "node": origin})
-    logging.getLogger(record.name).handle(record)
+    with bars_hidden():
+        logging.getLogger(record.name).handle(record)
 
 
 class _Forwarder(logging.Handler):
