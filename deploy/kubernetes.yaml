@@ -47,6 +47,8 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: status.podIP
+            - name: TMPDIR # for partials when memory is short; the image's own folders may be read-only
+              value: /scratch
             - name: TREEFOLD_KEY
               valueFrom:
                 secretKeyRef:
@@ -58,5 +60,11 @@ spec:
             limits:
               cpu: "8"
               memory: 32Gi
+          volumeMounts:
+            - name: scratch
+              mountPath: /scratch
           securityContext:
             allowPrivilegeEscalation: false
+      volumes:
+        - name: scratch
+          emptyDir: {} # on disk: `medium: Memory` would count against the limit
