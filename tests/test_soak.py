@@ -28,6 +28,7 @@ SPEC = {
     "model": {"seed": 1, "bytes": MODEL_BYTES, "edits": []},
 }
 RIGHT = reference.expected(SPEC)
+BASES = {"WorkerCrashed": ["JobError"], "InputTooLarge": ["JobError"], "JobTimeout": ["JobError", "TimeoutError"]}
 
 
 @pytest.mark.timeout(600)
@@ -61,11 +62,11 @@ def test_one_wrong_bit_in_the_model_changes_the_result(kind):
 
 
 def error(name, message="", traceback=""):
-    return {"types": [name], "message": message, "traceback": traceback}
+    return {"types": [name, *BASES.get(name, ())], "message": message, "traceback": traceback}
 
 
 class SoundRecord:
-    """What one driver and one node would record. A call a second, and the last one is hit by a fault."""
+    """What one driver and one node would record. A call a second. One is hit by a fault, and one follows it."""
 
     def __init__(self):
         self.events, self.now = [], 0
@@ -73,16 +74,16 @@ class SoundRecord:
         self.first, self.plain = self.call(received=MODEL_BYTES), self.call()
         place = "in map_item\nRaised by fn on item 3, on node 10.0.0.1:7420."
         self.raises = self.call(error("BadShot", traceback=place), trouble="raises", bad_item=3)
-        self.crashes = self.call(error("WorkerCrashed", "item 3 killed a worker"), trouble="crashes", bad_item=3)
+        self.crashes = self.call(error("WorkerCrashed", "item 3: signal 9"), trouble="crashes", bad_item=3)
         self.crashed = [{"worker_crashes": 3, "address": NODE}, {"worker_crashes": 1, "address": "10.0.0.2:7420"}]
         self.add("report", call=self.crashes["call"]["call"], report={"nodes": self.crashed})
-        self.too_large = self.call(error("InputTooLarge"), trouble="too large")
-        self.timeout = self.call(error("JobTimeout"), trouble="timeout", stop_after_s=0.4)
+        self.too_large = self.call(error("InputTooLarge", "2 GB of 1 GB"), trouble="too large")
+        self.timeout = self.call(error("JobTimeout", "0 of 7 items"), trouble="timeout", stop_after_s=0.4)
         self.cancel = self.call(error("CancelledError"), trouble="cancel")
         self.add("cancel", call=self.cancel["call"]["call"], accepted=True)
         self.add("counters", received={NODE: 0})
         self.now += 1
-        self.call(metered=True)
+        self.metered = self.call(metered=True)
         self.counters = self.add("counters", received={NODE: MODEL_BYTES})
         for _ in range(20):
             self.call(count=1, model={"seed": 2, "bytes": 800, "edits": []})
@@ -90,10 +91,16 @@ class SoundRecord:
         self.node = {**empty, "jobs": [{"id": "a", "owner": "me@host0, pid 7", "items": 1}]}
         self.add("status", asked_at=self.now, nodes=[self.node])
         self.idle = self.add("idle", status={**empty, "jobs": []}, processes=2, descriptors=20, bytes=0)
-        self.now += 1
+        self.now += 5
         self.hit = self.call()
         self.hit["node"]["note"] = "it went silent"
-        self.add("fault", kind="paused", start=self.now - 1, nodes=[NODE], restarts=False)
+        self.now += 4
+        self.fault = self.add("fault", kind="paused", start=self.now - 9, nodes=[NODE], restarts=False)
+        self.now += 10
+        self.last = self.call()
+        self.delay_ending(self.last, 2)
+        self.last["progress"]["updates"][:0] = [["map", 0]] * 20
+        self.now += 3
         self.exit = self.add("exit")
 
     def add(self, event, **fields):
@@ -113,11 +120,13 @@ class SoundRecord:
             events["node"] = {
                 **{"address": NODE, "outcome": "ok", "note": "", "worker_crashes": 0, "timeline": [{"kind": "map"}]},
                 **{"model_bytes_received": received, "model_bytes_cached": MODEL_BYTES - received},
-                **{"partials": 1, "partial_bytes_sent": 4000, "items_mapped": spec["count"]},
+                **{"partials": 1, "partial_bytes_sent": 4000, "items_mapped": spec["count"], "peak_memory_bytes": 0},
             }
             report = {"items": spec["count"], "wall_s": 0.5, "phases_s": {"map": 0.5}, "nodes": [events["node"]]}
             sizes = {"model_bytes": MODEL_BYTES, "result_bytes": 4000, "reduction": "striped", "rounds": 1}
-            self.add("report", call=number, report=report | sizes)
+            link = {"driver_model_bytes_sent": received, "driver_partial_bytes_received": 4000}
+            events["report"] = report | sizes | link | {"driver_bytes_relayed": 0}
+            self.add("report", call=number, report=events["report"])
         self.now += 0.5
         return events
 
@@ -152,6 +161,9 @@ PLANTED = {
     "a very late ending": ("no_hang", lambda r: r.delay_ending(r.raises, 200)),
     "a driver that never exits": ("no_hang", lambda r: r.without(r.exit)),
     "a job given up": ("finishes", lambda r: r.crashes["call"]["spec"].update(trouble="")),
+    "waiting for a lost node": ("goes_on_without_the_lost", lambda r: r.fault.update(start=r.now - 20, at=r.now - 12)),
+    "a node never used again": ("nodes_come_back", lambda r: r.fault["nodes"].append("10.0.0.2:7420")),
+    "a bare timeout": ("errors_explain", lambda r: r.timeout["end"]["error"].update(message="")),
     "an exception swallowed": ("exception_named", lambda r: r.plain["call"]["spec"].update(trouble="raises")),
     "the wrong item raised": ("exception_named", lambda r: r.raises["call"]["spec"].update(bad_item=33)),
     "the wrong item blamed": ("crash_named", lambda r: r.crashes["call"]["spec"].update(bad_item=33)),
@@ -162,12 +174,18 @@ PLANTED = {
     "a slow cancel": ("cancel_stops", lambda r: r.delay_ending(r.cancel, 5)),
     "a reported resend": ("model_once_by_report", lambda r: r.hit["node"].update(model_bytes_received=2 * MODEL_BYTES)),
     "a hidden resend": ("model_once_by_kernel", lambda r: r.counters.update(received={NODE: 1.2 * MODEL_BYTES})),
+    "a needless relay": ("driver_link_spared", lambda r: r.last["report"].update(driver_bytes_relayed=1)),
+    "a sum merged whole": ("striped_if_elementwise", lambda r: r.plain["report"].update(reduction="whole")),
     "a cache miss": ("only_changes_travel", lambda r: r.plain["node"].update(model_bytes_received=MODEL_BYTES)),
     "two partials": ("one_partial", lambda r: r.plain["node"].update(partials=2)),
     "a partial sent twice": ("one_partial", lambda r: r.plain["node"].update(partial_bytes_sent=9000)),
-    "a healthy node lost": ("no_false_suspicion", lambda r: r.plain["node"].update(outcome="lost")),
+    "a healthy node lost": ("no_false_suspicion", lambda r: r.plain["node"].update(outcome="lost", note="silent")),
+    "another job's crash": ("no_false_suspicion", lambda r: r.plain["node"].update(worker_crashes=1)),
     "a short count": ("report_adds_up", lambda r: r.plain["node"].update(items_mapped=6)),
     "progress cut short": ("progress_ends", lambda r: r.plain["progress"]["updates"].pop()),
+    "progress that stalls": ("progress_flows", lambda r: r.last["progress"].update(updates=[["done", 7]])),
+    "too large a cache": ("within_memory", lambda r: r.node.update(cache_bytes=10**9 // 2)),
+    "too high a peak": ("within_memory", lambda r: r.plain["node"].update(peak_memory_bytes=10**9 + 1)),
     "too much memory": ("within_memory", lambda r: r.node.update(memory_used_bytes=10**9 + 1)),
     "a job kept": ("ended_jobs_are_freed", lambda r: r.node["jobs"][0].update(items=SPEC["count"])),
     "workers left": ("nothing_left", lambda r: r.idle.update(processes=9)),
@@ -200,6 +218,27 @@ def test_a_killed_driver_needs_no_endings():
     assert record.verdict().passed
 
 
+@pytest.mark.parametrize(("models", "broken"), [(1.5, []), (1.7, ["model_once_by_kernel"])])
+def test_a_killed_driver_excuses_only_what_a_node_lacked_of_its_model(models, broken):
+    record = SoundRecord()
+    start = record.metered["call"]["at"]
+    record.add("counters", at=start - 0.9, received={NODE: -MODEL_BYTES // 2})
+    record.add("start", at=start - 0.8, driver="dead", host="host1", pid=8)
+    record.add("call", at=start - 0.8, driver="dead", call=0, spec=SPEC | {"metered": True})
+    record.add("fault", at=start - 0.5, kind="driver killed", start=start - 0.6, nodes=[], restarts=False, pid=8)
+    record.add("counters", at=start - 0.1, received={NODE: 0})
+    record.add("counters", at=start, received={NODE: 0})
+    record.counters["received"][NODE] = models * MODEL_BYTES
+    assert list(record.verdict().broken) == broken
+
+
+def test_a_fault_on_another_node_does_not_excuse_a_kept_job():
+    record = SoundRecord()
+    record.node["jobs"][0]["items"] = SPEC["count"]
+    record.add("fault", at=25, kind="paused", start=24, nodes=["10.0.0.2:7420"], restarts=False)
+    assert "ended_jobs_are_freed" in record.verdict().broken
+
+
 def test_a_run_that_no_fault_hit_is_refused():
     record = SoundRecord()
     record.hit["node"]["timeline"] = [{"kind": "silent"}]
@@ -209,9 +248,9 @@ def test_a_run_that_no_fault_hit_is_refused():
 def test_a_run_where_little_succeeded_is_refused():
     record = SoundRecord()
     for _ in range(30):
-        record.call(error("JobTimeout"), trouble="timeout", stop_after_s=0.4)
+        record.call(error("JobTimeout", "0 of 7 items"), trouble="timeout", stop_after_s=0.4)
     verdict = record.verdict()
-    assert (verdict.broken, verdict.refusals) == ({}, ["only 24 of 59 calls gave a result"])
+    assert (verdict.broken, verdict.refusals) == ({}, ["only 25 of 60 calls gave a result"])
 
 
 @pytest.mark.parametrize(("result", "status"), [(RIGHT, 0), ("wrong", 1)], ids=["right", "wrong"])

@@ -1,5 +1,6 @@
 """The test bed itself, checked with raw sockets."""
 
+import ctypes
 import os
 import select
 import socket
@@ -162,7 +163,8 @@ with Testbed(2) as bed:
         owner.stdout.readline()
         processes = psutil.Process(owner.pid).children(recursive=True)
         assert len(processes) == 4
-        exits = [os.pidfd_open(process.pid) for process in processes]
+        pidfd_open = 434  # the system call, because conda-forge's Python has no os.pidfd_open
+        exits = [ctypes.CDLL(None).syscall(pidfd_open, process.pid, 0) for process in processes]
         owner.kill()
     for exited in exits:
         assert select.select([exited], [], [], 60)[0]

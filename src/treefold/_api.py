@@ -61,5 +61,7 @@ def _default_cluster(address: str) -> Cluster:
             _defaults.pop(which).close()  # the embedded node has been killed
         if which not in _defaults:
             least = os.environ.get("TREEFOLD_MIN_NODES")
+            if least and not least.isdecimal():
+                raise ValueError(f"$TREEFOLD_MIN_NODES must be a whole number, not {least!r}")
             _defaults[which] = Cluster(address, min_nodes=int(least) if least else None) if address else Cluster.local()
         return _defaults[which]

@@ -1,12 +1,14 @@
 """The few C library calls that Python lacks, or makes without releasing the GIL."""
 
 import ctypes
+import os
 import signal
 
 import numpy as np
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
+_MFD_CLOEXEC = 1
 _PUNCH_HOLE_KEEP_SIZE = 3
 _MADV_POPULATE_WRITE = 23
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
@@ -14,6 +16,14 @@ _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 
 def die_with_parent() -> None:
     _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def memfd_create(name: str) -> int:
+    """Pythons built for an old C library, such as conda-forge's, have no `os.memfd_create`."""
+    fd: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    if fd < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return fd
 
 
 def punch_hole(fd: int, offset: int, nbytes: int) -> None:

@@ -3,6 +3,7 @@
 import os
 
 from treefold._core import tree
+from treefold._libc import memfd_create
 from treefold._usercode.pack import pack
 from treefold._usercode.runner import Runner
 from treefold._usercode.serial import NO_INITIAL
@@ -18,7 +19,7 @@ def packed(fn, op, items, initial=NO_INITIAL, snapshot=False, workers=2, threads
 class Loaded:
     def __init__(self, job):
         self.job = job
-        self._files = [os.memfd_create("input") for _ in job.buffers]
+        self._files = [memfd_create("input") for _ in job.buffers]
         for fd, buffer in zip(self._files, job.buffers, strict=True):
             with open(fd, "wb", closefd=False) as file:
                 file.write(buffer)

@@ -12,6 +12,7 @@ import pytest
 import scipy.sparse
 
 from treefold._errors import InputChanged, NotSerializable
+from treefold._libc import memfd_create
 from treefold._usercode.pages import PAGE_BYTES
 from treefold._usercode.runner import Runner
 
@@ -32,7 +33,7 @@ def read_only(values):
 
 
 def memory_mapped(values):
-    with open(os.memfd_create("model"), "w+b") as file:
+    with open(memfd_create("model"), "w+b") as file:
         file.write(values.tobytes())
         file.flush()
         return np.memmap(file, values.dtype, "r", shape=values.shape)
@@ -261,7 +262,7 @@ def test_scattered_extents_are_mapped_in_order():
     model = np.arange(100_001.0)
     job = in_process.packed(lambda i: model, max, range(1))
     cut = 20 * mmap.PAGESIZE
-    with open(os.memfd_create("store"), "wb") as file:
+    with open(memfd_create("store"), "wb") as file:
         fd = file.fileno()
         extents = [[(fd, 0, job.buffers[0].nbytes)], [(fd, 5 << 30, cut), (fd, 1 << 20, model.nbytes - cut)]]
         os.pwrite(fd, job.buffers[0], 0)

@@ -50,7 +50,9 @@ class Session:
         self._printer = OutputPrinter()
         self._printing: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._has_printed = False
+        self._dials: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         in_background(self._print)
+        in_background(self._start_serving)
         self._timer = self._loop.call_later(PING_S, self._ping)
 
     def close(self) -> None:
@@ -61,6 +63,7 @@ class Session:
         self._scope.cancel()
         self.pool.close()
         self._printing.put(None)
+        self._dials.put(None)
 
     def named(self, names: Names) -> None:
         if run := self.runs.get(names.job):
@@ -112,7 +115,7 @@ class Session:
             case Status() if message.job in self.runs:
                 self.runs[message.job].heard(node, message)
             case Dial():
-                in_background(self._serve, link.dialled)
+                self._dials.put(link.dialled)
             case Output(stream, text):
                 self._has_printed = True
                 self._printing.put(lambda: self._printer.write(address, stream, text))
@@ -150,6 +153,11 @@ class Session:
         while action := self._printing.get():
             with contextlib.suppress(OSError, ValueError):  # a closed stdout is no reason to fail a job
                 action()
+
+    def _start_serving(self) -> None:
+        """Starting a thread waits for the GIL, and hundreds of those waits would keep the loop from deciding."""
+        while address := self._dials.get():
+            in_background(self._serve, address)
 
     def _connect(self, peer: Peer, timeout_s: float) -> Channel:
         """The address that works for the driver need not be the one that the node gives its peers."""

@@ -9,11 +9,12 @@ import weakref
 from collections import deque
 from concurrent.futures import Executor
 from dataclasses import dataclass
+from typing import IO
 
 import numpy as np
 
 from .._core.tree import floor_power_of_two
-from .._libc import punch_hole
+from .._libc import memfd_create, punch_hole
 from .._worker.protocol import INLINE_BYTES, Extent
 
 WINDOW_BYTES = 1 << 30  # one mapping serves many segments, because mappings and descriptors are limited
@@ -37,13 +38,20 @@ class _Range:
     nbytes: int
 
 
+def _file_on_disk() -> IO[bytes]:
+    folder = os.environ.get("TMPDIR") or "/var/tmp"  # /tmp is often memory
+    try:
+        return tempfile.TemporaryFile(dir=folder)
+    except OSError as error:
+        raise OSError(f"a node cannot write to {folder} ({error.strerror}): set $TMPDIR to a folder on disk") from None
+
+
 class Arena:
     """One file. No offset is ever used for two ranges, so a mapping that a worker has kept cannot go stale."""
 
     def __init__(self, number: int, chores: Executor, *, on_disk: bool, pooled: bool = False) -> None:
         self._number, self._chores, self._on_disk, self._pooled = number, chores, on_disk, pooled
-        folder = os.environ.get("TMPDIR") or "/var/tmp"  # /tmp is often memory
-        self.file = tempfile.TemporaryFile(dir=folder) if on_disk else open(os.memfd_create("treefold"), "r+b")  # noqa: SIM115
+        self.file = _file_on_disk() if on_disk else open(memfd_create("treefold"), "r+b")  # noqa: SIM115
         weakref.finalize(self, self.file.close)
         self._lock = threading.Lock()
         self._window: mmap.mmap | None = None

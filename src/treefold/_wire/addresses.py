@@ -7,7 +7,7 @@ def split_address(address: str, default_port: int = DEFAULT_PORT) -> tuple[str, 
     host, colon, port = address.strip().rpartition(":")
     if not colon or port.endswith("]"):
         host, port = address.strip(), str(default_port)
-    if not host or not port.isdecimal() or int(port) > 65535:
+    if not host or host.isdecimal() or "/" in host or not port.isdecimal() or int(port) > 65535:
         raise ValueError(f"{address!r} is not an address: write HOST:PORT")
     return host.strip("[]"), int(port)
 

@@ -14,13 +14,15 @@ from .protocol import Reply, Request
 UNSENT_BYTES = 64 << 10  # with more queued in the kernel, a sender could not keep its flows in step
 KEEPALIVE = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 12}
 """Or an idle connection from a machine that lost power would keep its thread for two hours."""
+PATIENCE_SLICES = 8  # a call that times out with part of a chunk does not say for how long it heard nothing
 _DECODER: msgspec.msgpack.Decoder[Request | Reply] = msgspec.msgpack.Decoder(Request | Reply)
+_TCP_NOTSENT_LOWAT = 25  # conda-forge's Python does not name it
 
 
 class Channel:
     def __init__(self, connection: Connection) -> None:
         self._socket, self._sending, self._receiving = connection.socket, connection.sending, connection.receiving
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+        self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, UNSENT_BYTES)
         for option, value in KEEPALIVE.items():
             self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
         self._header = bytearray(HEADER_BYTES)
@@ -28,7 +30,7 @@ class Channel:
 
     def set_patience(self, seconds: float) -> None:
         """How long `receive` bears complete silence. A kernel timeout lets one call wait for a whole chunk."""
-        timeval = struct.pack("ll", *divmod(int(seconds * 1e6), 1_000_000))
+        timeval = struct.pack("ll", *divmod(int(seconds / PATIENCE_SLICES * 1e6), 1_000_000))
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeval)
 
     def send(self, message: Message, body: memoryview | None = None) -> None:
@@ -63,11 +65,15 @@ class Channel:
         self._socket.close()
 
     def _fill(self, buffer: memoryview) -> None:
+        silent_slices = 0
         while buffer:
             try:
                 got = self._socket.recv_into(buffer, 0, socket.MSG_WAITALL)
             except BlockingIOError:
+                silent_slices += 1
+                if silent_slices < PATIENCE_SLICES:
+                    continue
                 raise TimeoutError("the peer is silent") from None
             if not got:
                 raise ConnectionResetError("the peer closed the connection")
-            buffer = buffer[got:]
+            buffer, silent_slices = buffer[got:], 0

@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .._errors import AuthenticationFailed
+from .._libc import memfd_create
 from .addresses import split_address
 from .frames import MOST_MESSAGE_BYTES, BadFrame, Cipher, decode
 from .protocol import VERSION, Hello, Welcome
@@ -58,7 +59,7 @@ def credentials(key: str) -> Credentials:
     pem = serialization.Encoding.PEM
     public_pem = certificate.public_bytes(pem)
     contexts = Credentials(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
-    with open(os.memfd_create("treefold-key"), "wb", buffering=0) as file:  # ssl reads keys only from files
+    with open(memfd_create("treefold-key"), "wb", buffering=0) as file:  # ssl reads keys only from files
         file.write(
             public_pem + private.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
         )

@@ -76,7 +76,7 @@ class Coordinator:
         self._touched: set[NodeId] = set()
         self._assignment = Assignment(admit, self.members, self._touched, rebalance)
         self._relays = Relays(admit, self.members, self._touched)
-        self.reduction = Reduction(admit.count, self.members, self._touched)
+        self.reduction = Reduction(admit, self.members, self._touched)
         self._started = self._over = False
         self._membership_changed = self._pieces_changed = False
         self._live: list[Member] = []

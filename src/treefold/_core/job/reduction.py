@@ -3,13 +3,15 @@
 from dataclasses import dataclass
 
 from ..form import Form
-from ..messages import DRIVER, NodeId, Peer, Round
+from ..messages import DRIVER, Admit, NodeId, Peer, Round
 from ..tree import Span, tile
 from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
 from .member import MOST_PATIENCE_S, PATIENCE_S, Member
 from .rounds import plan_round, stripe_bytes, stripe_period, why_whole
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
+MOST_RELAYED_ON_TRUST = 96  # flows
+PROOF_OF_CUTS_S = 20.0
 
 
 @dataclass(frozen=True)
@@ -21,8 +23,8 @@ class Collect:
 
 
 class Reduction:
-    def __init__(self, count: int, members: dict[NodeId, Member], touched: set[NodeId]) -> None:
-        self._count, self._members, self._touched = count, members, touched
+    def __init__(self, admit: Admit, members: dict[NodeId, Member], touched: set[NodeId]) -> None:
+        self._count, self._members, self._touched = admit.count, members, touched
         self.rounds = 0
         self.reducing_since: float | None = None
         self.holders: dict[Span, NodeId] = {}
@@ -34,7 +36,8 @@ class Reduction:
         self._shunned: set[NodeId] = set()
         self._merge_patience_s = BLIND_OVERDUE_S
         self._round_broken_at: float | None = None
-        self._flow_patience_s = PATIENCE_S
+        # On a large cluster a round opens thousands of connections at once. Heartbeats find a dead node sooner.
+        self._flow_patience_s = max(PATIENCE_S, 15 * admit.beat_s - 1)
         self._collected = (b"", 0)
 
     def collected(self, signature: bytes, chunks: int) -> None:
@@ -90,7 +93,6 @@ class Reduction:
 
     def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> Collect:
         self.holders, self._round_broken_at = holders, None
-        self.rounds += 1
         self.reducing_since = now if self.reducing_since is None else self.reducing_since
         forms = [self._members[node].pieces[span] for span, node in holders.items()]
         form, self.why_whole = forms[0], why_whole(forms)
@@ -112,10 +114,18 @@ class Reduction:
         parts = plan_round(
             self._count,
             holders,
-            lambda: Round(self.rounds, chunk_bytes, period, skip, self._flow_patience_s),
+            lambda: Round(self.rounds + 1, chunk_bytes, period, skip, self._flow_patience_s),
             reach,
             dict.fromkeys(self._shunned, stand_in) if stand_in else {},
         )
+        relayed = sum(flow.peer.via_driver for part in parts.values() for flow in part.inbound)
+        if relayed > MOST_RELAYED_ON_TRUST and self._flow_patience_s < PROOF_OF_CUTS_S:
+            # So many time-outs at once are likelier a stall than cut links, and relaying them would swamp the driver.
+            for member in self._members.values():
+                member.cut_from.clear()
+            self._flow_patience_s *= 2
+            return self._start_round(holders, live, now)
+        self.rounds += 1
         for member in self._members.values():
             if member.round or member.id in parts:
                 member.round = parts.get(member.id)
