@@ -56,7 +56,7 @@ def describe(history: History, verdict: Verdict) -> str:
     for name, cases in verdict.judged.items():
         wrong = verdict.broken.get(name, [])
         outcome = f"BROKEN in {len(wrong)} of {cases}" if wrong else f"kept in all {cases}" if cases else "not tried"
-        lines += [f"{name:<24}{outcome}", *(f"    {each}" for each in wrong[:SHOWN])]
+        lines += [f"{name:<26}{outcome}", *(f"    {each}" for each in wrong[:SHOWN])]
     lines += [f"Too weak a run: {refusal}" for refusal in verdict.refusals]
     return "\n".join([*lines, "PASSED" if verdict.passed else "FAILED"])
 

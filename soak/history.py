@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
+from operator import itemgetter
 
 from soak.jobs import Spec
 from soak.record import Event
@@ -102,6 +103,14 @@ class History:
 
     def faults_during(self, start: float, stop: float) -> list[Event]:
         return [fault for fault in self.faults if fault["start"] <= stop and start <= fault["at"] + AFTERMATH_S]
+
+    def received(self, start: float, stop: float) -> dict[str, int]:
+        """Each node's bytes by the kernel, between the samples just outside this time. Empty if there are none."""
+        samples, when = self.events["counters"], itemgetter("at")
+        first, last = bisect_left(samples, start, key=when) - 1, bisect_left(samples, stop, key=when)
+        if first < 0 or last == len(samples):
+            return {}
+        return {node: count - samples[first]["received"][node] for node, count in samples[last]["received"].items()}
 
     def calm_s(self, call: Call) -> float:
         """For how long an ended call ran while no fault was in force."""

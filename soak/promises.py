@@ -1,20 +1,26 @@
 """One function for each promise in promises.md. It yields, for each case that it judged, "" or what is wrong."""
 
 import re
-from bisect import bisect_left
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 
 from soak import reference
-from soak.history import WAITED_FOR_MEMORY, Call, History
-from soak.jobs import MIB
+from soak.history import AFTERMATH_S, WAITED_FOR_MEMORY, Call, History
+from soak.jobs import METERED_MODEL_BYTES, MIB
+from soak.record import Event
 
 Findings = Iterator[str]
 
 LONGEST_CALL_S = 150.0
 PROMPT_S = 2.0
 FREED_S = 10.0
+REJOIN_S = 10.0
+NOTICED_S = 3.0  # silence is suspected after at most 2.5 s
+LASTING_S = 8.0
+NODE_LOSSES = ("killed", "many killed", "powered off", "terminated", "paused", "isolated")
+STRIPED_KINDS = ("striped", "maximum", "container", "window")
+LEAST_UPDATES_A_SECOND = 3
 CODE_BYTES = 64 << 10  # fn and op, which differ from job to job
 IN_FLIGHT_BYTES = 2 * MIB
 ROOM_FOR_ALL_MODELS_BYTES = 10**9  # a smaller node may rightly evict one driver's model for the others'
@@ -26,6 +32,11 @@ IDLE_BYTES = 200 * MIB
 
 def _unless(kept: object, subject: object, complaint: str) -> str:
     return "" if kept else f"{subject}: {complaint}"
+
+
+def _all_hold(facts: dict[str, object], subject: object) -> str:
+    """Each fact is keyed by what to say if it is false."""
+    return _unless(all(facts.values()), subject, "; ".join(text for text, true in facts.items() if not true))
 
 
 def _ending(call: Call) -> str:
@@ -69,6 +80,39 @@ def finishes(history: History) -> Findings:
     for call in _ended_with(history, ""):
         kills = sum(fault["kind"] == "worker killed" for fault in history.faults_during(call.start, call.stop))
         yield _unless(call.result or (call.raised("WorkerCrashed") and kills >= 3), call, _ending(call))
+
+
+def goes_on_without_the_lost(history: History) -> Findings:
+    """Every fault is undone in the end, so `finishes` would pass an engine that only waits for that."""
+    for fault in history.faults:
+        start, stop = fault["start"], fault["at"]
+        together = [other for other in history.faults if other["start"] < stop and start < other["at"]]
+        if stop - start >= LASTING_S and all(other["kind"] in NODE_LOSSES for other in together):
+            ended = any(start + NOTICED_S < call.stop < stop for call in history.succeeded)
+            yield _unless(ended, f"{fault['kind']} at {start}", f"no job gave a result in its {stop - start:.0f} s")
+
+
+def nodes_come_back(history: History) -> Findings:
+    everyone = {node for fault in history.faults for node in fault["nodes"]}
+    for call in (call for call in history.succeeded if call.report and history.was_healthy(call)):
+        since = max((fault["at"] for fault in history.faults if fault["at"] <= call.start), default=call.start)
+        if call.start - since >= REJOIN_S:
+            missing = everyone - {node["address"] for node in call.nodes if node["outcome"] == "ok"}
+            yield _unless(
+                not missing, call, f"{sorted(missing)} unused {call.start - since:.0f} s after the last fault"
+            )
+
+
+def errors_explain(history: History) -> Findings:
+    for call in history.calls:
+        wording = {
+            "JobTimeout": rf"\d+ of {call.spec['count']} items",
+            "InputTooLarge": r"[\d.]+ [kMG]B.*[\d.]+ [kMG]B",
+            "WorkerCrashed": r"signal 9",
+        }
+        for name in filter(call.raised, wording):
+            is_typed = call.raised("JobError") and (name != "JobTimeout" or call.raised("TimeoutError"))
+            yield _unless(is_typed and re.search(wording[name], call.error["message"]), call, _ending(call))
 
 
 def exception_named(history: History) -> Findings:
@@ -127,20 +171,42 @@ def model_once_by_report(history: History) -> Findings:
 
 
 def model_once_by_kernel(history: History) -> Findings:
-    """A metered call runs alone, so all that a host received meanwhile is its."""
-    samples = history.events["counters"]
-    times = [sample["at"] for sample in samples]
-    for call in (call for call in history.succeeded if call.spec["metered"]):
-        first, last = bisect_left(times, call.start) - 1, bisect_left(times, call.stop)
-        if first < 0 or last == len(times):
+    """A metered call runs alone, so all that a host received meanwhile is its, or a killed driver's last call's."""
+    metered = [call for call in history.calls if call.spec["metered"]]
+    abandoned = [call for call in metered if "end" not in call.later]
+    for call in metered:
+        if not (call.result and (received := history.received(call.start, call.stop))):
             continue
-        faults = history.faults_during(call.start, call.stop)
-        if any(fault["kind"] == "driver killed" for fault in faults):
-            continue  # nodes go on with its job for a moment, so this one was not alone
-        restarted = {node for fault in faults if fault["restarts"] for node in fault["nodes"]}
-        for node in sorted(samples[last]["received"].keys() - restarted):
-            models = (samples[last]["received"][node] - samples[first]["received"][node]) / call.spec["model"]["bytes"]
-            yield _unless(models <= 1.1, call, f"{node} received {models:.2f} models")
+        faults, model = history.faults_during(call.start, call.stop), call.spec["model"]["bytes"]
+        # Nodes keep a dead driver's job for a moment, and those that were behind go on fetching from the others.
+        dead = [each for each in abandoned if 0 <= call.start - history.last_seen(each.driver) <= AFTERMATH_S]
+        for node, count in received.items():
+            lacked = sum(
+                max(each.spec["model"]["bytes"] - history.received(each.start, call.start).get(node, 0), 0)
+                for each in dead
+            )
+            # A node whose restart ended before the call is one node, not two.
+            lives = 1 + sum(f["restarts"] and node in f["nodes"] and f["at"] >= call.start for f in faults)
+            yield _unless(count <= 1.1 * model * lives + lacked, call, f"{node} received {count / model:.2f} models")
+
+
+def driver_link_spared(history: History) -> Findings:
+    for call in history.succeeded:
+        # A new driver's first calls begin before it has found every node.
+        settled = call.start > history.by_driver[call.driver][0].start + AFTERMATH_S
+        if call.report and settled and history.was_healthy(call) and not any(node["note"] for node in call.nodes):
+            limits = {
+                "driver_model_bytes_sent": call.report["model_bytes"],
+                "driver_partial_bytes_received": call.report["result_bytes"],
+                "driver_bytes_relayed": 0,
+            }
+            yield _all_hold({f"{key} is {call.report[key]}": call.report[key] <= limits[key] for key in limits}, call)
+
+
+def striped_if_elementwise(history: History) -> Findings:
+    for call in (call for call in history.succeeded if call.report and call.report["reduction"] != "none"):
+        due = "striped" if call.spec["kind"] in STRIPED_KINDS else "whole"
+        yield _unless(call.report["reduction"] == due, call, f"its reduction was not {due}")
 
 
 def only_changes_travel(history: History) -> Findings:
@@ -180,7 +246,8 @@ def no_false_suspicion(history: History) -> Findings:
         if history.faults and history.was_healthy(call):
             # A node that was restarted earlier may be listed, but it cannot have worked on this job.
             lost = [node["address"] for node in call.nodes if node["outcome"] != "ok" and node["items_mapped"]]
-            yield _unless(not lost, call, f"{lost} lost with no fault")
+            crashes = sum(node["worker_crashes"] for node in call.nodes)
+            yield _all_hold({f"{lost} lost with no fault": not lost, f"{crashes} workers crashed": not crashes}, call)
 
 
 def report_adds_up(history: History) -> Findings:
@@ -192,9 +259,10 @@ def report_adds_up(history: History) -> Findings:
             f"its phases are {report['phases_s']}": min(phases) >= 0 and abs(sum(phases) - report["wall_s"]) < 1e-3,
             f"its wall time is {report['wall_s']}": 0 < report["wall_s"] <= call.stop - call.start + 0.1,
             f"its nodes mapped {mapped} of {count} items": mapped >= count or not history.was_healthy(call),
+            "a node dropped out with no note": all(node["note"] for node in call.nodes if node["outcome"] != "ok"),
             "no node gave a partial": any(node["partials"] for node in call.nodes),
         }
-        yield _unless(all(facts.values()), call, "; ".join(text for text, true in facts.items() if not true))
+        yield _all_hold(facts, call)
 
 
 def progress_ends(history: History) -> Findings:
@@ -204,28 +272,52 @@ def progress_ends(history: History) -> Findings:
         yield _unless(ends_right and all(0 <= done <= count for _, done in updates), call, f"updates {updates[-3:]}")
 
 
+def progress_flows(history: History) -> Findings:
+    for call in (call for call in history.succeeded if "progress" in call.later):
+        took_s, updates = _running_s(history, call, call.start), len(call.later["progress"]["updates"])
+        if took_s > PROMPT_S:
+            yield _unless(updates >= LEAST_UPDATES_A_SECOND * took_s, call, f"{updates} updates in {took_s:.1f} s")
+
+
 def within_memory(history: History) -> Findings:
+    limits = {}
     for status in history.events["status"]:
         for node in (node for node in status["nodes"] if "error" not in node):
-            used = node["memory_used_bytes"]
-            yield _unless(used <= node["memory_bytes"], node["address"], f"uses {used} bytes at {status['at']}")
+            used, cache, limit = node["memory_used_bytes"], node["cache_bytes"], node["memory_bytes"]
+            limits[node["address"]] = max(limit, limits.get(node["address"], 0))
+            most_cached = max(limit / 4, METERED_MODEL_BYTES + CODE_BYTES)  # the last job's inputs always stay
+            facts = {f"uses {used} bytes": used <= limit, f"caches {cache} bytes": cache <= most_cached}
+            yield _all_hold(facts, f"{node['address']} at {status['at']}")
+    for call in history.succeeded:
+        for node in (node for node in call.nodes if node["address"] in limits):
+            peak = node["peak_memory_bytes"]
+            yield _unless(peak <= limits[node["address"]], call, f"{node['address']} peaked at {peak} bytes")
+
+
+def _may_delay_news(fault: Event, address: str, at: float) -> bool:
+    """A partition may have the driver on its small side. After a fault, TCP may back off for as long again."""
+    in_the_way = address in fault["nodes"] or fault["kind"] == "partition"
+    return in_the_way and fault["start"] <= at <= fault["at"] + max(FREED_S, fault["at"] - fault["start"])
 
 
 def ended_jobs_are_freed(history: History) -> Findings:
     """Each job that a node lists must be a call of its owner that ended at most a moment ago."""
     owners = {f"{start['host']}, pid {start['pid']}": start["driver"] for start in history.events["start"]}
     seen = {
-        job["id"]: (status["asked_at"], node["address"], job)
+        job["id"]: (status["asked_at"], status["at"], node["address"], job)
         for status in sorted(history.events["status"], key=lambda status: status["asked_at"])
         for node in status["nodes"]
         for job in node.get("jobs", ())
     }
-    for at, address, job in seen.values():
+    for at, answered_at, address, job in seen.values():
         driver = owners.get(job["owner"].partition("@")[2])
         calls = [call for call in history.by_driver.get(driver, ()) if call.spec["count"] == job["items"]]
-        if stops := [min(call.stop, history.last_seen(driver)) for call in calls if call.start <= at]:
+        if stops := [min(call.stop, history.last_seen(driver)) for call in calls if call.start <= answered_at]:
             # A partition holds the news up, and only the record of faults would show one.
-            excused, limit_s = history.faults_during(max(stops), at), FREED_S if history.faults else LONGEST_CALL_S
+            limit_s = FREED_S if history.faults else LONGEST_CALL_S
+            # A driver that dies while it is cut off never says so, and the node keeps its job for a day.
+            moments = [at, history.last_seen(driver)] if history.was_killed(driver) else [at]
+            excused = any(_may_delay_news(fault, address, moment) for fault in history.faults for moment in moments)
             late_s = at - max(stops) - history.stalled_s(driver, max(stops), at)
             yield _unless(late_s <= limit_s or excused, address, f"held {job} for {late_s:.0f} s after it ended")
 
@@ -242,7 +334,7 @@ def nothing_left(history: History) -> Findings:
             f"it has {idle['descriptors']} descriptors": idle["descriptors"] <= IDLE_DESCRIPTORS,
             f"it uses {idle['bytes']} bytes": idle["bytes"] <= node["cache_bytes"] + IDLE_BYTES,
         }
-        yield _unless(all(facts.values()), node["address"], "; ".join(text for text, true in facts.items() if not true))
+        yield _all_hold(facts, node["address"])
     for death in history.events["node died"]:
         yield f"{death['address']}: exited by itself with status {death['status']}"
 
@@ -252,6 +344,9 @@ PROMISES: list[Callable[[History], Findings]] = [
     writable_result,
     no_hang,
     finishes,
+    goes_on_without_the_lost,
+    nodes_come_back,
+    errors_explain,
     exception_named,
     crash_named,
     crash_tried_twice,
@@ -260,11 +355,14 @@ PROMISES: list[Callable[[History], Findings]] = [
     cancel_stops,
     model_once_by_report,
     model_once_by_kernel,
+    driver_link_spared,
+    striped_if_elementwise,
     only_changes_travel,
     one_partial,
     no_false_suspicion,
     report_adds_up,
     progress_ends,
+    progress_flows,
     within_memory,
     ended_jobs_are_freed,
     nothing_left,
