@@ -26,6 +26,17 @@ The design merged in place in workers, so an interrupted merge destroyed its ope
 known elementwise `op` is no user code, so the node's own threads add in place, and cannot be interrupted by anything that spares the node. Any other
 `op` runs in a worker on copy-on-write mappings, so it can be tried again as it is.
 
+## A time-out is not a cut link
+
+A flow that timed out once was taken for a cut link and sent through the driver, as were all flows of a node with three such cuts. That held in every
+test up to 300 simulated nodes. On 300 separate machines, where first connections are slow, one lost machine made hundreds of healthy pairs time out.
+823 relayed flows then starved the driver's loop, and the job hung. Now a flow's patience grows with the cluster (3.5 s at 300 nodes, so heartbeats find a
+dead node first), a plan that would relay over 96 flows is tried directly again until the patience has reached 20 s, and the loop starts no threads for dials.
+Whether a driver can carry a cluster of that size whose nodes really reach only the driver is untested.
+
+A paused relay sometimes cost 3.85 s. A `recv` that times out with part of a chunk returns that part, and the next call waited a full 1.5 s again. The wait is
+now cut into eight slices, which dates the last byte closely enough.
+
 ## Smaller decisions
 
 - The driver never listens. A node that needs its bytes asks it to dial, so a laptop behind NAT can drive, and nodes that reach only the driver work.

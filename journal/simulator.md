@@ -52,13 +52,16 @@ items would have needed no change to the plan, but a merely slow `op` would then
 
 ## 100,000 seeds
 
-Seeds 30,000 to 129,999 at commit 6393873 took 870 s on 14 processes, and four failed. Two are the last rows above; their
-fixes were checked on those seeds and on 1,500 others, not on all 100,000. Two are open:
+Seeds 30,000 to 129,999 at commit 6393873 took 870 s on 14 processes, and four failed. Two are the last rows above; the
+other two were these:
 
-- 92112 hangs. One job's hung items hold a node's memory, so a second job's merge cannot start there, and the first job
-  waits on the other nodes for memory that the second holds. The driver cannot see a merge that has not started.
-- 106310 ends with extra partials under `rebalance=False`. Its link is a thousand times slower than assumed and its model too
-  small to measure that, so nodes that wait for their items are taken for stuck.
+- 92112 hung. One job's hung items hold a node's memory, so a second job's merge cannot start there, and the first job
+  waits on the other nodes for memory that the second holds. The driver could not see a merge that had not started.
+  A node now reports such a merge as running, and the driver moves it like any that hangs.
+- 106310 ended with extra partials under `rebalance=False`. Its link is a thousand times slower than assumed and its model too
+  small to measure that, so nodes that wait for their items were taken for stuck. A node now says that it awaits items, and gets a minute.
+
+With those fixes, the same 100,000 seeds all passed at 9cc6e4d, in 780 s.
 
 ## The driver's cost
 
