@@ -19,6 +19,7 @@ A floor means something only if the links can carry it. Each machine sent raw TC
 | 32 | 500 | 60,000 | 466, 490 | 22% |
 | 32 | 500 | 9,000 | 224, 416 | 66% |
 | 300 | 500 | 60,000 | 304, 490 (a tenth were under 419) | 28% |
+| 300, a second cluster | 500 | 60,000 | 286, 489 (a tenth were under 415) | 29% |
 
 We chose 500 Mbit/s and the large MTU. Floors use the nominal 500. At MTU 9,000 the tunnels can't carry that, and the main
 job took 1.58 to 1.66 times the floor.
@@ -35,10 +36,20 @@ The floor is 3.84 s for the main job's shape and 38.4 s at full size.
 | Full size, no sleep | 32 | 606fcc3 | 3 | 33.4-35.6 | 2.0-2.2 (0) | 7.6-8.7 | 1.13-1.18 | 6.9-10.1 |
 | Full size, three machines destroyed | 32 | 4b6bc3d | 1 | 35.0 | 16.5 (9.4) | 10.6 | 1.37 | 6.7 |
 | Full size, 10 ms a shot | 300 | a9513a6 | 3 | 34.9-35.4 | 24.2-24.5 (20) | 7.0-7.5 | 1.21-1.23 | 1.7-1.8 |
+| Full size, 10 ms a shot | 300 | dc6a3cd | 3 | 35.0-35.3 | 24.3-24.8 (20) | 7.1-7.3 | 1.22-1.23 | 1.7-1.9 |
+| The same, three machines destroyed | 300 | dc6a3cd | 1 | 35.3 | 24.8 (20) | 39.0 | 2.06 | 4.5 |
 | 1,024 dense 400 MB shots of 2 s | 300 | a9513a6 | 2 | 34.8-35.2 | 11.0-11.3 (3.4) | 16.4-19.7 | 1.54-1.63 | 1.6-1.9 |
 
 In the healthy full-size runs on 300 machines the driver sent 2,000 MB, received 400 MB and relayed nothing. By its kernel's
 counters, two of those runs with their warm-up sent 4,021 MB and received 842 MB.
+
+In the run at dc6a3cd with three of 300 machines destroyed, times from the call were:
+
+| Phase | Began, s | A machine destroyed, s | Noticed, s |
+|---|---|---|---|
+| Broadcast | 0 | 10.3 | 12.4 |
+| Map | 34.4 | 44.5 | 46.7 |
+| Reduce | 60.1 | 61.8 | 64.1 |
 
 These are not the target's 32-core nodes. There were 600 workers, not 9,600, so nothing here tests merging or memory with 32
 workers on a node. The links are slow, which hides fixed costs: at 10 Gbit/s the floor is 1.9 s, and the same seconds of
@@ -60,9 +71,14 @@ showed no stall, and `ss` showed control connections in TCP's second back-off: 3
 **Time-outs sent a round through the driver.** At a9513a6, with a machine of 300 destroyed 1.7 s into the round, the job was
 still stuck 140 s later. One time-out counted as a cut link, and three cuts sent all of a node's flows through the driver.
 It was relaying 823 flows, mostly keep-alives, and their threads starved the loop that would have noticed the loss.
+dc6a3cd gives flows more patience on a large cluster, distrusts many cuts at once, and starts threads off the loop.
 
-**Steals doubled a dense round.** With 400 MB partials, 186 and 265 of the 300 nodes ended with two pieces, to save less than
-one item's time. That is most of why those two runs missed 1.5 times the floor.
+**A loss in the round is still dear at 300 machines.** With that fix the same run finished, in 99 s against 67 s. The losses in the
+broadcast and the map cost under a second. The round was planned five times, three healthy nodes were briefly suspected, and the driver
+relayed 111 MB. The result was made from 1,344 pieces, up to 58 on one node. The likely cause is that a lost span is shared out in slivers.
+
+**Steals doubled a dense round.** With 400 MB partials, 186 and 265 of the 300 nodes ended with two pieces, mostly after one
+item had moved. That is the likeliest reason why those two runs missed 1.5 times the floor.
 
 **Half-open connections stayed.** See the soak.
 
