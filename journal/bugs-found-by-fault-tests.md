@@ -64,7 +64,9 @@ When three of nine relays were cut off in turn, every live node received 1.01 mo
 (median 1.29, 16 runs). We guessed that starved nodes fetch from the driver what others have. A trace of the routes showed otherwise.
 While one tree is stalled, the other's root gets the driver's whole link and runs ahead of its children (19 MB against 12). If that root is
 lost, no live node has its lead, and the driver must send it again. So the test's bound of 1.5 models on all that the driver sends was wrong,
-and failed one run in 15. It now counts what the driver sends to the survivors, and allows 1.1.
+and failed one run in 15. Counting only what the driver sends to the survivors, up to 1.1 models, proved looser: an independent check
+planted a fallback to the driver in one tree, which the old bound caught in 22 runs of 36 and the new in 9. So the test also allows the total only
+1.1 models plus the lost nodes' measured leads.
 
 With one of four nodes always paused, in turns of 2 s, a striped round of two seconds took 40 s and 80 s in two runs.
 Once every node's allowance has doubled past 2 s, none is suspected, and a striped round needs all its nodes at once.

@@ -34,6 +34,12 @@ test up to 300 simulated nodes. On 300 separate machines, where first connection
 dead node first), a plan that would relay over 96 flows is tried directly again until the patience has reached 20 s, and the loop starts no threads for dials.
 Whether a driver can carry a cluster of that size whose nodes really reach only the driver is untested.
 
+The repeat on 300 machines finished, but the loss in mid-round cost 32 s. The lost span was cut into 256 short ones, and 17 nodes that looked a moment freer
+took 11 to 58 each. `spread` now charges 0.25 s for each piece, which shares them out evenly. That has not been run on separate machines.
+
+An item that had crashed twice on one node was moved to another for its last try, and the idle first node then stole it back, failing the job beside a healthy
+node. The independent check of the promises found that. The driver now remembers where each such item crashed.
+
 A paused relay sometimes cost 3.85 s. A `recv` that times out with part of a chunk returns that part, and the next call waited a full 1.5 s again. The wait is
 now cut into eight slices, which dates the last byte closely enough.
 

@@ -80,3 +80,9 @@ def test_two_equally_late_nodes_are_both_helped():
 
 def test_nothing_moves_if_the_further_partial_costs_more_than_it_saves():
     assert steal(64, [load("a", unstarted=[(0, 64)]), load("b")], 1.0, transfer_s=60) == []
+
+
+def test_short_spans_do_not_pile_up_on_nodes_that_look_a_moment_freer():
+    loads = [Load(f"n{i}", 2, [], 0.01, 0.0 if i < 4 else 0.2, pieces=1, can_take=True) for i in range(299)]
+    given = [node for node, _ in spread([(0, 4096)], 1_200_000, loads)]
+    assert len(given) == len(set(given)) == 256

@@ -23,21 +23,24 @@ def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
     stage, size = new_stage(nodes=9), 2 * BULK
     stage.bed.count_from(DRIVER)
     stage.start(TracedJob(model_bytes=size))
-    left = set(stage.hosts)
+    left, leads = set(stage.hosts), 0
     for share in (0.1, 0.3, 0.5):
         before = stage.sent()
         stage.wait_for(lambda: stage.received()[list(left)].min() > share * size)  # noqa: B023
         stage.wait_for(lambda: (stage.sent() - before)[list(left)].max() > 0.05 * size)  # noqa: B023
         relayed = stage.sent() - before
         relay = max(left, key=relayed.__getitem__)
-        LOSSES[loss](stage, relay)
         left.remove(relay)
+        least = stage.received()[list(left)].min()
+        LOSSES[loss](stage, relay)
+        leads += max(stage.received()[relay] - least, 0)
         assert relayed[relay] > 0.05 * size
         assert stage.received()[list(left)].min() < size
     stage.finish()
     assert stage.received()[list(left)].max() <= 1.1 * size
     # What only a lost root had, the driver has to send again. But the survivors together need one copy from it.
     assert 0 < sum(stage.bed.counted(DRIVER, host) for host in left) <= 1.1 * size
+    assert stage.sent()[DRIVER] <= 1.1 * size + leads
 
 
 @pytest.mark.parametrize("phase", ["map", "striped_round", "last_hop"])

@@ -35,6 +35,7 @@ class Assignment:
         self._next_look_at = float("-inf")
         self._copies: Counter[tuple[NodeId, Span]] = Counter()
         self.last_try: list[Span] = []
+        self._crashed_on: dict[NodeId, Ranges] = {}
 
     def cover_orphans(self, live: list[Member], now: float) -> None:
         """Give out the items that no live node holds or is working on."""
@@ -77,6 +78,7 @@ class Assignment:
         """The node may be at fault, so the last try is on another if there is one."""
         if item not in self.last_try:
             self.last_try.append(item)
+            self._crashed_on[member.id] = ranges.union(self._crashed_on.get(member.id, []), [item])
             self._touched.update(self._members)
             if others := [other for other in self._members.values() if other.live and other is not member]:
                 self.take(member, [item])
@@ -124,10 +126,14 @@ class Assignment:
 
     def _move(self, move: Move, now: float) -> None:
         victim, thief = self._members[move.victim], self._members[move.thief]
-        if not ranges.intersect([move.span], thief.wanted):  # else the thief is the node that the victim is racing
+        if self._is_new_to(thief, move.span):
             victim.steals_from = now + ROBBED_S
             self.take(victim, [move.span])
             self._give(thief, move.span)
+
+    def _is_new_to(self, member: Member, items: Span) -> bool:
+        """Not if it is racing them, nor if one has crashed there, since its last try belongs on another node."""
+        return not ranges.intersect([items], ranges.union(member.wanted, self._crashed_on.get(member.id, [])))
 
     def _worth_using(self, live: list[Member], orphans: Ranges) -> list[Member]:
         """A node with a slow link has to save the others more time than it takes to send a partial."""
@@ -154,9 +160,7 @@ class Assignment:
 
     def _race(self, member: Member, items: Span, idle: list[Member], overdue_s: float, now: float) -> None:
         takers = [
-            other
-            for other in idle
-            if not other.unstarted and other.has_free_slot and not ranges.intersect([items], other.wanted)
+            other for other in idle if not other.unstarted and other.has_free_slot and self._is_new_to(other, items)
         ]
         unhindered = [other for other in takers if not other.is_hindered(overdue_s)]
         # If a copy has stuck as well, the fault may be common, and a node that has finished something is free of it.
@@ -175,6 +179,9 @@ class Assignment:
 
     def _give_spares(self, items: Ranges, takers: list[Member], now: float) -> None:
         self._has_spares = True
+        takers = [
+            taker for taker in takers if not ranges.intersect(items, self._crashed_on.get(taker.id, []))
+        ] or takers
         for node, span in spread(items, self._count, self._loads(takers, now)):
             self._members[node].spares.append(span)
             self._give(self._members[node], span)

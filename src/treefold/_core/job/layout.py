@@ -11,6 +11,7 @@ from ..tree import Span, ceil_power_of_two, children, cover, floor_power_of_two,
 
 LATE_SHARE = 0.05  # how far past the balanced finish a node may run before it loses work
 LEAST_GAIN_S = 0.05  # below this, estimates are noise
+PIECE_S = 0.25  # or a node that looks a moment freer would be given dozens of short spans, each with its own flows
 CROWDING = 0.25  # of a transfer, for each piece beyond a node's first
 ROUND_UP = 1.4  # floor_power_of_two(x * ROUND_UP) is the power of two nearest to x
 
@@ -69,14 +70,14 @@ def spread(orphans: Ranges, count: int, loads: list[Load]) -> list[tuple[NodeId,
     """Share out items that nobody is working on, in spans that fill a node's workers, earliest finisher first."""
     fill = min(load.slots for load in loads)
     width = floor_power_of_two(max(fill, ranges.size(orphans) / len(loads) * ROUND_UP))
-    queue = [(load.eta_s, load.pieces, index) for index, load in enumerate(loads)]
+    queue = [(load.eta_s + load.pieces * PIECE_S, load.pieces, index) for index, load in enumerate(loads)]
     heapq.heapify(queue)
     given = []
     for span in sorted((s for orphan in orphans for s in cover(*orphan, count, width)), key=length, reverse=True):
         eta_s, pieces, index = queue[0]
         load = loads[index]
         given.append((load.node, span))
-        heapq.heapreplace(queue, (eta_s + length(span) * load.item_s / load.slots, pieces + 1, index))
+        heapq.heapreplace(queue, (eta_s + length(span) * load.item_s / load.slots + PIECE_S, pieces + 1, index))
     return given
 
 
