@@ -14,7 +14,7 @@ old nodes meet. The soak does, and its checker was written from the contract, ap
 - **Items sleep rather than compute.** A 30-minute soak of 8 nodes used 2 cores on average.
 - **Kernel counters need a job that runs alone.** With four drivers, a host's bytes cannot be put down to one job, so the
   last 15% runs one 64 MiB broadcast at a time, under the same faults.
-- **The checker is tested** with 30 planted violations, each of which must break its own promise and no other.
+- **The checker is tested** with 39 planted violations, each of which must break its own promise and no other.
 
 ## Runs
 
@@ -28,6 +28,7 @@ On one 32-core machine that was busy with other work (load 30 to 110). No run ha
 | 9deb396 | 15 | 12 | 3,234 | 182 | Passed |
 | 4b6bc3d | 12 | 8 | 2,513 | 141 | Passed. The node that was never restarted ended at its cache plus 58 MiB; a new one uses about 52. |
 | 4b6bc3d, 200 MB nodes | 5 | 4 | 574 | 46 | Passed |
+| 9cc6e4d | 31 | 8 | 6,972 | 332 | **Failed** `crash_tried_twice` in 1 of 62 cases; the other 25 checks passed. See [the last run](#the-last-run). |
 
 ## What it found
 
@@ -57,5 +58,81 @@ On Marmousi, with 4 nodes of 2 workers and one killed in mid-job, the migration 
 - Random restarts left every node young at the end, so the first 30-minute run passed `nothing_left` with the heap bug
   present. One node is now never restarted.
 - It took every metered call to run alone. Two nodes received 1.13 models in a call that began 1 s after the previous driver was
-  killed, while nodes still keep a dead driver's job. The extra 8 MiB came in that window, so it was probably that job's, but
-  the counters cannot tell: a partition had also just cut off four other nodes. Such calls are no longer judged.
+  killed, while nodes still keep a dead driver's job. Skipping all such calls was too wide: see below.
+- Any fault anywhere excused a job that a node kept too long. That hid a mistake: a job that began while `status()` was
+  waiting was matched to an older call, and seemed to be held for up to 216 s. Now only a fault that could be in the way counts.
+
+## A dead driver's bytes
+
+The two nodes with 1.13 models had been cut off while the dead driver's job was broadcast. To test whether that explains it, we cut
+off 4 of 8 nodes, started a job, killed its driver and healed the network, with no other job running.
+
+| Case | Runs | Bytes that arrived more than 0.6 s after the kill |
+|---|---|---|
+| As described | 6 | In 4 runs, 16 to 60 MiB at nodes that had been cut off, until 2.4 s after the kill. At most 0.2 MiB at the others. |
+| No node cut off | 2 | None |
+
+The old call's other fault, a partition in mid-broadcast, gave at most 1.005 models by itself (2 runs). So a dead job does move such
+bytes, but only to nodes that lack its model. The checker now skips no call, and allows a node just what it lacked.
+The old rule skipped 5 of 82 metered calls at c240b66, and would skip 8 of 77 at 9cc6e4d. The allowance applies to 2 and 3 calls,
+and only those two nodes needed it. Restarted nodes, which were skipped too, get 1.1 models for each life.
+
+## The last run
+
+`python -m soak --minutes 31 --seed 905117` at 9cc6e4d, judged by the checker of c4632dd. There were 27 drivers, and 22 or 23 of
+each of 15 faults. Of 6,972 calls, 5,559 gave a result, 850 of those after a fault hit them, and 1,323 were healthy. Another
+1,390 ended in the error or cancel that they were drawn for, and 23 died with their driver. The longest took 17.6 s. No log has a traceback.
+
+| Check | Cases | Verdict |
+|---|---|---|
+| `same_bits` | 5,559 | Kept |
+| `writable_result` | 5,559 | Kept |
+| `no_hang` | 6,999 | Kept |
+| `finishes` | 5,546 | Kept |
+| `goes_on_without_the_lost` | 12 | Kept |
+| `nodes_come_back` | 500 | Kept |
+| `errors_explain` | 742 | Kept |
+| `exception_named` | 283 | Kept |
+| `crash_named` | 275 | Kept |
+| `crash_tried_twice` | 62 | **Broken in 1** |
+| `refused_at_submit` | 195 | Kept |
+| `timeout_bounds` | 275 | Kept |
+| `cancel_stops` | 375 | Kept |
+| `model_once_by_report` | 43,404 | Kept |
+| `model_once_by_kernel` | 616 | Kept |
+| `driver_link_spared` | 1,299 | Kept |
+| `striped_if_elementwise` | 5,276 | Kept |
+| `only_changes_travel` | 2,217 | Kept |
+| `one_partial` | 4,536 | Kept |
+| `no_false_suspicion` | 1,323 | Kept |
+| `report_adds_up` | 5,557 | Kept |
+| `progress_ends` | 3,409 | Kept |
+| `progress_flows` | 371 | Kept |
+| `within_memory` | 62,206 | Kept |
+| `ended_jobs_are_freed` | 4,132 | Kept |
+| `nothing_left` | 8 | Kept |
+
+**The violation.** An item that has killed two workers gets its last try on another node. The first node, now idle, could steal it back
+or race it, and the third crash there failed the job. With an item that crashes on one of two nodes only, the job failed beside
+a healthy node in 9 of 9 tries, which breaks the fourth promise. The fault test had missed it by passing `rebalance=False`.
+The record of 03e38ea also breaks today's check, in 1 of 63 cases. After the fix in d87ce22, 9 of 9 tries gave the result.
+**No long soak has run on the fix**, nor on the three other changes to the engine between 9cc6e4d and it.
+
+**Excuses used.** Seven jobs were listed 11 to 12 s after their end, with a fault in the way. No call needed the excuses for a
+dead driver's bytes (the most at a node that was not restarted was 1.012 models), killed workers, a slow refusal or waiting for memory.
+A driver that is killed while its connection is broken looks cut off, so that node keeps its job for a day; one did at 03e38ea.
+
+## The bound on the driver's bytes when relays are lost
+
+fcb03a8 replaced a fault test's bound of 1.5 models on all that the driver sends with 1.1 on what it sends to survivors. Logging each chunk showed
+that the old bound was unsound: up to 0.415 models were resends that no live node had, and the total reached 1.455. But the new
+one was looser, since survivors get as little as 0.22 models from the driver. d87ce22 adds a bound of 1.1 models plus the victims' leads.
+
+| Engine | Runs that fail the old bound | The survivors' bound | A bound with leads |
+|---|---|---|---|
+| Unchanged | 0 of 165 | 0 of 165 | 0 of 60 |
+| Every node falls back on the driver after the third loss | 15 of 18 | 14 of 18 | 7 of 9 |
+| A lost relay's children fall back | 34 of 36 | 20 of 36 | 11 of 12 |
+| One node falls back, in one tree | 22 of 36 | 9 of 36 | 11 of 12 |
+
+If every node falls back from the first loss, the test fails earlier, waiting for a relay (6 of 6).
