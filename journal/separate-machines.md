@@ -38,6 +38,7 @@ The floor is 3.84 s for the main job's shape and 38.4 s at full size.
 | Full size, 10 ms a shot | 300 | a9513a6 | 3 | 34.9-35.4 | 24.2-24.5 (20) | 7.0-7.5 | 1.21-1.23 | 1.7-1.8 |
 | Full size, 10 ms a shot | 300 | dc6a3cd | 3 | 35.0-35.3 | 24.3-24.8 (20) | 7.1-7.3 | 1.22-1.23 | 1.7-1.9 |
 | The same, three machines destroyed | 300 | dc6a3cd | 1 | 35.3 | 24.8 (20) | 39.0 | 2.06 | 4.5 |
+| The same, three machines destroyed | 300, then 297 | d87ce22 | 2 | 36.5-36.6 | 25.4-25.9 (20) | 22.4-26.4 | 1.68-1.79 | 4.5-4.6 |
 | 1,024 dense 400 MB shots of 2 s | 300 | a9513a6 | 2 | 34.8-35.2 | 11.0-11.3 (3.4) | 16.4-19.7 | 1.54-1.63 | 1.6-1.9 |
 
 In the healthy full-size runs on 300 machines the driver sent 2,000 MB, received 400 MB and relayed nothing. By its kernel's
@@ -50,6 +51,15 @@ In the run at dc6a3cd with three of 300 machines destroyed, times from the call 
 | Broadcast | 0 | 10.3 | 12.4 |
 | Map | 34.4 | 44.5 | 46.7 |
 | Reduce | 60.1 | 61.8 | 64.1 |
+
+The two runs at d87ce22 shared a third cluster, whose raw TCP rate and healthy time we did not measure. The second ran on the
+survivors of the first, with a new model. Destroying a machine took 2 to 3 s from the order.
+
+| Phase | Began, s | Destruction ordered, s | Noticed, s |
+|---|---|---|---|
+| Broadcast | 0, 0 | 10.1, 10.2 | 12.1, 12.1 |
+| Map | 35.0, 35.2 | 44.8, 43.4 | 47.1, 45.5 |
+| Reduce | 62.1, 62.5 | 63.6, 64.2 | 66.9, 66.1 |
 
 These are not the target's 32-core nodes. There were 600 workers, not 9,600, so nothing here tests merging or memory with 32
 workers on a node. The links are slow, which hides fixed costs: at 10 Gbit/s the floor is 1.9 s, and the same seconds of
@@ -76,6 +86,13 @@ dc6a3cd gives flows more patience on a large cluster, distrusts many cuts at onc
 **A loss in the round is still dear at 300 machines.** With that fix the same run finished, in 99 s against 67 s. The losses in the
 broadcast and the map cost under a second. The round was planned five times, three healthy nodes were briefly suspected, and the driver
 relayed 111 MB. The result was made from 1,344 pieces, up to 58 on one node. The likely cause is that a lost span is shared out in slivers.
+
+**A price on pieces did not remove the slivers.** d87ce22 charges a node 0.25 s for each piece when a lost span is shared out. The job
+then took 85 and 89 s, which still misses 1.5 times the floor. Each run had three rounds and relayed nothing, and one healthy node was
+briefly suspected in the second. But the results were made from 1,368 and 1,334 pieces, up to 30 and 40 on one node.
+Every node with more than 10 pieces (14 in one run, 7 in the other) had begun with a half-length span, and was redoing lost items
+by 52 s. Such a node is 12 s freer than the rest, so the price lets it take dozens of slivers. The crowding therefore seems to come
+from the losses before the round. A least length for those spans is the next thing to try.
 
 **Steals doubled a dense round.** With 400 MB partials, 186 and 265 of the 300 nodes ended with two pieces, mostly after one
 item had moved. That is the likeliest reason why those two runs missed 1.5 times the floor.
