@@ -35,10 +35,12 @@ dead node first), a plan that would relay over 96 flows is tried directly again 
 Whether a driver can carry a cluster of that size whose nodes really reach only the driver is untested.
 
 The repeat on 300 machines finished, but the loss in mid-round cost 32 s. The lost span was cut into 256 short ones, and 17 nodes that looked a moment freer
-took 11 to 58 each. `spread` now charges 0.25 s for each piece, which shares them out evenly. That has not been run on separate machines.
+took 11 to 58 each. `spread` now charges 0.25 s for each piece, which brought the round from 39 s to 22 and 26 s. Nodes that began with half a span are
+12 s freer, though, and still take up to 40 pieces. A least length for such spans, of about a second's work, is the next thing to try.
 
 An item that had crashed twice on one node was moved to another for its last try, and the idle first node then stole it back, failing the job beside a healthy
-node. The independent check of the promises found that. The driver now remembers where each such item crashed.
+node. The independent check of the promises found that. The driver now remembers where each such item crashed. Our first fix never let it return there, and the
+simulator soon found five hangs in which the only other node was stuck. So it returns as a last resort, after a minute.
 
 A paused relay sometimes cost 3.85 s. A `recv` that times out with part of a chunk returns that part, and the next call waited a full 1.5 s again. The wait is
 now cut into eight slices, which dates the last byte closely enough.

@@ -18,6 +18,7 @@ OVERDUE_TIMES = 4  # the longest task that has finished
 LEAST_OVERDUE_S = 2.0
 BLIND_OVERDUE_S = 10.0  # while no task has finished
 AWAITING_ITEMS_S = 60.0  # the link may be far slower than it is taken for
+LAST_RESORT_S = 60.0  # before an item that is stuck goes back to the node where it crashed
 ROBBED_S = 1.0  # or nodes that look idle but can start nothing would pass one item round and round
 LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
 
@@ -117,7 +118,7 @@ class Assignment:
             for items, age_s in member.overdue(overdue_s):
                 # Each further copy waits twice as long, so an item that is merely long costs few.
                 if age_s >= overdue_s * 2 ** self._copies[member.id, items] and not self._is_spare(member, items, live):
-                    self._race(member, items, idle, overdue_s, now)
+                    self._race(member, items, age_s, idle, overdue_s, now)
 
     def take(self, member: Member, items: Ranges) -> None:
         if items:
@@ -158,10 +159,13 @@ class Assignment:
                 self.take(member, waiting)
                 self._give_spares(waiting, takers, now)
 
-    def _race(self, member: Member, items: Span, idle: list[Member], overdue_s: float, now: float) -> None:
-        takers = [
-            other for other in idle if not other.unstarted and other.has_free_slot and self._is_new_to(other, items)
-        ]
+    def _race(
+        self, member: Member, items: Span, age_s: float, idle: list[Member], overdue_s: float, now: float
+    ) -> None:
+        free = [other for other in idle if not other.unstarted and other.has_free_slot]
+        takers = [other for other in free if self._is_new_to(other, items)]
+        if not takers and age_s >= max(LAST_RESORT_S, OVERDUE_TIMES * overdue_s):
+            takers = [other for other in free if not ranges.intersect([items], other.wanted)]
         unhindered = [other for other in takers if not other.is_hindered(overdue_s)]
         # If a copy has stuck as well, the fault may be common, and a node that has finished something is free of it.
         proven = [other for other in unhindered if other.pieces] if self._copies[member.id, items] else []
