@@ -1,0 +1,73 @@
+# The last check
+
+## Soaks
+
+8 nodes and 4 drivers at a time, on one busy 32-core machine, judged by the checker of c4632dd.
+A 30-minute soak of c4632dd had not been judged in time, and is left out.
+
+| | d87ce22, 18 minutes, seed 830417 |
+|---|---|
+| Calls | 4,028 |
+| Drivers | 18 |
+| Results | 3,234 |
+| Results after a fault hit the job | 462 |
+| Faults | 199 |
+| Longest result, s | 41.5 |
+| `same_bits` | Kept in 3,234 |
+| `writable_result` | Kept in 3,234 |
+| `no_hang` | Kept in 4,046 |
+| `finishes` | Kept in 3,227 |
+| `goes_on_without_the_lost` | Kept in 4 |
+| `nodes_come_back` | **Broken in 3 of 272** |
+| `errors_explain` | Kept in 447 |
+| `exception_named` | Kept in 154 |
+| `crash_named` | Kept in 143 |
+| `crash_tried_twice` | Kept in 29 |
+| `refused_at_submit` | Kept in 142 |
+| `timeout_bounds` | Kept in 165 |
+| `cancel_stops` | Kept in 185 |
+| `model_once_by_report` | Kept in 25,381 |
+| `model_once_by_kernel` | Kept in 280 |
+| `driver_link_spared` | Kept in 718 |
+| `striped_if_elementwise` | Kept in 3,059 |
+| `only_changes_travel` | Kept in 1,188 |
+| `one_partial` | Kept in 2,424 |
+| `no_false_suspicion` | Kept in 746 |
+| `report_adds_up` | Kept in 3,234 |
+| `progress_ends` | Kept in 1,987 |
+| `progress_flows` | Kept in 194 |
+| `within_memory` | Kept in 35,951 |
+| `ended_jobs_are_freed` | Kept in 2,357 |
+| `nothing_left` | Kept in 8 |
+| Verdict | **Failed** |
+
+**The violation at d87ce22.** A node was powered off for 33 s and restarted. Three drivers used it again within about 2 s. The
+fourth took it for silent for about 20 s more, although [failures.md](../docs/failures.md) says that a restarted node is noticed when it listens.
+Its results were right. The likely cause, from the record and the code: `_redial_the_silent` counts its 3 s from no earlier than the job's start,
+so a driver with only short jobs waits for TCP's next retry. Its first longer job found the node. It was not reproduced apart from the soak.
+
+## The test of lost relays
+
+Both sets of assertions were applied to the same runs of d87ce22, a third each with killed, paused and isolated relays.
+
+| Engine | Runs | Fail the original (1.5 models) | Fail d87ce22's | Fail only the original |
+|---|---|---|---|---|
+| Unchanged | 60 | 0 | 0 | 0 |
+| A lost relay's children fall back on the driver | 36 | 33 | 35 | 1 |
+| One node falls back, in one tree | 36 | 23 | 36 | 0 |
+| Every node falls back after the third loss | 12 | 10 | 12 | 0 |
+
+The test is now stricter overall (83 of 84 against 66), though not in every run: with leads above 0.4 models, its bound is above 1.5.
+The one miss sent 1.623 models with leads of 0.571. The unchanged engine reached 1.014 of the 1.1 allowed. Reading the survivors' minimum
+before the loss, not after, adds 0.005 to 0.12 models to the bound, and changed none of 96 verdicts.
+
+## The list of promises
+
+[soak/promises.md](../soak/promises.md) has a check for each of the contract's four promises, and none contradicts the docs. It leaves out:
+
+- **Three allowances in the checker.** `finishes` excuses `WorkerCrashed` after three worker kills. `report_adds_up` counts mapped items
+  only in healthy calls. `within_memory` lets a cache hold 64 MiB even if that is over a quarter. The run of d87ce22 needed none.
+- **Promises in neither table:** `ClusterUnreachable`, `NotSerializable`, `RemoteError`, an exception in `op`, Ctrl-C and the report of
+  mixed processors, which have tests; and the times to suspicion (1.5 s, doubling) and to forgetting a driver (a day).
+- **That `goes_on_without_the_lost` accepts any job's result**, even of one begun after the loss. In the run of d87ce22, all 12 cases of a
+  successful job in flight at such a loss also ended before it was undone.
