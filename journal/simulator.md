@@ -61,7 +61,8 @@ other two were these:
 - 106310 ended with extra partials under `rebalance=False`. Its link is a thousand times slower than assumed and its model too
   small to measure that, so nodes that wait for their items were taken for stuck. A node now says that it awaits items, and gets a minute.
 
-With those fixes, the same 100,000 seeds all passed at 9cc6e4d, in 780 s.
+With those fixes, the same 100,000 seeds all passed at 9cc6e4d. A later fix brought five hangs (see [recovery.md](recovery.md)); after
+its repair they all passed again, at 1e7fa7a.
 
 ## The driver's cost
 
