@@ -3,43 +3,43 @@
 ## Soaks
 
 8 nodes and 4 drivers at a time, on one busy 32-core machine, judged by the checker of c4632dd.
-A 30-minute soak of c4632dd had not been judged in time, and is left out.
+c4632dd lacks d87ce22's fix to an item's last try.
 
-| | d87ce22, 18 minutes, seed 830417 |
-|---|---|
-| Calls | 4,028 |
-| Drivers | 18 |
-| Results | 3,234 |
-| Results after a fault hit the job | 462 |
-| Faults | 199 |
-| Longest result, s | 41.5 |
-| `same_bits` | Kept in 3,234 |
-| `writable_result` | Kept in 3,234 |
-| `no_hang` | Kept in 4,046 |
-| `finishes` | Kept in 3,227 |
-| `goes_on_without_the_lost` | Kept in 4 |
-| `nodes_come_back` | **Broken in 3 of 272** |
-| `errors_explain` | Kept in 447 |
-| `exception_named` | Kept in 154 |
-| `crash_named` | Kept in 143 |
-| `crash_tried_twice` | Kept in 29 |
-| `refused_at_submit` | Kept in 142 |
-| `timeout_bounds` | Kept in 165 |
-| `cancel_stops` | Kept in 185 |
-| `model_once_by_report` | Kept in 25,381 |
-| `model_once_by_kernel` | Kept in 280 |
-| `driver_link_spared` | Kept in 718 |
-| `striped_if_elementwise` | Kept in 3,059 |
-| `only_changes_travel` | Kept in 1,188 |
-| `one_partial` | Kept in 2,424 |
-| `no_false_suspicion` | Kept in 746 |
-| `report_adds_up` | Kept in 3,234 |
-| `progress_ends` | Kept in 1,987 |
-| `progress_flows` | Kept in 194 |
-| `within_memory` | Kept in 35,951 |
-| `ended_jobs_are_freed` | Kept in 2,357 |
-| `nothing_left` | Kept in 8 |
-| Verdict | **Failed** |
+| | d87ce22, 18 minutes, seed 830417 | c4632dd, 30 minutes |
+|---|---|---|
+| Calls | 4,028 | 7,107 |
+| Drivers | 18 | 27 |
+| Results | 3,234 | 5,716 |
+| Results after a fault hit the job | 462 | 805 |
+| Faults | 199 | 325 |
+| Longest result, s | 41.5 | 21.6 |
+| `same_bits` | Kept in 3,234 | Kept in 5,716 |
+| `writable_result` | Kept in 3,234 | Kept in 5,716 |
+| `no_hang` | Kept in 4,046 | Kept in 7,134 |
+| `finishes` | Kept in 3,227 | Kept in 5,704 |
+| `goes_on_without_the_lost` | Kept in 4 | Kept in 12 |
+| `nodes_come_back` | **Broken in 3 of 272** | Kept in 509 |
+| `errors_explain` | Kept in 447 | Kept in 756 |
+| `exception_named` | Kept in 154 | Kept in 266 |
+| `crash_named` | Kept in 143 | Kept in 274 |
+| `crash_tried_twice` | Kept in 29 | Kept in 65 |
+| `refused_at_submit` | Kept in 142 | Kept in 211 |
+| `timeout_bounds` | Kept in 165 | Kept in 277 |
+| `cancel_stops` | Kept in 185 | Kept in 347 |
+| `model_once_by_report` | Kept in 25,381 | Kept in 44,901 |
+| `model_once_by_kernel` | Kept in 280 | Kept in 592 |
+| `driver_link_spared` | Kept in 718 | Kept in 1,394 |
+| `striped_if_elementwise` | Kept in 3,059 | Kept in 5,443 |
+| `only_changes_travel` | Kept in 1,188 | Kept in 2,492 |
+| `one_partial` | Kept in 2,424 | Kept in 4,912 |
+| `no_false_suspicion` | Kept in 746 | Kept in 1,421 |
+| `report_adds_up` | Kept in 3,234 | Kept in 5,715 |
+| `progress_ends` | Kept in 1,987 | Kept in 3,540 |
+| `progress_flows` | Kept in 194 | Kept in 330 |
+| `within_memory` | Kept in 35,951 | Kept in 62,876 |
+| `ended_jobs_are_freed` | Kept in 2,357 | Kept in 4,056 |
+| `nothing_left` | Kept in 8 | Kept in 8 |
+| Verdict | **Failed** | Passed |
 
 **The violation at d87ce22.** A node was powered off for 33 s and restarted. Three drivers used it again within about 2 s. The
 fourth took it for silent for about 20 s more, although [failures.md](../docs/failures.md) says that a restarted node is noticed when it listens.
