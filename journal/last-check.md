@@ -46,6 +46,10 @@ fourth took it for silent for about 20 s more, although [failures.md](../docs/fa
 Its results were right. The likely cause, from the record and the code: `_redial_the_silent` counts its 3 s from no earlier than the job's start,
 so a driver with only short jobs waits for TCP's next retry. Its first longer job found the node. It was not reproduced apart from the soak.
 
+**A stall at c4632dd, which broke no check.** A striped reduction of 0.6 MB began while one node was paused and another received damaged packets.
+It was still waiting 14 s after both faults had ended, and gave the right result 0.5 s after the next fault killed those nodes.
+It was not traced, and the record cannot show how long it would otherwise have waited.
+
 ## The test of lost relays
 
 Both sets of assertions were applied to the same runs of d87ce22, a third each with killed, paused and isolated relays.
