@@ -45,6 +45,14 @@ simulator soon found five hangs in which the only other node was stuck. So it re
 A paused relay sometimes cost 3.85 s. A `recv` that times out with part of a chunk returns that part, and the next call waited a full 1.5 s again. The wait is
 now cut into eight slices, which dates the last byte closely enough.
 
+## Two late findings of the soak
+
+A striped round stood still for 14 s after a link had damaged bytes, until the next fault had it planned again. Reading the code showed a deadlock that fits. The
+new connection of a flow waited for the old one's thread, which waited for other flows to advance, which needed the chunk that had been lost. Lost chunks are now sent
+again during that wait. A test sets up that state; we could not replay the soak's own case.
+
+A driver whose jobs all took under 3 s never dialled a silent node again, because it timed the silence within each job. It now uses the link's clock.
+
 ## Smaller decisions
 
 - The driver never listens. A node that needs its bytes asks it to dial, so a laptop behind NAT can drive, and nodes that reach only the driver work.

@@ -221,10 +221,10 @@ class Run:
     def _redial_the_silent(self, now: float) -> None:
         """After a partition, a new connection works long before TCP retries on the old one."""
         for member in self.coordinator.members.values():
-            if member.suspected and (link := self._links.by_node.get(member.id)) and link.heard_at <= member.heard_at:
-                link.silent = True
-            if member.suspected and link and now - max(link.heard_at, member.heard_at) > STALE_S:
-                link.wants_redial.set()
+            if member.suspected and (link := self._links.by_node.get(member.id)):
+                link.silent |= link.heard_at <= member.heard_at
+                if now - link.heard_at > STALE_S:  # by the link's clock, since each job may be shorter than that
+                    link.wants_redial.set()
 
 
 def _raise(error: BaseException) -> None:

@@ -64,19 +64,28 @@ class StripedRound:
     def serve(self, channel: Channel, request: PullStripes) -> None:
         if not (outbox := self._outboxes.get((request.span, request.phases))):
             raise BadFrame("that flow is not this node's to send")
-        with self._scope.using(channel), self._turn_at(outbox, channel):
-            if request.first <= outbox.forgotten:
-                raise BadFrame("chunks were lost that cannot be sent again")
-            for number, body in outbox.recent:
-                if number >= request.first:
-                    self._send(channel, number, body, request.paced)
+        first = request.first
+
+        def send_what_was_lost() -> None:
+            nonlocal first
+            with self._moved:
+                if first <= outbox.forgotten:
+                    raise BadFrame("chunks were lost that cannot be sent again")
+                lost = [(number, body) for number, body in outbox.recent if number >= first]
+            for number, body in lost:
+                self._send(channel, number, body, request.paced)
+                first = number + 1
+
+        with self._scope.using(channel), self._turn_at(outbox, channel, send_what_was_lost):
+            send_what_was_lost()
             while outbox.unsent:
                 number = outbox.unsent[0]
                 self._wait(self._moved, lambda: self._is_in_step(number), channel)  # noqa: B023
                 body = self._value(request.span, number, channel)
-                outbox.recent.append((number, body))
-                if len(outbox.recent) * self.plan.chunk_bytes > RESEND_BYTES:
-                    outbox.forgotten, _ = outbox.recent.popleft()
+                with self._moved:
+                    outbox.recent.append((number, body))
+                    if len(outbox.recent) * self.plan.chunk_bytes > RESEND_BYTES:
+                        outbox.forgotten, _ = outbox.recent.popleft()
                 try:
                     self._send(channel, number, body, request.paced)
                 finally:
@@ -86,11 +95,12 @@ class StripedRound:
             channel.send(Done())
 
     @contextlib.contextmanager
-    def _turn_at(self, outbox: _Outbox, channel: Channel) -> Iterator[None]:
-        """The thread of a broken connection first finishes the chunk that it is computing."""
+    def _turn_at(self, outbox: _Outbox, channel: Channel, meanwhile: Callable[[], None]) -> Iterator[None]:
+        """The thread of a broken connection first finishes its chunk, which may itself depend on the lost ones."""
         if earlier := outbox.channel:
             earlier.interrupt()
         while not outbox.lock.acquire(timeout=KEEPALIVE_S):
+            meanwhile()
             channel.send(Later())
         try:
             outbox.channel = channel
