@@ -75,3 +75,8 @@ before the loss, not after, adds 0.005 to 0.12 models to the bound, and changed 
   mixed processors, which have tests; and the times to suspicion (1.5 s, doubling) and to forgetting a driver (a day).
 - **That `goes_on_without_the_lost` accepts any job's result**, even of one begun after the loss. In the run of d87ce22, all 12 cases of a
   successful job in flight at such a loss also ended before it was undone.
+
+## After the repairs
+
+db763c4 mends the late redial, and a deadlock that fits the stalled round (see [recovery.md](recovery.md)). A 6-minute soak of it, with the seed that had
+failed, kept all 26 checks over 1,389 calls. It is too short to show that either case is gone, and the engine's author ran it.
