@@ -3,6 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING
 
+from . import _environment  # noqa: F401  # it must be read before the program can overwrite it
 from ._errors import (
     AuthenticationFailed,
     ClusterUnreachable,
@@ -13,6 +14,7 @@ from ._errors import (
     JobError,
     JobTimeout,
     NoNodesLeft,
+    NotAssociative,
     NotSerializable,
     OutOfMemory,
     RemoteError,
@@ -23,8 +25,8 @@ if TYPE_CHECKING:
     from ._api import map_reduce
     from ._driver.cluster import Cluster
     from ._driver.job import Job
+    from ._fold.serial import serial_map_reduce
     from ._report.model import Progress, Report
-    from ._usercode.serial import serial_map_reduce
     from ._values.add import add
     from ._values.window import Window
 
@@ -40,6 +42,7 @@ __all__ = [
     "JobError",
     "JobTimeout",
     "NoNodesLeft",
+    "NotAssociative",
     "NotSerializable",
     "OutOfMemory",
     "Progress",
@@ -61,7 +64,7 @@ _HOMES = {
     "Window": "._values.window",
     "add": "._values.add",
     "map_reduce": "._api",
-    "serial_map_reduce": "._usercode.serial",
+    "serial_map_reduce": "._fold.serial",
 }
 
 if not TYPE_CHECKING:

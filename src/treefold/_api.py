@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from . import _worker
-from ._driver.cluster import Cluster, Item, ProgressOption, Result
-from ._usercode.serial import NO_INITIAL, serial_map_reduce
+from ._driver.cluster import Cluster, Item, ProgressOption, Result, Scratch
+from ._fold.initial import NO_INITIAL
+from ._fold.serial import serial_map_reduce
 
 _lock = threading.Lock()
 _defaults: dict[tuple[int, str], Cluster] = {}
@@ -24,6 +25,10 @@ def map_reduce(
     timeout: float | None = None,
     threads_per_worker: int = 1,
     rebalance: bool = True,
+    scratch: Scratch = False,
+    setup: Callable[[], object] | None = None,
+    verify: int = 0,
+    check_op: bool = True,
 ) -> Result:
     """`functools.reduce(op, map(fn, items))` in parallel, with the bits of `serial_map_reduce` on any cluster.
 
@@ -35,9 +40,13 @@ def map_reduce(
     timeout: seconds after which the call raises `JobTimeout`.
     threads_per_worker: the size of each worker's BLAS and OpenMP pools. It can change the bits of `fn`.
     rebalance: False keeps to one partial a node, even if that leaves cores idle.
+    scratch: the captured objects that `fn` may change with no check and no warning, or True for all.
+    setup: a function that each worker calls before its first item, for a setting that does not travel.
+    verify: how many items to map in this process too. A difference raises `EnvironmentMismatch`.
+    check_op: False if `op` depends on the grouping, and the tree's value is wanted.
     """
     if _worker.inside:  # the outer job has the cores already
-        result: Result = serial_map_reduce(fn, op, items, initial=initial)
+        result: Result = serial_map_reduce(fn, op, items, initial=initial, setup=setup, check_op=check_op)
         return result
     if not isinstance(cluster, Cluster):
         cluster = _default_cluster(cluster or os.environ.get("TREEFOLD_CLUSTER", ""))
@@ -50,6 +59,10 @@ def map_reduce(
         timeout=timeout,
         threads_per_worker=threads_per_worker,
         rebalance=rebalance,
+        scratch=scratch,
+        setup=setup,
+        verify=verify,
+        check_op=check_op,
     )
 
 

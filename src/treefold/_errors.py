@@ -14,7 +14,7 @@ class AuthenticationFailed(ClusterUnreachable):
 
 
 class EnvironmentMismatch(JobError):
-    """Nodes run other versions of Python or of a library than the caller does."""
+    """No node has the caller's Python and libraries, or `verify` found that a worker computes other values."""
 
 
 class NotSerializable(JobError, TypeError):
@@ -22,11 +22,15 @@ class NotSerializable(JobError, TypeError):
 
 
 class ImpureFunction(JobError):
-    """`fn` or `op` changed a shared input, so the answer would depend on the schedule."""
+    """One item's value depends on what others have changed, or on chance, and so on the schedule."""
+
+
+class NotAssociative(JobError):
+    """`op` gives another value in the tree than in a serial loop."""
 
 
 class InputChanged(JobError):
-    """An input was modified while it was being read: by another thread, or by an iterator that reuses it."""
+    """An input was modified while it was being read: by another thread, or by the iterator of the items."""
 
 
 class InputTooLarge(JobError):

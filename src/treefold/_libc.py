@@ -1,12 +1,16 @@
 """The few C library calls that Python lacks, or makes without releasing the GIL."""
 
 import ctypes
+import mmap
 import os
 import signal
 
 import numpy as np
 
 _libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_ssize_t
+_libc.mmap.argtypes = (ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_int64)
+_MAP_FIXED, MAP_NORESERVE = 0x10, 0x4000
 _PR_SET_PDEATHSIG = 1
 _MFD_CLOEXEC = 1
 _PUNCH_HOLE_KEEP_SIZE = 3
@@ -34,6 +38,17 @@ def punch_hole(fd: int, offset: int, nbytes: int) -> None:
 def prefault(view: memoryview) -> None:
     """Ready a page-aligned mapping for writing in one call. It is only advice, so failure does no harm."""
     _libc.madvise(ctypes.c_void_p(np.asarray(view).ctypes.data), ctypes.c_size_t(len(view)), _MADV_POPULATE_WRITE)
+
+
+def map_privately(address: int, fd: int, offset: int, nbytes: int) -> None:
+    """Put a copy-on-write mapping of a file in the place of memory that is mapped already."""
+    flags = mmap.MAP_PRIVATE | _MAP_FIXED | MAP_NORESERVE
+    if _libc.mmap(address, nbytes, mmap.PROT_READ | mmap.PROT_WRITE, flags, fd, offset) == -1:
+        raise OSError(ctypes.get_errno(), f"cannot map an input: {os.strerror(ctypes.get_errno())}")
+
+
+def flush_c_streams() -> None:
+    _libc.fflush(None)
 
 
 def keep_freed_memory() -> None:

@@ -11,6 +11,12 @@ import sys
 from pathlib import Path
 
 ALWAYS_COMPARED = ("python", "treefold", "numpy", "cloudpickle")
+THREAD_VARIABLES = (
+    *(f"{library}_NUM_THREADS" for library in ("OMP", "OPENBLAS", "MKL", "BLIS", "NUMEXPR", "NUMBA")),
+    "POLARS_MAX_THREADS",
+    "PJRT_NPROC",  # JAX's
+)
+_IMPORTABLE_FILE = re.compile(r"^[^.,\n][^,\n]*\.(?:py|so),\w+=[^,]+", re.MULTILINE)
 
 
 def canonical(distribution: str) -> str:
@@ -22,9 +28,21 @@ def python_version() -> str:
     return f"{platform.python_implementation()} {sys.version_info.major}.{sys.version_info.minor}"
 
 
+def build_of(distribution: importlib.metadata.Distribution) -> str:
+    """Its version and, if its installer recorded them, a digest of its modules' hashes."""
+    files = sorted(_IMPORTABLE_FILE.findall(distribution.read_text("RECORD") or ""))
+    digest = hashlib.sha256("\n".join(files).encode()).hexdigest()[:12]
+    return f"{distribution.version} (build {digest})" if files else distribution.version
+
+
+def is_same_build(ours: str, theirs: str) -> bool:
+    return ours == theirs or ours == theirs.partition(" (")[0] or theirs == ours.partition(" (")[0]
+
+
 @functools.cache
 def core_versions() -> dict[str, str]:
-    return {"python": python_version()} | {name: importlib.metadata.version(name) for name in ALWAYS_COMPARED[1:]}
+    builds = {name: build_of(importlib.metadata.distribution(name)) for name in ALWAYS_COMPARED[1:]}
+    return {"python": python_version()} | builds
 
 
 def installed_versions() -> dict[str, str]:
@@ -33,8 +51,8 @@ def installed_versions() -> dict[str, str]:
 
 @functools.lru_cache(maxsize=1)
 def _scan(_folder_times: tuple[int, ...]) -> dict[str, str]:
-    found = [distribution.metadata for distribution in importlib.metadata.distributions()]
-    return {canonical(entry["Name"]): entry["Version"] for entry in reversed(found) if "Name" in entry}
+    found = [(each.metadata, each) for each in importlib.metadata.distributions()]
+    return {canonical(entry["Name"]): build_of(each) for entry, each in reversed(found) if "Name" in entry}
 
 
 def raise_descriptor_limit() -> None:

@@ -17,14 +17,14 @@ from .. import _worker
 from .._core.job.coordinator import Coordinator, beat_s, refusal
 from .._core.messages import Admit
 from .._errors import EnvironmentMismatch, NotSerializable
+from .._fold.initial import NO_INITIAL, empty_result
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
 from .._machine import raise_descriptor_limit
 from .._report.model import Progress, Report
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
-from .._usercode.pack import PackedJob, pack
-from .._usercode.serial import NO_INITIAL, serial_map_reduce
+from .._ship.job import Options, PackedJob, warn
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
 from .._wire.pool import in_background
@@ -38,6 +38,7 @@ from .session import Session
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 ProgressOption = bool | Callable[[Progress], None] | None
+Scratch = list[Any] | tuple[Any, ...] | bool
 Updates = queue.SimpleQueue[Progress | None]
 
 REFUSED_S = 2.0
@@ -109,18 +110,21 @@ class Cluster:
         timeout: float | None = None,
         threads_per_worker: int = 1,
         rebalance: bool = True,
+        scratch: Scratch = False,
+        setup: Callable[[], object] | None = None,
+        verify: int = 0,
+        check_op: bool = True,
     ) -> Result:
         """`functools.reduce(op, map(fn, items))`, grouped by the fixed tree. See `treefold.map_reduce`."""
+        options = Options(initial, scratch, setup, verify, check_op, threads_per_worker)
         with progress_sink(progress) as sink:
             updates = Updates() if sink else None
-            job: Job[Result] = Job()
+            job: Job[Callable[[], Result]] = Job()
             try:
-                self._start(
-                    job, fn, op, items, initial, updates, timeout, threads_per_worker, rebalance, snapshot=False
-                )
+                self._start(job, fn, op, items, options, updates, timeout, rebalance, is_submitted=False)
                 while sink and updates and (update := updates.get()):
                     sink(update)
-                return job.result()
+                return job.result()()
             finally:
                 job.cancel()
 
@@ -135,12 +139,17 @@ class Cluster:
         timeout: float | None = None,
         threads_per_worker: int = 1,
         rebalance: bool = True,
+        scratch: Scratch = False,
+        setup: Callable[[], object] | None = None,
+        verify: int = 0,
+        check_op: bool = True,
     ) -> Job[Result]:
         """Start a job on a snapshot of the inputs, and return its future."""
+        options = Options(initial, scratch, setup, verify, check_op, threads_per_worker)
         job: Job[Result] = Job()
         updates = Updates() if progress is not False else None
         try:
-            self._start(job, fn, op, items, initial, updates, timeout, threads_per_worker, rebalance, snapshot=True)
+            self._start(job, fn, op, items, options, updates, timeout, rebalance, is_submitted=True)
         except BaseException:
             job.cancel()
             raise
@@ -189,31 +198,27 @@ class Cluster:
         fn: Callable[[Any], Any],
         op: Callable[[Any, Any], Any],
         items: Iterable[Any],
-        initial: Any,
+        options: Options,
         updates: Updates | None,
         timeout: float | None,
-        threads: int,
         rebalance: bool,
         *,
-        snapshot: bool,
+        is_submitted: bool,
     ) -> None:
         self._check_open()
-        if not isinstance(threads, int) or threads < 1:
-            raise ValueError(f"threads_per_worker must be a whole number of at least 1, not {threads!r}")
         if timeout is not None and not timeout >= 0:
             raise ValueError(f"timeout must be a number of seconds, not {timeout!r}")
         tally, session = Tally(time.monotonic()), self._session
         reporter = job._reporter
         if _worker.inside:  # waiting for cores that the outer job holds could wait for ever
-            return _finish_here(job, serial_map_reduce(fn, op, items, initial=initial), updates)
+            return _finish_here(job, options.run_serially(fn, op, items), updates, is_submitted)
         links = list(session.links.by_node.values())
-        workers = max(sum(link.facts.workers for link in links) // threads, 1)
-        packed = pack(fn, op, items, initial=initial, snapshot=snapshot, threads_per_worker=threads, workers=workers)
+        workers = max(sum(link.facts.workers for link in links) // options.threads, 1)
+        packed = PackedJob(fn, op, items, options, is_submitted=is_submitted, workers=workers)
         if not packed.count:
-            return _finish_here(job, packed.empty_result(), updates)
-        admit = _admit(packed, threads, links)
-        if snapshot:
-            packed.detach()
+            return _finish_here(job, empty_result(options.initial), updates, is_submitted)
+        admit = _admit(packed, options.threads, links)
+        packed.detach()
         blocks = cut_into_blocks(packed.buffers)
         deadline = None if timeout is None else tally.called_at + timeout
 
@@ -249,13 +254,17 @@ class Cluster:
 
 def _admit(packed: PackedJob, threads: int, links: list[Link]) -> Admit:
     """Refuses, before any bytes move, a job that the nodes cannot run."""
-    differences = defaultdict(list)
+    differences, fit = defaultdict(list), []
     for link in links:
         if difference := mismatches(link, packed.requirements):
             differences[difference].append(link.facts.address)
+        else:
+            fit.append(link)
+    lines = "".join(f"\n  {', '.join(sorted(nodes))}: {difference}" for difference, nodes in differences.items())
+    if differences and not fit:
+        raise EnvironmentMismatch(f"every node runs other software than this process does:{lines}")
     if differences:
-        lines = (f"\n  {', '.join(sorted(nodes))}: {difference}" for difference, nodes in differences.items())
-        raise EnvironmentMismatch(f"nodes run other software than this process does:{''.join(lines)}")
+        warn(f"these nodes sit the job out, because they run other software than this process does:{lines}")
     admit = Admit(
         job=secrets.token_hex(6),
         count=packed.count,
@@ -268,14 +277,14 @@ def _admit(packed: PackedJob, threads: int, links: list[Link]) -> Admit:
         beat_s=beat_s(len(links)),
         log_levels=logging_levels(),
     )
-    if links and (error := refusal(admit, [link.facts.memory for link in links])):
+    if fit and (error := refusal(admit, [link.facts.memory for link in fit])):
         raise error
     return admit
 
 
-def _finish_here(job: Job[Any], result: Any, updates: Updates | None) -> None:
+def _finish_here(job: Job[Any], result: Any, updates: Updates | None, is_submitted: bool) -> None:
     job._reporter.set_result(empty_report)
-    job.set_result(result)
+    job.set_result(result if is_submitted else lambda: result)
     if updates:
         updates.put(None)
 

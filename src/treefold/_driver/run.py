@@ -13,13 +13,12 @@ from .._core.blocks import chunk_offsets
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
 from .._core.job.reduction import Collect
 from .._core.messages import End, Names, NodeId, Status
-from .._machine import canonical, core_versions
+from .._machine import core_versions, is_same_build
 from .._report.model import Progress
-from .._usercode.failure import rebuild
-from .._usercode.pack import PackedJob
+from .._ship.job import PackedJob
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled, Pool, Scope, in_background
-from .._wire.protocol import Chunk, PullChunks, PullPage
+from .._wire.protocol import Chunk, PullAnswer, PullChunks, PullPage
 from .._wire.streams import send_value
 from . import reporting
 from .collector import Collector
@@ -33,12 +32,12 @@ STALE_S = 3.0
 
 
 def mismatches(link: Link, requirements: dict[str, str]) -> str:
-    ours = core_versions() | {canonical(name): version for name, version in requirements.items()}
+    ours = core_versions() | requirements
     theirs = link.facts.versions
     return ", ".join(
         f"{name} is {theirs.get(name, 'missing')} there and {version} here"
         for name, version in ours.items()
-        if theirs.get(name) != version
+        if not is_same_build(version, theirs.get(name, ""))
     )
 
 
@@ -144,7 +143,7 @@ class Run:
         self.job._reporter.set_result(functools.cache(reporter))
         del self.job  # which holds the result
 
-    def serve(self, channel: Channel, request: PullChunks | PullPage) -> None:
+    def serve(self, channel: Channel, request: PullChunks | PullPage | PullAnswer) -> None:
         packed, blocks = self._packed, self._blocks
         with self._scope.using(channel):
             if isinstance(request, PullChunks):
@@ -154,7 +153,10 @@ class Run:
                     channel.send(Chunk(), body)
             elif packed:
                 try:
-                    parts = packed.page(request.page)
+                    if isinstance(request, PullPage):
+                        parts = packed.page(request.page)
+                    else:
+                        parts = packed.answer(request.question, request.note)
                 except Exception as error:
                     self.settle(functools.partial(_raise, error))
                     raise Cancelled from None
@@ -184,7 +186,7 @@ class Run:
         packed, self._packed = self._packed, None  # so that a round that was planned meanwhile finishes nothing
         if packed:
             self.tally.result_bytes = len(root)
-            self.settle(lambda: packed.finish(root))
+            self.settle(lambda: packed.deliver(root))
 
     def _collection_broke(self, round_id: int) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
@@ -209,8 +211,8 @@ class Run:
                     self._collector.collect(part, form)
                 case Fail(error):
                     in_background(self.settle, functools.partial(_raise, error))
-                case Reraise(exception, address):
-                    in_background(self.settle, functools.partial(_reraise, exception, address))
+                case Reraise(exception, address) if self._packed:
+                    in_background(self.settle, functools.partial(self._packed.reraise, exception, address))
         self._redial_the_silent(now)
         if self._updates:
             phase = reporting.phase(self.coordinator)
@@ -229,7 +231,3 @@ class Run:
 
 def _raise(error: BaseException) -> None:
     raise error
-
-
-def _reraise(exception: bytes, address: str) -> None:
-    raise rebuild(exception, address)

@@ -24,6 +24,7 @@ from .._wire.pool import in_background
 from .._wire.protocol import (
     AskMembers,
     AskOverview,
+    ClearCache,
     DriverSays,
     Hello,
     Overview,
@@ -203,6 +204,8 @@ class _Node:
                 control.send(self._membership.everyone(message.known))
             elif isinstance(message, AskOverview):
                 control.send(Overview(self._overview()))
+            elif isinstance(message, ClearCache):
+                runtime.clear_cache(driver, message)
             elif client := runtime.clients.get(driver):
                 client.heard_at = self._loop.time()
                 runtime.heard(driver, message)

@@ -3,6 +3,7 @@
 import threading
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import Future
 from typing import Protocol, TypeVar
 
 from .._core.blocks import all_block_sizes
@@ -13,7 +14,7 @@ from .._core.tree import Span
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope, in_background
-from .._wire.protocol import Later, PullChunks, PullPage, PullPiece, PullStripes
+from .._wire.protocol import Later, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
 from .._wire.streams import KEEPALIVE_S, PASSING_ERRORS, pull_value, send_value
 from .arena import Segment
 from .block_store import BlockStore
@@ -22,6 +23,7 @@ from .client import Client
 from .striped_round import StripedRound
 
 MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
+DRIVER_PATIENCE_S = MOST_PATIENCE_S / 4
 Found = TypeVar("Found")
 
 
@@ -51,6 +53,7 @@ class JobTransfers:
         self._changed = threading.Condition()
         self._pieces: dict[Span, ValueId] = {}
         self._striped: StripedRound | None = None
+        self._answers: dict[bytes, Future[Segment]] = {}
         self._damage: Counter[NodeId] = Counter()
         changed = Failure("changed", "an input kept arriving with other bytes than it had when the call began")
         self.broadcast = Broadcast(
@@ -95,6 +98,12 @@ class JobTransfers:
     def fetch_piece(self, command: FetchPiece) -> None:
         in_background(self._fetch_piece, command, self._round_scope)
 
+    def ask_the_driver(self, question: bytes, note: bytes) -> Future[Segment]:
+        if question not in self._answers:
+            self._answers[question] = answer = Future[Segment]()
+            in_background(self._fetch_answer, PullAnswer(self._job, question, note), answer)
+        return self._answers[question]
+
     def serve(self, channel: Channel, request: PullChunks | PullPiece | PullStripes) -> None:
         with self._scope.using(channel):
             if isinstance(request, PullChunks):
@@ -126,10 +135,26 @@ class JobTransfers:
         self._traffic.partials_sent += nbytes
 
     def _fetch_page(self, command: FetchPage) -> None:
+        request = PullPage(self._job, command.page)
+        self._keep_trying(lambda: self._fetch(command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope))
+
+    def _fetch_answer(self, request: PullAnswer, answer: Future[Segment]) -> None:
+        placed: list[Segment] = []
+
+        def allocate(nbytes: int) -> memoryview:
+            placed.append(self._allocate(nbytes, on_disk=True))  # which the ledger need not count
+            return placed[-1].view
+
+        def fetch() -> None:
+            pull_value(self.client.pool, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, allocate)
+            answer.set_result(placed[-1])
+
+        self._keep_trying(fetch)
+
+    def _keep_trying(self, fetch: Callable[[], object]) -> None:
         while not self._scope.cancelled.is_set():
             try:
-                request = PullPage(self._job, command.page)
-                self._fetch(command.value, Peer(DRIVER), request, MOST_PATIENCE_S / 4, self._scope)
+                fetch()
                 return
             except OSError:
                 self._scope.cancelled.wait(0.1)
@@ -151,16 +176,19 @@ class JobTransfers:
         def allocate(nbytes: int) -> memoryview:
             if (on_disk := self._events.place_fetched(self._job, value, nbytes)) is None:
                 raise Cancelled
-            try:
-                placed.append(self.client.storage.allocate_value(nbytes, on_disk))
-            except OSError as error:
-                self._events.job_failed(self._job, no_disk(error))
-                raise
+            placed.append(self._allocate(nbytes, on_disk))
             return placed[0].view
 
         nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate))
         self._events.fetched(self._job, value, placed[0])
         return nbytes
+
+    def _allocate(self, nbytes: int, on_disk: bool) -> Segment:
+        try:
+            return self.client.storage.allocate_value(nbytes, on_disk)
+        except OSError as error:
+            self._events.job_failed(self._job, no_disk(error))
+            raise
 
     def _flow_broke(self, round_id: int, peer: Peer, error: OSError) -> None:
         self._damage[peer.id] += isinstance(error, BadFrame)

@@ -17,6 +17,7 @@ import msgspec
 from .._core.messages import JobId, Message
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
+from .._machine import THREAD_VARIABLES
 from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output
 from .._worker.protocol import LENGTH, Exited, Fork, Forked, FromWorker, Kill, Log, framed
@@ -24,7 +25,6 @@ from .arena import Segment
 from .client import Client
 from .footprint import family_bytes, own_bytes
 
-THREAD_VARIABLES = ("OMP", "OPENBLAS", "MKL", "BLIS", "NUMEXPR", "NUMBA")
 LONGEST_LINE = 64 << 10
 TAIL_BYTES = 2000
 IDLE_MEASURE_S = 0.5
@@ -160,7 +160,7 @@ class Nursery:
         self._socket, its_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._folder = tempfile.TemporaryDirectory(prefix="treefold-", ignore_cleanup_errors=True)
         # Thread counts and the order of sets change results' bits, so they are the same in every worker.
-        pinned = {f"{name}_NUM_THREADS": "1" for name in THREAD_VARIABLES} | {"PYTHONHASHSEED": "0"}
+        pinned = dict.fromkeys(THREAD_VARIABLES, "1") | {"PYTHONHASHSEED": "0"}
         environment = {name: value for name, value in os.environ.items() if name != "TREEFOLD_KEY"} | pinned
         with its_socket:
             self._zygote = subprocess.Popen(

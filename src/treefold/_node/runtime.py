@@ -18,8 +18,8 @@ from .._libc import return_freed_memory, share_one_heap
 from .._values.stripes import combine_in_place
 from .._wire.channel import Channel
 from .._wire.pool import in_background
-from .._wire.protocol import Later, PullChunks, PullPiece, PullStripes
-from .._worker.protocol import Compute, Computed, FromWorker, Load, Need, Raised, Store, Unload, Unloaded
+from .._wire.protocol import ClearCache, Later, PullChunks, PullPiece, PullStripes
+from .._worker.protocol import Answer, Ask, Compute, Computed, FromWorker, Load, Need, Raised, Store, Unload, Unloaded
 from .arena import Segment
 from .block_store import Block, BlockStore
 from .broadcast import STARVED_S
@@ -59,6 +59,11 @@ class Runtime:
     def heard(self, driver: DriverId, message: ToNode) -> None:
         self.scheduler.heard(driver, message, time.monotonic())
         self._decide_soon()
+
+    def clear_cache(self, driver: DriverId, message: ClearCache) -> None:
+        for process in self._nursery.processes.values():
+            if process.client.id == driver:
+                process.send(message)
 
     # From the threads that move bytes
 
@@ -215,11 +220,22 @@ class Runtime:
                 del process.loaded[message.job]
             else:
                 self.scheduler.retire(process.id)
+        elif isinstance(message, Ask):
+            self._pass_on(process, message)
         elif isinstance(message, Need):
             self._place_result(process, message.nbytes)
         elif isinstance(message, Computed | Raised):
             self._task_ended(process, message)
         self._decide_soon()
+
+    def _pass_on(self, process: WorkerProcess, ask: Ask) -> None:
+        def reply(answer: Segment) -> None:
+            if process.id in self._nursery.processes:
+                process.send(Answer(answer.extent or bytearray(answer.view)))
+
+        if job := self._jobs.get(ask.job):  # otherwise the worker is being ended
+            answer = job.ask_the_driver(ask.question, ask.note)
+            answer.add_done_callback(lambda done: self._post(lambda: reply(done.result())))
 
     def _place_result(self, process: WorkerProcess, nbytes: int) -> None:
         on_disk, task = self.scheduler.place_result(process.id, nbytes), process.task

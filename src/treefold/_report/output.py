@@ -115,6 +115,17 @@ def _plain(value: object) -> object:
 def forward_logging(send: Callable[[bytes], None]) -> None:
     """In a worker: hand every record to `send`, as plain data for `OutputPrinter.log`."""
     logging.root.addHandler(_Forwarder(send))
+    manager = logging.root.manager
+    get_logger = manager.getLogger
+
+    def get_with_the_callers_level(name: str) -> logging.Logger:
+        is_new = not isinstance(manager.loggerDict.get(name), logging.Logger)
+        logger = get_logger(name)
+        if is_new and name in _applied_levels:
+            logger.setLevel(_applied_levels[name])
+        return logger
+
+    manager.getLogger = get_with_the_callers_level  # type: ignore[method-assign]
 
 
 def logging_levels() -> dict[str, int]:
@@ -130,12 +141,17 @@ _applied_levels: dict[str, int] = {}
 
 
 def apply_logging_levels(levels: dict[str, int]) -> None:
-    """In a worker: take on the caller's `logging_levels()`, and undo any that the caller has since unset."""
+    """In a worker: take on the caller's `logging_levels()`, and undo any that the caller has since unset.
+
+    It makes no logger, because a library may want its own to be of another class.
+    """
     for name, level in (dict.fromkeys(_applied_levels, logging.NOTSET) | levels).items():
         if name == _DISABLED_UP_TO:
             if logging.root.manager.disable != level:
                 logging.disable(level)
-        elif (logger := logging.getLogger(name)).level != level:  # each change clears every logger's cache
-            logger.setLevel(level)
+        else:
+            logger = logging.root.manager.loggerDict.get(name) if name else logging.root
+            if isinstance(logger, logging.Logger) and logger.level != level:  # each change clears every logger's cache
+                logger.setLevel(level)
     _applied_levels.clear()
     _applied_levels.update(levels)

@@ -7,7 +7,7 @@ from treefold._values.flat import FlatValue, NotFlat, unflatten
 from treefold._values.garbage import no_collections
 from treefold._values.joined import list_parts
 from treefold._values.layout import Layout, Pickled, read_index
-from treefold._values.pickled import PickledValue, unpickle
+from treefold._values.pickled import Codec, PickledValue, unpickle
 
 
 class Encoded(Protocol):
@@ -19,25 +19,27 @@ class Encoded(Protocol):
         """Fill `form.nbytes` bytes, which the value itself must not be using."""
 
 
-def encode(value: Any, op_name: str | None) -> Encoded:
+def encode(value: Any, op_name: str | None, codec: Codec) -> Encoded:
     """`op_name` is the job's `elementwise_name(op)`."""
     if op_name is None:
-        return PickledValue(value, "op is not one of the operators known to be elementwise, such as operator.add")
+        return PickledValue(
+            value, "op is not one of the operators known to be elementwise, such as operator.add", codec
+        )
     try:
-        return FlatValue(value, op_name)
+        return FlatValue(value, op_name, codec)
     except NotFlat as reason:
         why_whole = str(reason)
     except RecursionError:
         why_whole = "a partial result contains itself, or is nested too deeply"
-    return PickledValue(value, why_whole)
+    return PickledValue(value, why_whole, codec)
 
 
-def decode(data: memoryview) -> Any:
+def decode(data: memoryview, codec: Codec) -> Any:
     """The value, with its arrays over `data`. A Window that filled most of its shape may come back dense."""
     index, body_start = read_index(data)
     if isinstance(index, Layout):
-        return unflatten(index, data)
+        return unflatten(index, data, codec)
     with no_collections():
         if isinstance(index, Pickled):
-            return unpickle(index, data[body_start:])
-        return [element for part in list_parts(data) for element in decode(part)]
+            return unpickle(index, data[body_start:], codec)
+        return [element for part in list_parts(data) for element in decode(part, codec)]

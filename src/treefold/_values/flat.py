@@ -1,7 +1,5 @@
 """Plain arrays, Windows and containers of them, stored as raw numbers that a node can combine."""
 
-import io
-import pickle
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from math import prod
@@ -13,7 +11,6 @@ from blake3 import blake3
 from treefold._core.form import Form
 from treefold._values.arrays import Array, array_over, is_plain, memory_order, usable_array_over, write_array
 from treefold._values.boxes import index_boxes, paint
-from treefold._values.classes import ResultPickler
 from treefold._values.containers import ATOMS, build, summed_kind, take_apart
 from treefold._values.elementwise import LEAFWISE_ADD
 from treefold._values.layout import (
@@ -27,6 +24,7 @@ from treefold._values.layout import (
     read_scalar,
     write_scalar,
 )
+from treefold._values.pickled import Codec
 from treefold._values.sparse import read_boxes, write_boxes
 from treefold._values.window import Window, window_of
 
@@ -43,7 +41,7 @@ class NotFlat(Exception):
 
 
 class FlatValue:
-    def __init__(self, value: Any, op_name: str) -> None:
+    def __init__(self, value: Any, op_name: str, codec: Codec) -> None:
         self._arrays: list[Array | Window] = []
         self._scalars: list[Any] = []
         self._skeleton, description, skeleton_bytes = b"", b"", 0
@@ -53,7 +51,7 @@ class FlatValue:
             skeleton = self._flatten(value)
             if not self._arrays:
                 raise NotFlat("the partial results hold no array")
-            self._skeleton, description = _pickle_skeleton(skeleton), repr(skeleton).encode()
+            self._skeleton, description = _pickle_skeleton(skeleton, codec), repr(skeleton).encode()
             # A pickle's length can differ between processes, and the layout must not. So it gets ample room.
             skeleton_bytes = aligned(2 * len(description)) + _CLASS_BYTES * len(self._classes)
             while skeleton_bytes < len(self._skeleton):
@@ -118,13 +116,13 @@ class FlatValue:
         self._arrays.append(value)
 
 
-def unflatten(layout: Layout, partial: memoryview) -> Any:
+def unflatten(layout: Layout, partial: memoryview, codec: Codec) -> Any:
     places = places_of(layout)
     arrays = (_read_array(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True))
     if not layout.skeleton_bytes:
         return next(arrays)
     scalars = (read_scalar(partial, start, code) for start, code in zip(places.scalars, layout.scalars, strict=True))
-    return _fill(pickle.loads(partial[places.skeleton]), {_ARRAY: arrays, _SCALAR: scalars})
+    return _fill(codec.load(partial[places.skeleton], []), {_ARRAY: arrays, _SCALAR: scalars})
 
 
 def _fill(skeleton: Any, leaves: dict[str, Iterator[Any]]) -> Any:
@@ -136,13 +134,14 @@ def _fill(skeleton: Any, leaves: dict[str, Iterator[Any]]) -> Any:
     return build(cls, keys, [_fill(child, leaves) for child in children])
 
 
-def _pickle_skeleton(skeleton: Any) -> bytes:
-    stream = io.BytesIO()
+def _pickle_skeleton(skeleton: Any, codec: Codec) -> bytes:
     try:
-        ResultPickler(stream, protocol=5).dump(skeleton)
+        frames, arrays = codec.dump(skeleton)
     except Exception as error:
         raise NotFlat(f"a partial result's class cannot be pickled: {error}") from error
-    return stream.getvalue()
+    if arrays:
+        raise NotFlat("a partial result's class holds an array")
+    return b"".join(frames)
 
 
 def _is_literal(key: Any) -> bool:

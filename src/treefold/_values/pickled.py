@@ -1,30 +1,30 @@
 """Any value as a pickle, with its arrays stored beside the pickle so that they are copied only once."""
 
-import pickle
-from types import SimpleNamespace
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 
 from treefold._core.form import Form
 from treefold._errors import NotSerializable
-from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over, write_array
-from treefold._values.classes import ResultPickler
-from treefold._values.garbage import no_collections
+from treefold._values.arrays import Array, Index, write_array
 from treefold._values.layout import Pickled, aligned, prefix_of
 
 _LONG_COPY_BYTES = 1 << 16
-_MANY_ARRAYS = 16
-"""After this many, tiny arrays go inside the pickle, which is several times quicker for each."""
+
+
+class Codec(Protocol):
+    """A job's own way to pickle, which knows its classes and objects."""
+
+    def dump(self, value: Any) -> tuple[list[Any], list[tuple[Array, Index | None]]]:
+        """The stream in frames, and the out-of-band arrays, each with the order to store its axes in."""
+
+    def load(self, stream: Any, buffers: list[Any]) -> Any: ...
 
 
 class PickledValue:
-    def __init__(self, value: Any, why_whole: str) -> None:
-        self._frames: list[Any] = []
-        self._arrays: list[tuple[Array, Index]] = []
+    def __init__(self, value: Any, why_whole: str, codec: Codec) -> None:
         try:
-            with no_collections():
-                _Pickler(self._frames, self._arrays).dump(value)
+            self._frames, self._arrays = codec.dump(value)
         except MemoryError:
             raise
         except Exception as error:
@@ -47,32 +47,8 @@ class PickledValue:
                 write_array(out[start:], np.frombuffer(frame, np.uint8))
             start += len(frame)
         for (array, order), (start, _) in zip(self._arrays, self._buffers, strict=True):
-            write_array(out[len(self._prefix) + start :], array, order)
+            write_array(out[len(self._prefix) + start :], array, order or ())
 
 
-def unpickle(index: Pickled, body: memoryview) -> Any:
-    return pickle.loads(body[: index.pickle_bytes], buffers=[body[start:stop] for start, stop in index.buffers])
-
-
-class _Pickler(ResultPickler):
-    """numpy's own pickling copies strided and date arrays into the stream, and keeps read-only arrays read-only."""
-
-    def __init__(self, frames: list[Any], arrays: list[tuple[Array, Index]]) -> None:
-        stand_ins: dict[int, tuple[Array, Index]] = {}
-
-        def collect(buffer: pickle.PickleBuffer) -> None:  # not a method: a cycle would keep the arrays alive
-            ours = id(buffer) in stand_ins
-            arrays.append(stand_ins.pop(id(buffer)) if ours else (np.frombuffer(buffer.raw(), np.uint8), ()))
-
-        self._stand_ins, self._arrays = stand_ins, arrays
-        super().__init__(SimpleNamespace(write=frames.append), protocol=5, buffer_callback=collect)
-
-    def reducer_override(self, obj: Any) -> Any:
-        if type(obj) is not np.ndarray or obj.dtype.hasobject or not obj.itemsize:
-            return super().reducer_override(obj)
-        if len(self._arrays) >= _MANY_ARRAYS and (tiny := reduce_tiny(obj)):
-            return tiny
-        stand_in, order = pickle.PickleBuffer(bytearray()), memory_order(obj)
-        self._stand_ins[id(stand_in)] = obj, order
-        dtype = obj.dtype.char if obj.dtype.isbuiltin == 1 else obj.dtype
-        return usable_array_over, (stand_in, dtype, obj.shape, order)
+def unpickle(index: Pickled, body: memoryview, codec: Codec) -> Any:
+    return codec.load(body[: index.pickle_bytes], [body[start:stop] for start, stop in index.buffers])

@@ -120,7 +120,7 @@ def absorb(left: Window, right: Window, *, own_left: bool = True, own_right: boo
         raise ValueError(f"cannot add Windows of different shapes, {left.shape} and {right.shape}")
     if left.dtype != right.dtype:
         dtype = np.result_type(left.dtype, right.dtype)
-        left._boxes, left.dtype, right = _cast(left, dtype)._boxes, dtype, _cast(right, dtype)
+        left._boxes, left.dtype, right = cast(left, dtype)._boxes, dtype, cast(right, dtype)
     left._has_nan |= right._has_nan
     if left._has_nan and any(_nans_differ(*pair) for pair in overlaps(left._boxes, right._boxes, left.shape)):
         # Which of the two survives depends on their place in numpy's vector loop, so only a dense sum can tell.
@@ -165,7 +165,7 @@ def _whole(image: Array) -> Boxes:
     return single((0,) * image.ndim, image.shape, image)
 
 
-def _cast(window: Window, dtype: np.dtype[Any]) -> Window:
+def cast(window: Window, dtype: np.dtype[Any]) -> Window:
     boxes = {key: (low, high, data.astype(dtype)) for key, (low, high, data) in window._boxes.items()}
     return window_of(boxes_of(boxes, window._boxes.cell), window.shape, dtype, window._has_nan)
 

@@ -7,7 +7,7 @@ from msgspec import field
 from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.tree import Span
 
-VERSION = 1
+VERSION = 2
 
 
 class Hello(Message):
@@ -65,7 +65,13 @@ class Logged(Message):
     record: bytes
 
 
-DriverSays = ToNode | AskMembers | AskOverview
+class ClearCache(Message):
+    """The caller has cleared a cached function, and so should its workers."""
+
+    token: str
+
+
+DriverSays = ToNode | AskMembers | AskOverview | ClearCache
 NodeSays = Status | Members | Overview | Dial | Output | Logged
 
 
@@ -82,6 +88,15 @@ class PullChunks(Message):
 class PullPage(Message):
     job: JobId
     page: int
+    offset: int = 0
+
+
+class PullAnswer(Message):
+    """A worker's question to its driver, which means nothing to the node."""
+
+    job: JobId
+    question: bytes
+    note: bytes
     offset: int = 0
 
 
@@ -133,5 +148,5 @@ class Done(Message):
     pass
 
 
-Request = PullChunks | PullPage | PullPiece | PullStripes | Relay | Register
+Request = PullChunks | PullPage | PullAnswer | PullPiece | PullStripes | Relay | Register
 Reply = Chunk | Later | Ready | Done | Members

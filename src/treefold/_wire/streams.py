@@ -12,7 +12,7 @@ from .._core.messages import Peer
 from .channel import Channel
 from .frames import BadFrame
 from .pool import Pool, Scope
-from .protocol import Chunk, Done, Later, PullPage, PullPiece, PullStripes, Ready, Request
+from .protocol import Chunk, Done, Later, PullAnswer, PullPage, PullPiece, PullStripes, Ready, Request
 
 CHUNK_BYTES = 512 << 10
 KEEPALIVE_S = 0.25
@@ -60,7 +60,7 @@ def send_value(channel: Channel, parts: Sequence[memoryview], offset: int, sent:
 def pull_value(
     pool: Pool,
     source: Peer,
-    request: PullPage | PullPiece,
+    request: PullPage | PullAnswer | PullPiece,
     patience_s: float,
     scope: Scope,
     allocate: Callable[[int], memoryview],

@@ -7,6 +7,7 @@ import msgspec
 from .._core.form import Form
 from .._core.messages import JobId, Message
 from .._core.tree import Span
+from .._wire.protocol import ClearCache
 
 INLINE_BYTES = 32 << 10
 """Values up to this size travel in the messages."""
@@ -45,6 +46,18 @@ class Unload(Message):
     job: JobId
 
 
+class Answer(Message):
+    value: bytearray | Extent
+
+
+class Ask(Message):
+    """A question for the job's driver. The node passes on only the first with this text, and its note."""
+
+    job: JobId
+    question: bytes
+    note: bytes
+
+
 class Need(Message):
     nbytes: int
 
@@ -69,8 +82,8 @@ class Log(Message):
     record: bytes
 
 
-ToWorker = Load | Compute | Store | Unload
-FromWorker = Need | Computed | Raised | Unloaded | Log
+ToWorker = Load | Compute | Store | Unload | Answer | ClearCache
+FromWorker = Ask | Need | Computed | Raised | Unloaded | Log
 
 
 class Fork(Message):

@@ -1,0 +1,1 @@
+"""What a job means. Workers and `serial_map_reduce` both compute it here."""

@@ -1,0 +1,83 @@
+"""`functools` caches and compiled kernels. A worker keeps each from job to job, while its stamp is the same."""
+
+import contextlib
+import functools
+import secrets
+import sys
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+ONE_JOB_ONLY = "one job:"
+"""How the stamp begins of a function that reads large inputs, which a worker must not keep."""
+
+clear_listeners: weakref.WeakSet[Any] = weakref.WeakSet()
+"""Each has `cache_cleared(token)` called when the caller clears a cache that workers may have."""
+
+_CACHE: Any = type(functools.cache(len))
+_tokens: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
+
+
+def recipe_of(obj: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | None:
+    """How to build an empty one like it, or None if it is no cache or kernel."""
+    kind = type(obj)
+    if kind is _CACHE:
+        return _new_cache, (obj.__wrapped__, obj.cache_parameters())
+    if kind.__name__ == "PjitFunction":
+        return _new_jax_function, (kind, obj.__getstate__())
+    if issubclass(kind, getattr(sys.modules.get("numba.core.serialize"), "ReduceMixin", ())):
+        states = obj._reduce_states()
+        on_disk = type(getattr(obj, "_cache", None)).__name__ == "FunctionCache"
+        return _new_numba_kernel, (
+            obj._reduce_class(),
+            states | {"uuid": None} if "uuid" in states else states,
+            on_disk,
+        )
+    return None
+
+
+def token_of(cache: Any) -> str:
+    return _tokens.setdefault(cache, secrets.token_hex(8))
+
+
+def times_cleared(cache: Any) -> int:
+    if type(cache) is not _CACHE:
+        return 0
+    return int(getattr(vars(cache).setdefault("cache_clear", _ClearEverywhere(cache)), "count", 0))
+
+
+class _ClearEverywhere:
+    """The caller's own cache is usually empty, so only its `cache_clear` can show that it was told to forget."""
+
+    def __init__(self, cache: Any) -> None:
+        self._cache = weakref.ref(cache)
+        self.count = 0
+
+    def __call__(self) -> None:
+        self.count += 1
+        _CACHE.cache_clear(cache := self._cache())
+        for listener in list(clear_listeners):
+            listener.cache_cleared(token_of(cache))
+
+
+def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:
+    return functools.lru_cache(**parameters)(function)
+
+
+def _new_jax_function(kind: Any, state: dict[str, Any]) -> Any:
+    (function := kind.__new__(kind)).__setstate__(state)
+    return functools.update_wrapper(function, state["fun"], updated=())
+
+
+def _new_numba_kernel(kind: Any, states: dict[str, Any], on_disk: bool) -> Any:
+    """numba would find an earlier job's kernel by its uuid, and forgets `cache=True` when it pickles."""
+    states = states | {"uuid": secrets.token_hex(16)} if "uuid" in states else states
+    if not on_disk or "sigs" not in states:
+        return kind._rebuild(**states)
+    kernel = kind._rebuild(**states | {"sigs": [], "can_compile": True})
+    with contextlib.suppress(RuntimeError):  # the node does not have the file
+        kernel.enable_caching()
+    for signature in states["sigs"]:
+        kernel.compile(signature)
+    kernel._can_compile = states["can_compile"]
+    return kernel

@@ -1,0 +1,276 @@
+"""Pickles `fn`, `op` and all that they reach. A job's first part has what they mention, and later parts add to it."""
+
+import array
+import ctypes
+import gc
+import secrets
+import threading
+import types
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from blake3 import blake3
+
+from treefold._fold.objects import attributes, compares_by_identity, reachable, shows_all_its_state
+from treefold._ship import caches
+from treefold._ship.arrays import LARGE_BYTES, Layout, Region, array_at, extent_of, owner_of
+from treefold._ship.bytecode import mentions
+from treefold._ship.identity import globals_of
+from treefold._ship.left_behind import Culprit, culprits, refusal, resemblance
+from treefold._ship.modules import catalogue
+from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
+from treefold._ship.pickling import STAND_IN, Call, Pickler, by_name, dump, is_library_function, receive
+from treefold._ship.reach import Reach, Setting, label
+from treefold._ship.settings import capture_variables, current_folder
+from treefold._values.arrays import Array
+
+_LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
+
+
+class ItemPickler(Pickler):
+    """It notes in `reach` what the items refer to, and leaves that to the job's own parts."""
+
+    def __init__(self, reach: Reach, primed: Sequence[Any] = ()) -> None:
+        super().__init__(primed)
+        self.reach = reach
+        self.noted: dict[int, Any] = {}
+        """The objects here that compare by identity, by token."""
+        self.buffer_owners: set[int] = set()
+        """The ids of objects such as `bytearray`s that are pickled themselves, and that arrays are views of."""
+
+    def write(self, value: Any) -> None:
+        self.dump(value)
+        self.dump(self.noted.copy())
+
+    def reducer_override(self, obj: Any) -> Any:
+        if id(obj) in self.reach.originals:
+            return receive, ("original", id(obj))
+        return super().reducer_override(obj)
+
+    def reduce_array(self, array: Array) -> Any:
+        if self.buffer_owners and id(owner := owner_of(array)) in self.buffer_owners:
+            offset = extent_of(array)[2] - extent_of(np.frombuffer(owner, np.uint8))[0]
+            return array_at, ((owner, offset, array.strides), array.dtype, array.shape, array.flags.writeable)
+        self.arrays.append((array, ()))
+        return array_at, (STAND_IN, array.dtype, array.shape, array.flags.writeable)
+
+    def reduce_function(self, function: Any, with_hints: bool = True) -> Any:
+        if is_library_function(function):
+            self.reach.add_module(function.__module__)
+            return NotImplemented
+        if function.__name__ != "__annotate__":
+            self.noted[id(function)] = function
+        return super().reduce_function(function)
+
+    def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
+        space, settings = self.reach.add_code(function)
+        by_name = mentions(function.__code__).reads_globals_by_name and not is_library_module(space)
+        return Call(receive, "namespace", space, by_name), self.with_function(space, settings)
+
+    def with_function(self, space: str | int, settings: list[Setting]) -> Any:
+        self.reach.pending += settings
+
+    def reduce_class(self, kind: type) -> Any:
+        if is_user_module(kind.__module__) and is_importable(kind) and catalogue.no_longer_defines(kind):
+            return self.reduce_class_by_value(kind)
+        if is_importable(kind):
+            self.reach.add_class(kind)
+        return super().reduce_class(kind)
+
+    def reduce_class_by_value(self, kind: type) -> Any:
+        return self._leave_to_the_job(kind)
+
+    def reduce_cache(self, cache: Any, recipe: Any) -> Any:
+        return self._leave_to_the_job(cache)
+
+    def reduce_object(self, obj: Any) -> Any:
+        if issubclass(type(obj), types.ModuleType):
+            return receive, ("module", self.reach.add_space(globals_of(obj), as_object=True))
+        if callable(obj) and isinstance(module := getattr(obj, "__module__", None), str) and module != SCRIPT:
+            self.reach.add_module(module)
+        if (reduction := super().reduce_object(obj)) is not NotImplemented:
+            if reduction[0] is by_name:
+                self.reach.add_module(reduction[1][0])
+        elif callable(obj) and (recipe := caches.recipe_of(obj)):
+            return self.reduce_cache(obj, recipe)
+        elif _is_a_decorator_that_pickles_by_name(obj):  # the import's own would keep one job's state for the next
+            reduction = object.__new__, (type(obj),), vars(obj)
+        if compares_by_identity(obj):
+            self.noted[id(obj)] = obj
+        return reduction
+
+    def nan_token(self, nan: float) -> int:
+        self.noted[id(nan)] = nan
+        return id(nan)
+
+    def _leave_to_the_job(self, obj: Any) -> Any:
+        self.reach.pending.append((None, "", obj))
+        return receive, ("original", id(obj))
+
+
+class _PartPickler(ItemPickler):
+    def __init__(self, shipment: "Shipment", reach: Reach) -> None:
+        super().__init__(reach)
+        self._shipment = shipment
+        self.buffer_owners = shipment.buffer_owners
+        self.batch: list[Setting] = []
+        """What is being pickled."""
+
+    def write(self, roots: dict[str, Any]) -> None:
+        self.batch = [(None, name, value) for name, value in roots.items()]
+        self.dump(roots)
+        while batch := self.reach.take_pending():
+            self.batch = batch
+            self.dump(batch)
+        if not self._shipment.is_stamp:
+            self.dump((self.noted.copy(), sorted(self.reach.filled) if self._shipment.left_behind else []))
+
+    def reducer_override(self, obj: Any) -> Any:
+        if (culprit := self._shipment.left_behind.get(id(obj))) is None:
+            return super().reducer_override(obj)
+        if type(obj) in _LOCKS:
+            return _LOCKS[type(obj)], ()
+        self.reach.add_module(culprit.module or "")
+        if is_library_module(culprit.module):
+            return by_name, (culprit.module, culprit.trail[0][0])
+        for function in _functions_inside(obj):  # the import's object runs the import's functions
+            self.reach.pending += self.reach.add_code(function)[1]
+        trail = [(step, holder if _can_be_unset(holder) else None) for step, holder in culprit.trail]
+        return receive, ("imported", culprit.module, trail, resemblance(obj), culprit.describe())
+
+    def with_function(self, space: str | int, settings: list[Setting]) -> Any:
+        """A script has no import to rely on while it loads, so its globals come with the function that names them."""
+        if is_user_module(space):
+            return super().with_function(space, settings)
+        return Call(receive, "assign", settings) if settings else None
+
+    def reduce_class_by_value(self, kind: type) -> Any:
+        self.noted[id(kind)], self.reach.classes[kind] = kind, None
+        return Pickler.reduce_class_by_value(self, kind)
+
+    def reduce_cache(self, cache: Any, recipe: Any) -> Any:
+        self.noted[id(cache)] = cache
+        if self._shipment.is_stamp:
+            return list, ((caches.token_of(cache), caches.times_cleared(cache)),), None, iter(recipe)
+        stamp, reach = self._shipment.stamp(cache)
+        # A kernel may be compiled as it loads, so what it reads must be there first.
+        places = [
+            (self.reach.add_space(reach.spaces[str(owner)]), name)
+            for owner, name in reach.sent
+            if is_user_module(owner)
+        ]
+        settings = [setting for space, name in places for setting in self.reach.unsent(space, [name])]
+        return receive, ("cache", Call(receive, "assign", settings), caches.token_of(cache), stamp, *recipe)
+
+
+class Part(NamedTuple):
+    frames: list[Any]
+    layout: Layout
+
+
+class Shipment:
+    def __init__(self, left_behind: dict[int, Culprit] | None = None, *, is_stamp: bool = False) -> None:
+        self.reach = Reach()
+        self.regions: list[Region] = []
+        """Those of all parts, by address, and numbered through the parts."""
+        self.left_behind = {} if left_behind is None else left_behind
+        self.buffer_owners: set[int] = set()
+        self.is_stamp = is_stamp
+        self._region_count = 0
+        self._stamps: dict[int, tuple[str, Reach]] = {}
+
+    def add(self, roots: dict[str, Any], *, lenient: bool = False) -> Part:
+        """Pickle `roots`, and all that is in reach and unsent. If `lenient`, what cannot travel raises when used."""
+        attempts: list[_PartPickler] = []
+
+        def attempt() -> _PartPickler:
+            attempts[:] = [_PartPickler(self, self.reach.copy())]
+            return attempts[0]
+
+        while True:
+            try:
+                pickler = dump(attempt, roots)
+            except Exception as error:
+                self._leave_behind(attempts[0].batch, error, lenient)
+                continue
+            if not (owners := _pickled_owners(pickler) - self.buffer_owners):
+                break
+            self.buffer_owners |= owners
+        self.reach = pickler.reach
+        self.reach.originals |= pickler.noted
+        layout = Layout(pickler.arrays, self.regions)
+        moved = (each._replace(place=(self._region_count + each.place[0], each.place[1])) for each in layout.regions)
+        self.regions = sorted([*self.regions, *(each for each in moved if each.start)], key=lambda each: each.start)
+        self._region_count += len(layout.sizes)
+        return Part(pickler.frames, layout)
+
+    def stamp(self, cache: Any) -> tuple[str, Reach]:
+        """A digest that changes with the code and the values that a cached function reaches, and what those are."""
+        if id(cache) not in self._stamps:
+            inner = Shipment(self.left_behind, is_stamp=True)
+            inner.reach.read = self.reach.read
+            frames, layout = inner.add({"fn": cache})
+            stamp = caches.ONE_JOB_ONLY + secrets.token_hex(8)
+            if sum(layout.sizes) < LARGE_BYTES:
+                context = repr((layout.places, current_folder(), capture_variables(inner.reach.strings))).encode()
+                stamp = blake3(b"".join([*frames, *layout.read(), context])).hexdigest()
+            self._stamps[id(cache)] = stamp, inner.reach
+        return self._stamps[id(cache)]
+
+    def failure(self, value: Any) -> str:
+        """Why `value` cannot be pickled, or "" if it can."""
+        try:
+            _PartPickler(Shipment(self.left_behind, is_stamp=True), Reach()).dump(value)
+        except Exception as error:
+            return str(error) or type(error).__name__
+        return ""
+
+    def _leave_behind(self, batch: list[Setting], error: Exception, lenient: bool) -> None:
+        """Find what made a batch fail. Raise, unless a worker can do without the caller's."""
+        known = len(self.left_behind)
+        for owner, name, value in batch if not isinstance(error.__cause__, RecursionError) else ():
+            if reason := self.failure(value):
+                module = owner.__module__ if isinstance(owner, type) else owner
+                trail = [(owner.__qualname__, None), (f".{name}", owner)] if isinstance(owner, type) else [(name, None)]
+                suspect = Culprit(
+                    label(owner, name), value, reason, str(module) if is_user_module(module) else None, trail
+                )
+                for culprit in culprits(suspect, self.failure, set()):
+                    if culprit.module or _is_a_decorator_that_pickles_by_name(culprit.value):
+                        # A new lock is as good as the import's, and lets what it guards travel.
+                        self.left_behind |= {
+                            id(each): culprit for each in reachable(culprit.value) if type(each) in _LOCKS
+                        }
+                        if not self.failure(culprit.value):
+                            continue
+                    if not (culprit.module or lenient):
+                        user = name if owner is None and name in ("op", "setup", "scratch", "items") else "fn"
+                        raise refusal(f"{user} uses {culprit.describe()}") from error
+                    self.left_behind[id(culprit.value)] = culprit
+        if len(self.left_behind) == known:
+            raise refusal(f"fn or op cannot be pickled: {error}") from error
+
+
+def _pickled_owners(pickler: ItemPickler) -> set[int]:
+    views = (each for each, order in pickler.arrays if order is not None and each.base is not None)
+    kinds = (bytearray, array.array, ctypes.Array)
+    owners = {id(owner) for owner in map(owner_of, views) if isinstance(owner, kinds)}
+    return owners and owners & pickler.memo.copy().keys()
+
+
+def _is_a_decorator_that_pickles_by_name(obj: Any) -> bool:
+    is_wrapper = callable(obj) and shows_all_its_state(obj) and "__wrapped__" in attributes(obj)
+    return is_wrapper and isinstance(obj.__reduce_ex__(5), str)
+
+
+def _can_be_unset(holder: Any) -> bool:
+    return not isinstance(holder, tuple | list | set | frozenset | types.FunctionType | types.MethodType | property)
+
+
+def _functions_inside(obj: Any) -> list[types.FunctionType]:
+    near = [obj, *gc.get_referents(obj)]
+    near += gc.get_referents(*(each for each in near if type(each) is dict))
+    return [
+        each for each in near if type(each) is types.FunctionType and is_user_module(each.__globals__.get("__name__"))
+    ]

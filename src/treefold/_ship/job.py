@@ -1,0 +1,229 @@
+"""The driver's side: turns a call's arguments into bytes, and the root's bytes into the result."""
+
+import functools
+import os
+import pickle
+import reprlib
+import sys
+import warnings
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Any, NamedTuple, NoReturn
+
+import numpy as np
+
+from treefold._fold.associativity import LARGEST_TRIAL_BYTES
+from treefold._fold.compare import digest
+from treefold._fold.fold import Folder
+from treefold._fold.initial import NO_INITIAL
+from treefold._fold.notes import show_place
+from treefold._fold.numerics import default_float_state, one_thread
+from treefold._fold.objects import is_larger, is_tensor, reachable
+from treefold._fold.ownership import Ownership
+from treefold._fold.serial import check_arguments, serial_map_reduce
+from treefold._ship.code import Shipment
+from treefold._ship.exceptions import rebuild
+from treefold._ship.identity import Originals
+from treefold._ship.items import Pages, shared_objects
+from treefold._ship.iterators import as_sequence
+from treefold._ship.modules import catalogue
+from treefold._ship.packages import requirements
+from treefold._ship.packet import Packet, Piece, copy_memory, join, piece_for
+from treefold._ship.requests import Answers
+from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables
+from treefold._ship.snapshot import freeze
+from treefold._values.encoding import decode
+
+_THREADS_OWN_SETTINGS = ("numpy", "decimal")
+_SKETCHED_ENTRIES = 64
+
+
+@dataclass(frozen=True)
+class Options:
+    """What a call says about its code. See `treefold.map_reduce`."""
+
+    initial: Any = NO_INITIAL
+    scratch: list[Any] | tuple[Any, ...] | bool = False
+    setup: Callable[[], object] | None = None
+    verify: int = 0
+    check_op: bool = True
+    threads: int = 1
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.scratch, bool | list | tuple):
+            raise TypeError(f"scratch must be True or a list, as in scratch=[work], not {type(self.scratch).__name__}")
+        for name, value, least in (("verify", self.verify, 0), ("threads_per_worker", self.threads, 1)):
+            if not isinstance(value, int) or value < least:
+                raise ValueError(f"{name} must be a whole number of at least {least}, not {value!r}")
+
+    def run_serially(self, fn: Callable[[Any], Any], op: Callable[[Any, Any], Any], items: Iterable[Any]) -> Any:
+        return serial_map_reduce(fn, op, items, initial=self.initial, setup=self.setup, check_op=self.check_op)
+
+
+class Manifest(NamedTuple):
+    """What a job's first buffer holds. It loads without any of the user's code."""
+
+    threads: int
+    files: Piece
+    search_path: list[str]
+    variables: dict[str, str | None]
+    settings: Settings
+    parts: list[Packet]
+    inline_items: range | bytes | None
+    """A range, or the one page of a job with a few tiny items."""
+    page_items: int
+    item_count: int
+    workers: int
+    check_op: bool
+    check_fn: bool
+    verified: list[int]
+
+
+class PackedJob:
+    def __init__(
+        self,
+        fn: Callable[[Any], Any],
+        op: Callable[[Any, Any], Any],
+        items: Iterable[Any],
+        options: Options,
+        *,
+        is_submitted: bool,
+        workers: int,
+    ) -> None:
+        """`workers` is a hint for the size of pages. The caller of a submitted job goes on, and may edit the inputs."""
+        self._is_submitted, self._needs_copies = is_submitted, is_submitted or options.verify > 0
+        check_arguments(fn, op, options.setup)
+        self._items = items = as_sequence(items, {"fn": fn, "op": op})
+        self.count = len(items)
+        self._fn, self._op, self._initial = fn, op, options.initial
+        self._initials_ownership: Ownership | None = None
+        self._frozen_op: Callable[[], Any] = lambda: op
+
+        shipment, shared = Shipment(), shared_objects(items)
+        roots = {"fn": fn, "op": op, "setup": options.setup, "items": shared, "error_callback": np.geterrcall()}
+        roots["scratch"] = [] if isinstance(options.scratch, bool) else list(options.scratch)
+        if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial)):
+            roots["initial"] = sketch
+        parts = [shipment.add(roots)]
+        self._pages = Pages(items, shipment, shared, workers, self._needs_copies)
+        parts += self._pages.parts
+        self._shipment, self._answers = shipment, Answers(shipment, len(parts))
+        self._expected: dict[int, tuple[str, str]] = {}
+        verify = min(options.verify, self.count)
+        self._verified = sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)})
+
+        self.environment = f"{options.threads}:{catalogue.edits()}".encode()
+        """Workers that ran a job of this driver with another value cannot run this one."""
+        beside: list[memoryview] = []
+        files = catalogue.bundle(shipment.reach.modules)
+        manifest = Manifest(
+            threads=options.threads,
+            files=piece_for(files, beside),
+            search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
+            variables=capture_variables(shipment.reach.strings),
+            settings=capture_settings(),
+            parts=[Packet.of(*part, beside) for part in parts],
+            inline_items=self._pages.inline,
+            page_items=self._pages.page_items,
+            item_count=self.count,
+            workers=workers,
+            check_op=options.check_op,
+            check_fn=options.scratch is not True,
+            verified=self._verified,
+        )
+        self._settings = manifest.settings
+        self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
+        """The broadcast inputs."""
+        self.page_items = self._pages.page_items
+        """How many items a page holds, or 0 if the items are part of `buffers[0]`."""
+        self.largest_page_bytes = self._pages.largest_bytes
+        self.private_bytes = (
+            2 * len(self.buffers[0]) + len(files) + sum(len(each) for part in parts for each in part.frames)
+        )
+        """About how much each worker allocates to load the job."""
+        self.requirements = requirements(shipment.reach.modules)
+
+    def detach(self) -> None:
+        """Copy what could change while the job runs, and map the items to verify. Call it once the job fits."""
+        if not self._needs_copies:
+            return
+        self._pages.detach()
+        self.buffers = [*map(copy_memory, self.buffers)]
+        self._answers.freeze_namespaces()
+        if self._initial is not NO_INITIAL:
+            self._frozen_op, self._initials_ownership = freeze(self._op), Ownership(self._op)
+            self._initial = self._initials_ownership.copy(self._initial)
+        if self._verified:
+            self._map_here()
+
+    def _map_here(self) -> None:
+        with default_float_state(), one_thread():
+            for index in self._verified:
+                folder = Folder(self._fn, self._op, self._initial)
+                value = folder.fold([Ownership().copy(self._items[index])], index)
+                self._expected[index] = digest(value), reprlib.repr(value)
+
+    def page(self, number: int) -> list[memoryview]:
+        return self._pages.page(number)
+
+    def answer(self, question: bytes, note: bytes) -> list[memoryview]:
+        match pickle.loads(question):
+            case ("page", number):
+                return self.page(number)
+            case ("expected", index):
+                return join(lambda _: self._expected[index])
+        return self._answers.answer(question, note)
+
+    def reraise(self, data: bytes, node: str) -> NoReturn:
+        raise rebuild(data, node, self._originals())
+
+    def deliver(self, root: memoryview) -> Any:
+        """What the job's future gets. A caller that waits takes the last step itself, under its thread's settings."""
+        if not self._is_submitted:
+            return functools.partial(self._finish, root)
+        apply_settings(self._settings, _THREADS_OWN_SETTINGS)
+        return self._finish(root)
+
+    def _finish(self, root: memoryview) -> Any:
+        """The job's result. It keeps using the memory of `root` if that is writable."""
+        for text in self._answers.warnings:
+            warn(text)
+        folder, initial = Folder(self._fn, self._frozen_op()), self._initial
+        if self._initials_ownership:
+            folder.ownership = self._initials_ownership
+        else:
+            initial = folder.ownership.copy(initial)
+        try:
+            value = decode(copy_memory(root) if root.readonly else root, self._originals())
+            return folder.finish(initial, value)
+        except BaseException as error:
+            show_place(error)
+            raise
+
+    def _originals(self) -> Originals:
+        originals, reach = Originals(), self._shipment.reach
+        originals.objects, originals.local, originals.spaces = reach.originals, self._pages.originals, reach.spaces
+        return originals
+
+
+def warn(text: str) -> None:
+    """From the line that called treefold."""
+    frame, level = sys._getframe(), 1
+    while frame.f_back and frame.f_globals.get("__name__", "").startswith("treefold."):
+        frame, level = frame.f_back, level + 1
+    warnings.warn(text, stacklevel=level)
+
+
+def _sketch(initial: Any) -> Any:
+    """A value of the same types that costs little to send. Workers need one to promote leaves and to try `op`."""
+    if not is_larger(initial, LARGEST_TRIAL_BYTES):
+        return initial
+    if type(initial) in (list, str, bytes) and len(initial) > _SKETCHED_ENTRIES:
+        return _sketch(initial[:_SKETCHED_ENTRIES])
+    zeros: dict[int, Any] = {}
+    for part in reachable(initial):
+        if type(part) is np.ndarray and not part.dtype.hasobject:
+            zeros[id(part)] = np.broadcast_to(np.zeros((), part.dtype), part.shape)
+        elif is_tensor(part):
+            zeros[id(part)] = part.new_zeros(()).expand(part.shape)
+    return Ownership().copy(initial, zeros)

@@ -1,0 +1,61 @@
+"""A pickle with its memory, as it travels. Large pieces lie beside it, so that they need not be copied."""
+
+import itertools
+import pickle
+import struct
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._ship.arrays import LARGE_BYTES, Layout, Place
+
+_LENGTH = struct.Struct("<Q")
+
+Piece = bytes | int
+"""The bytes themselves, or the number of the buffer beside the packet that holds them."""
+
+
+class Packet(NamedTuple):
+    frames: list[Piece]
+    regions: list[Piece]
+    places: list[Place]
+    files: list[Place]
+    overlapping: list[Place]
+
+    @classmethod
+    def of(cls, frames: list[Any], layout: Layout, beside: list[memoryview]) -> "Packet":
+        """This appends the large pieces to `beside`."""
+        pieces: list[Any] = []
+        for is_large, run in itertools.groupby(frames, lambda frame: len(frame) >= LARGE_BYTES):
+            together = list(run)
+            pieces += together if is_large else [b"".join(together)]
+        regions = [piece_for(region, beside) for region in layout.read()]
+        return cls(
+            [piece_for(each, beside) for each in pieces], regions, layout.places, layout.files, layout.overlapping
+        )
+
+
+def piece_for(data: Any, beside: list[memoryview]) -> Piece:
+    if len(data) < LARGE_BYTES:
+        return bytes(data)
+    beside.append(memoryview(data))
+    return len(beside) - 1
+
+
+def join(make: Callable[[list[memoryview]], Any]) -> list[memoryview]:
+    """What `make` gives and the pieces that it put beside it, as the parts of one message."""
+    beside: list[memoryview] = []
+    head = pickle.dumps((make(beside), [len(piece) for piece in beside]))
+    return [memoryview(_LENGTH.pack(len(head)) + head), *beside]
+
+
+def split(message: memoryview) -> tuple[Any, list[memoryview]]:
+    """The inverse of `join`. The pieces are copies, so what is loaded from them does not refer to the message."""
+    at = _LENGTH.size + _LENGTH.unpack_from(message)[0]
+    value, sizes = pickle.loads(message[_LENGTH.size : at])
+    return value, [copy_memory(message[at : (at := at + size)]) for size in sizes]
+
+
+def copy_memory(memory: memoryview) -> memoryview:
+    return np.frombuffer(memory, np.uint8).copy().data

@@ -1,0 +1,172 @@
+"""What a job's code mentions in the user's modules. That travels with the job, and the rest only if a worker asks."""
+
+import copy
+import enum
+import inspect
+import sys
+import types
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from treefold._ship.bytecode import mentions
+from treefold._ship.identity import Space, globals_of, module_space
+from treefold._ship.modules import catalogue
+from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
+from treefold._ship.variables import Variables
+
+MADE_BY_IMPORT = frozenset(
+    f"__{name}__" for name in ("name", "doc", "file", "cached", "package", "path", "spec", "loader", "builtins")
+)
+
+Owner = Space | type
+Setting = tuple[Owner | None, str, Any]
+"""A global or a class attribute, with its value. Without an owner, the value only has to be loaded."""
+
+_LAZY_IMPORT = getattr(types, "LazyImportType", None)
+_MOST_DECORATORS = 20
+_WRAPPED = ("fget", "func", "__func__", "__wrapped__")
+_DRAWING_METHODS = ("__init__", "__iter__", "__next__")
+
+
+class Reach:
+    def __init__(self) -> None:
+        self.modules: set[str] = set()
+        self.names: set[str] = set()
+        """Any of these may be read from a module that is used as an object."""
+        self.strings: set[str] = set()
+        self.filled: set[str] = set()
+        self.mapped_names: set[str] = set()
+        """The names outside code that only builds objects or draws items."""
+        self.spaces: dict[Space, dict[str, Any]] = {}
+        self.classes: dict[type, None] = {}
+        self.sent: dict[tuple[Owner, str], None] = {}
+        self.originals: dict[int, Any] = {}
+        self.pending: list[Setting] = []
+        self.read: Callable[[Owner, Any], Any] = lambda owner, live: live
+        """Gives a namespace's or a class's values as they were at submit."""
+        self._as_objects: dict[Space, None] = {}
+        self._visited: set[tuple[Space, types.CodeType]] = set()
+
+    def copy(self) -> "Reach":
+        other = copy.copy(self)
+        vars(other).update({name: copy.copy(value) for name, value in vars(self).items()})
+        return other
+
+    def add_module(self, name: str) -> None:
+        while name and name not in self.modules:
+            self.modules.add(name)
+            name = name.rpartition(".")[0]
+
+    def add_space(self, namespace: dict[str, Any], *, as_object: bool = False) -> Space:
+        space = module_space(namespace) or id(namespace)
+        if space not in self.spaces:
+            self.spaces[space] = namespace
+            if isinstance(space, str) and space != SCRIPT:
+                self.add_module(space)
+            else:  # no import gives these
+                self.pending += self.unsent(space, ("__name__", "__package__"))
+        if as_object:
+            self._as_objects[space] = None
+        return space
+
+    def add_code(self, function: types.FunctionType) -> tuple[Space, list[Setting]]:
+        """The function's namespace, and the globals that it names and that have yet to be sent."""
+        space = self.add_space(function.__globals__)
+        if (space, code := function.__code__) in self._visited or is_library_module(space):
+            return space, []
+        self._visited.add((space, code))
+        facts = mentions(code)
+        self.names |= facts.names | facts.strings
+        self.strings |= facts.strings
+        self.filled |= facts.filled
+        if not (code.co_flags & inspect.CO_GENERATOR or code.co_name in _DRAWING_METHODS):
+            self.mapped_names |= facts.names | facts.strings
+        for name in facts.absolute_imports(function.__globals__.get("__package__")):
+            self.add_module(name)
+            while name:
+                if name in sys.modules and (name == SCRIPT or is_user_module(name)):
+                    self.add_space(globals_of(sys.modules[name]), as_object=True)
+                name = name.rpartition(".")[0]
+        if facts.imports_by_name and is_user_module(space):
+            catalogue.read_neighbours(sys.modules[str(space)])
+        by_name = sorted(facts.strings) if facts.reads_globals_by_name else ()
+        return space, self.unsent(space, (*facts.globals, *by_name))
+
+    def add_class(self, kind: type) -> None:
+        """One that a worker imports."""
+        self.add_module(kind.__module__)
+        if kind not in self.classes and is_user_module(kind.__module__):
+            self.classes[kind] = None
+            space = self.add_space(globals_of(sys.modules[kind.__module__]))
+            self.pending += self.unsent(space, kind.__qualname__.split(".")[:1])
+            self.pending += [(None, "", other) for other in (*kind.__bases__, type(kind))]
+            members = self.read(kind, vars(kind))
+            self.pending += self.unsent(kind, [name for name in members if is_users_member(kind, name, members[name])])
+
+    def unsent(self, owner: Owner, names: Any) -> list[Setting]:
+        """Those of the names that exist, and have not been asked for before."""
+        held = self.read(owner, vars(owner) if isinstance(owner, type) else self.spaces[owner])
+        skipped = MADE_BY_IMPORT if is_user_module(owner) else ("__builtins__", "__spec__", "__loader__")
+        names = [name for name in names if name in held and name not in skipped and (owner, name) not in self.sent]
+        self.sent |= {(owner, name): None for name in names}
+        return [
+            (owner, name, held[name].resolve() if type(held[name]) is _LAZY_IMPORT else held[name]) for name in names
+        ]
+
+    def take_pending(self) -> list[Setting]:
+        """What is known to be needed. Pickling it can bring more into reach."""
+        if not self.pending:
+            self.pending += self._mentioned()
+        pending, self.pending = self.pending, []
+        return pending
+
+    def _mentioned(self) -> Iterator[Setting]:
+        for space in list(self._as_objects):
+            held = self.spaces[space]
+            names = sorted(self.names.intersection(held))
+            if is_library_module(space):  # `import scipy.linalg` in the script makes `scipy.linalg` work in fn
+                submodules = [name for name in names if sys.modules.get(f"{space}.{name}", self) is held[name]]
+                yield from ((None, name, value) for _, name, value in self.unsent(space, submodules))
+            else:
+                is_compiled = not str(held.get("__file__") or ".py").endswith((".py", ".pyc")) and is_user_module(space)
+                yield from self.unsent(space, [name for name in names if not (is_compiled and callable(held[name]))])
+        for kind in list(self.classes) if "__subclasses__" in self.names else ():
+            subclasses: list[type] = type.__subclasses__(kind)
+            yield from ((None, "", each) for each in subclasses if self._is_new_class(each))
+
+    def _is_new_class(self, kind: type) -> bool:
+        return kind not in self.classes and not (is_importable(kind) and is_library_module(kind.__module__))
+
+    def variables(self) -> Variables:
+        """The current values of the globals and class attributes in reach."""
+        for owner, name in self.sent:
+            if not isinstance(owner, type) and not is_library_module(owner):
+                yield label(owner, name), self.spaces[owner].get(name)
+        yield from class_variables(self.classes)
+
+
+def label(owner: Owner | None, name: str) -> str:
+    if isinstance(owner, type):
+        return f"{owner.__name__}.{name}"
+    return f"{owner}.{name}" if isinstance(owner, str) and owner != SCRIPT else name
+
+
+def class_variables(classes: Any) -> Variables:
+    members = ((kind, name, value) for kind in classes for name, value in list(vars(kind).items()))
+    return ((label(kind, name), value) for kind, name, value in members if is_users_member(kind, name, value))
+
+
+def is_users_member(kind: type, name: str, value: Any) -> bool:
+    """False for what Python or a library made when the class was defined."""
+    inner = value
+    for _ in range(_MOST_DECORATORS):
+        wrapped = (getattr(inner, each, None) for each in _WRAPPED if hasattr(type(inner), "__get__"))
+        if (found := next(filter(callable, wrapped), None)) is None:
+            break
+        inner = found
+    is_special = name.startswith("_") and name.endswith("_")
+    if type(inner) is types.FunctionType:
+        is_generated = is_library_module(inner.__globals__.get("__name__")) or inner.__code__.co_filename[:1] == "<"
+        return not (name.startswith("__annotate") or (is_generated and name.startswith("_")))
+    is_descriptor = hasattr(type(value), "__get__") and is_library_module(type(value).__module__)
+    return not (is_special or is_descriptor or name == "_abc_impl" or issubclass(kind, enum.Enum))

@@ -1,0 +1,253 @@
+"""The settings of the caller's process that a serial call would run under, carried to the workers."""
+
+import contextlib
+import decimal
+import functools
+import locale
+import os
+import pickle
+import re
+import sys
+import tempfile
+import time
+import warnings
+from collections.abc import Callable, Iterable
+from typing import Any, NamedTuple
+
+import cloudpickle
+
+from treefold._environment import VARIABLES_AT_START
+from treefold._machine import THREAD_VARIABLES
+
+Settings = dict[str, bytes]
+"""Pickles, by the module that they are for. A worker loads one only once it has imported that module."""
+
+_NODES_OWN_VARIABLES = re.compile(
+    "|".join(THREAD_VARIABLES)
+    + r"|TREEFOLD_.*|TMPDIR|PYTHONHASHSEED|HOSTNAME|SLURM_(PROCID|NODEID|LOCALID)|SLURMD_.*|.*_VISIBLE_DEVICES"
+)
+
+
+class Library(NamedTuple):
+    get: Callable[[Any], Any]
+    """It takes the module."""
+    set: Callable[[Any, Any], object]
+    variables: str = "$"
+    """A pattern for the environment variables that hold such settings."""
+
+
+def _options(
+    getters: Callable[[Any], Iterable[tuple[str, Any]]], put: Callable[[Any, str, Any], object], variables: str = "$"
+) -> Library:
+    """For a library with named options. Only those that differ are set, since that can clear its caches."""
+
+    def update(module: Any, wanted: dict[str, Any]) -> None:
+        now = dict(getters(module))
+        for name, value in wanted.items():
+            if name not in now or now[name] != value:
+                put(module, name, value)
+
+    return Library(lambda module: dict(getters(module)), update, variables)
+
+
+class _CategoryNamed(type):
+    """Matches a warning's category by name, so that a filter does not make workers import its library."""
+
+    def __subclasscheck__(cls, subclass: type) -> bool:
+        return any((base.__module__, base.__name__) == (cls.__module__, cls.__name__) for base in subclass.__mro__)
+
+
+@functools.cache
+def _category(module: str, name: str) -> Any:
+    return (
+        getattr(sys.modules[module], name)
+        if module == "builtins"
+        else _CategoryNamed(name, (Warning,), {"__module__": module})
+    )
+
+
+def _set_warning_filters(_: Any, filters: list[tuple[Any, ...]]) -> None:
+    warnings.resetwarnings()
+    warnings.filters[:] = [(action, text, _category(*kind), *rest) for action, text, kind, *rest in filters]  # type: ignore[index]
+
+
+def _set_numpy(np: Any, state: tuple[Any, ...]) -> None:
+    np.seterr(**state[0])
+    np.setbufsize(state[1])
+    if _print_options(np) != state[2]:
+        np.set_printoptions(**state[2])
+
+
+def _print_options(np: Any) -> dict[str, Any]:
+    return {name: value for name, value in np.get_printoptions().items() if name not in ("formatter", "override_repr")}
+
+
+def _set_sys(_: Any, state: tuple[Any, ...]) -> None:
+    sys.argv = state[0]
+    sys.setrecursionlimit(state[1])
+    sys.set_int_max_str_digits(state[2])
+
+
+def current_folder() -> str | None:
+    with contextlib.suppress(FileNotFoundError):
+        return os.getcwd()
+    return None
+
+
+def _set_folder(_: Any, path: str | None) -> None:
+    try:
+        os.chdir(path or "")
+    except OSError:
+        # A relative path must fail here, and not find some other file of that name where the node was started.
+        os.chdir(tempfile.gettempdir())
+
+
+def _set_locale(_: Any, name: str) -> None:
+    with contextlib.suppress(locale.Error):
+        if locale.setlocale(locale.LC_ALL) != name:
+            locale.setlocale(locale.LC_ALL, name)
+
+
+def _get_torch(torch: Any) -> tuple[Any, ...]:
+    autocast = {
+        device: (torch.is_autocast_enabled(device), torch.get_autocast_dtype(device)) for device in ("cpu", "cuda")
+    }
+    return torch.get_default_dtype(), torch.is_grad_enabled(), torch.get_float32_matmul_precision(), autocast
+
+
+def _set_torch(torch: Any, state: tuple[Any, ...]) -> None:
+    torch.set_default_dtype(state[0])
+    torch.set_grad_enabled(state[1])
+    torch.set_float32_matmul_precision(state[2])
+    for device, (enabled, dtype) in state[3].items():
+        torch.set_autocast_enabled(device, enabled)
+        torch.set_autocast_dtype(device, dtype)
+    torch.clear_autocast_cache()
+
+
+def _get_pandas(pandas: Any) -> Iterable[tuple[str, Any]]:
+    groups = pandas.options.d  # `get_option` is slow, and warns about old options
+    return (
+        (f"{group}.{name}", value) for group in ("compute", "future", "mode") for name, value in groups[group].items()
+    )
+
+
+def _set_astropy_units(units: Any, equivalencies: list[Any]) -> None:
+    if equivalencies or units.get_current_unit_registry().equivalencies:
+        units.get_current_unit_registry().set_enabled_equivalencies(equivalencies)
+
+
+_JAX = (
+    "enable_x64|default_matmul_precision|numpy_rank_promotion|numpy_dtype_promotion|default_prng_impl"
+    "|threefry_partitionable|random_seed_offset|debug_nans|debug_infs|disable_jit"
+)
+_DEVITO = ("language", "opt", "safe-math", "log-level")
+
+LIBRARIES = {
+    "sys": Library(lambda _: (sys.argv, sys.getrecursionlimit(), sys.get_int_max_str_digits()), _set_sys),
+    "os": Library(lambda _: current_folder(), _set_folder),
+    "locale": Library(lambda _: locale.setlocale(locale.LC_ALL), _set_locale),
+    "decimal": Library(lambda _: decimal.getcontext(), lambda _, context: decimal.setcontext(context)),
+    "warnings": Library(
+        lambda module: [
+            (do, text, (kind.__module__, kind.__name__), *rest) for do, text, kind, *rest in module.filters
+        ],
+        _set_warning_filters,
+    ),
+    "numpy": Library(lambda np: (np.geterr(), np.getbufsize(), _print_options(np)), _set_numpy),
+    "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),
+    "mpmath": Library(lambda mpmath: mpmath.mp.prec, lambda mpmath, bits: setattr(mpmath.mp, "prec", bits)),
+    "torch": Library(_get_torch, _set_torch),
+    "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value)),
+    "sklearn": Library(lambda sklearn: sklearn.get_config(), lambda sklearn, config: sklearn.set_config(**config)),
+    "xarray": Library(lambda xr: dict(xr.get_options()), lambda xr, options: xr.core.options.OPTIONS.update(options)),
+    "jax": _options(
+        lambda jax: ((name, getattr(jax.config, name, None)) for name in (f"jax_{each}" for each in _JAX.split("|"))),
+        lambda jax, name, value: jax.config.update(name, value),
+        f"JAX_({_JAX.upper()})$",
+    ),
+    "devito": _options(
+        lambda devito: ((name, devito.configuration[name]) for name in _DEVITO),
+        lambda devito, name, value: devito.configuration.__setitem__(name, value),
+        "DEVITO_(LANGUAGE|OPT|SAFE_MATH|LOGGING)$",
+    ),
+    "matplotlib": Library(
+        lambda mpl: {name: value for name, value in dict.items(mpl.rcParams) if not name.startswith("backend")},
+        lambda mpl, values: dict.update(mpl.rcParams, values),
+    ),
+    "astropy.units": Library(lambda units: units.get_current_unit_registry().equivalencies, _set_astropy_units),
+    "astropy.cosmology": Library(
+        lambda module: module.default_cosmology._value,
+        lambda module, value: setattr(module.default_cosmology, "_value", value),
+    ),
+}
+_LIBRARY_VARIABLES = re.compile("|".join({library.variables for library in LIBRARIES.values()} | {"TZ$"}).encode())
+
+
+def capture_settings(names: Iterable[str] = LIBRARIES) -> Settings:
+    """For each library that this process has imported, since `fn` may use it through another."""
+    return {name: _pickle(LIBRARIES[name].get(sys.modules[name])) for name in names if _is_imported(name)}
+
+
+def apply_settings(settings: Settings, names: Iterable[str]) -> None:
+    for name in names:
+        if name in settings and name in sys.modules:
+            LIBRARIES[name].set(sys.modules[name], pickle.loads(settings[name]))
+
+
+def _is_imported(name: str) -> bool:
+    return name in sys.modules and not getattr(getattr(sys.modules[name], "__spec__", None), "_initializing", False)
+
+
+def _pickle(value: Any) -> bytes:
+    try:
+        return pickle.dumps(value)
+    except Exception:  # slower, but it takes lambdas
+        return bytes(cloudpickle.dumps(value))
+
+
+def close_cached_files() -> None:
+    """Call after a job. xarray would keep its files open, and so locked against the caller."""
+    if manager := sys.modules.get("xarray.backends.file_manager"):
+        while manager.FILE_CACHE:
+            manager.FILE_CACHE.popitem()[1].close()
+
+
+def arithmetic_can_raise(settings: Settings) -> bool:
+    """Whether an overflow or an invalid operation does more than print a warning."""
+    modes = set(pickle.loads(settings["numpy"])[0].values())
+    for action, text, kind, module, line in pickle.loads(settings["warnings"]) if "warn" in modes else ():
+        if kind in (("builtins", "RuntimeWarning"), ("builtins", "Warning"), ("builtins", "Exception")):
+            if action == "error":
+                return True
+            if not (text or module or line):
+                break
+    return bool(modes & {"raise", "call", "log"})
+
+
+def capture_variables(mentioned: Iterable[str]) -> dict[str, str | None]:
+    """The environment variables that the program has set or removed, and those that its code or the table names.
+
+    The rest describe the caller's machine and may hold its secrets.
+    """
+    now: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]  # os.environ decodes every entry
+    names = {name for name, _ in now.items() ^ VARIABLES_AT_START.items()}
+    names.update(filter(_LIBRARY_VARIABLES.match, now), now.keys() & map(os.fsencode, mentioned))
+    return {
+        name: os.environ.get(name)
+        for name in sorted(map(os.fsdecode, names))
+        if not _NODES_OWN_VARIABLES.fullmatch(name)
+    }
+
+
+def swap_variables(variables: dict[str, str | None]) -> dict[str, str | None]:
+    """Put them in force, and return those that undo this."""
+    replaced = {name: os.environ.get(name) for name in variables}
+    for name, value in variables.items():
+        if value is None:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = value
+    if "TZ" in variables:
+        time.tzset()
+    return replaced

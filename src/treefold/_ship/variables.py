@@ -1,0 +1,149 @@
+"""The state that a job's code holds, under the names that a user would give it, and whether it has changed."""
+
+import collections
+import contextlib
+import functools
+import random
+import threading
+import types
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._fold.objects import ATOMS, CONSTANTS, attributes, shows_all_its_state
+from treefold._ship.caches import recipe_of
+from treefold._ship.packages import is_library_module
+from treefold._ship.snapshot import Snapshot, digest_of
+from treefold._values.arrays import Array
+
+Variables = Iterable[tuple[str, Any]]
+
+_DEEPEST = 4
+_MOST_PARTS = 64
+_CONTAINERS = (np.ndarray, list, dict, set, bytearray, collections.deque)
+_GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
+_PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
+
+
+def parts_of(value: Any) -> list[tuple[str, Any]] | None:
+    """What a function or one of the user's plain objects holds. An attribute's name begins with a dot."""
+    kind = type(value)
+    if kind is types.FunctionType:
+        return _held_by_function(value)
+    if kind is types.MethodType:
+        return [(".__func__", value.__func__), ("self", value.__self__)]
+    if kind is functools.partial:
+        return [
+            (".func", value.func),
+            *((f".args[{k}]", each) for k, each in enumerate(value.args)),
+            *value.keywords.items(),
+        ]
+    if kind in (staticmethod, classmethod):
+        return [(".__func__", value.__func__)]
+    if kind is threading.local:
+        return [(f".{name}", part) for name, part in vars(value).items()]
+    if kind is types.SimpleNamespace or (_is_plain_user_class(kind) and shows_all_its_state(value)):  # type: ignore[arg-type]
+        return [(f".{name}", part) for name, part in attributes(value).items()]
+    if callable(value) and not issubclass(kind, CONSTANTS) and recipe_of(value):
+        return [(".__wrapped__", getattr(value, "__wrapped__", None))]
+    return None
+
+
+def join_name(name: str, step: str) -> str:
+    return name + step if step.startswith((".", "[")) else step
+
+
+@functools.lru_cache(maxsize=1024)
+def _is_plain_user_class(kind: type) -> bool:
+    is_users = not is_library_module(kind.__module__) and not issubclass(kind, (*CONSTANTS, *_CONTAINERS, tuple))
+    return is_users and all(getattr(kind, h) is getattr(object, h) for h in _PICKLING_HOOKS)
+
+
+def _held_by_function(function: types.FunctionType) -> list[tuple[str, Any]]:
+    code = function.__code__
+    held = list(
+        zip(reversed(code.co_varnames[: code.co_argcount]), reversed(function.__defaults__ or ()), strict=False)
+    )
+    held += (function.__kwdefaults__ or {}).items()
+    held += [(f".{name}", part) for name, part in vars(function).items()]
+    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # it has no value yet
+            held.append((name, cell.cell_contents))
+    return held
+
+
+def leaves(name: str, value: Any, exempt: Collection[int], above: tuple[int, ...] = ()) -> Iterator[tuple[str, Any]]:
+    if id(value) in exempt or id(value) in above:
+        return
+    parts = None if type(value) in ATOMS else parts_of(value)
+    if parts is None or len(parts) > _MOST_PARTS or len(above) > _DEEPEST:
+        yield name, value
+        return
+    # What a library's decorator keeps for itself, such as a cache, is not the user's state.
+    is_decorator = type(value) is types.FunctionType and is_library_module(value.__globals__.get("__name__"))
+    for step, part in parts:
+        if (
+            not is_decorator
+            or step == ".__wrapped__"
+            or (type(part) is types.FunctionType and not step.startswith("."))
+        ):
+            yield from leaves(join_name(name, step), part, exempt, (*above, id(value)))
+
+
+class Mark(NamedTuple):
+    """It differs whenever its variable does."""
+
+    content: object
+    size: int = 0
+    is_container: bool = False
+    holds_a_generator: bool = False
+
+
+def take_marks(
+    variables: Variables,
+    exempt: Sequence[Any] = (),
+    of_array: Callable[[Array], bytes] = digest_of,
+    known: Collection[str] = (),
+) -> dict[str, Mark]:
+    """By name. `exempt` objects and the `known` names are left out."""
+    marks: dict[str, Mark] = {}
+    by_id: dict[int, tuple[Any, Mark]] = {}
+    exempt_ids = set(map(id, exempt))
+    for root, whole in variables:
+        for name, value in leaves(root, whole, exempt_ids):
+            if name not in known and not issubclass(type(value), types.ModuleType):
+                if id(value) not in by_id:
+                    by_id[id(value)] = value, _mark(value, exempt, of_array)
+                mark = by_id[id(value)][1]
+                # Two functions may each have a variable of this name.
+                marks[name] = mark._replace(content=(marks[name].content, mark.content)) if name in marks else mark
+    return marks
+
+
+def changes(before: dict[str, Mark], now: dict[str, Mark], known: Collection[str] = ()) -> dict[str, Mark]:
+    """The variables that differ, with their marks now. `size` is by how much they have grown."""
+    absent = Mark(None)
+    pairs = ((name, before.get(name, absent), now.get(name, absent)) for name in before | now if name not in known)
+    return {name: new._replace(size=new.size - old.size) for name, old, new in pairs if old.content != new.content}
+
+
+def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes]) -> Mark:
+    kind = type(value)
+    if kind in ATOMS or issubclass(kind, CONSTANTS):
+        return Mark((kind, value if kind in (str, bytes, int) else str(value)), value is not None)
+    if kind is np.ndarray and not value.dtype.hasobject:
+        return Mark((value.shape, value.dtype, of_array(value)), value.nbytes, True)
+    snapshot = _Watched(value, exempt)
+    size = sum(map(len, snapshot.frames))
+    return Mark(snapshot.digest(of_array), size, issubclass(kind, _CONTAINERS), snapshot.met_a_generator)
+
+
+class _Watched(Snapshot):
+    met_a_generator = False
+
+    def reduce_object(self, obj: Any) -> Any:
+        reduction = super().reduce_object(obj)
+        is_generator = issubclass(type(obj), _GENERATORS) or type(obj).__name__ == "Generator"  # the latter is torch's
+        self.met_a_generator |= is_generator and reduction is NotImplemented
+        return reduction

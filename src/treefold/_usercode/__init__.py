@@ -1,1 +1,0 @@
-"""The user's code: packed in the driver, run in a worker as a serial call would run it."""

@@ -1,0 +1,112 @@
+"""Imports the user's modules from the text that the driver sends, and gives libraries their settings as they load."""
+
+import contextlib
+import functools
+import importlib.abc
+import os
+import pickle
+import sys
+import tempfile
+import types
+from collections.abc import Callable
+from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
+from pathlib import Path
+from typing import Any
+
+from treefold._fold.imports import call_after_import, find_elsewhere
+from treefold._ship.modules import ModuleFile
+from treefold._ship.packages import is_user_spec
+from treefold._ship.settings import LIBRARIES, Settings, apply_settings
+from treefold._worker import files, generators, namespaces
+
+
+class _Loader(importlib.abc.SourceLoader):
+    def __init__(self, file: ModuleFile, path: str) -> None:
+        self._file, self._path = file, path
+
+    def get_filename(self, name: str | None = None) -> str:
+        return self._path
+
+    def get_data(self, path: str) -> bytes:
+        return self._file.content if path == self._path else Path(path).read_bytes()
+
+    def get_resource_reader(self, name: str) -> Any:
+        return SourceFileLoader(name, self._path).get_resource_reader(name)
+
+    def create_module(self, spec: ModuleSpec) -> types.ModuleType | None:
+        return ExtensionFileLoader(spec.name, self._path).create_module(spec) if self._file.is_compiled else None
+
+    def exec_module(self, module: types.ModuleType) -> None:
+        emptying = namespaces.importing(module) if self._file.is_loaded else contextlib.nullcontext()
+        # The caller runs what it read before an edit, and that is what the job brings.
+        with emptying, files.no_truncation(), contextlib.suppress(*[Exception] * self._file.is_edited):
+            if self._file.is_compiled:
+                ExtensionFileLoader(module.__name__, self._path).exec_module(module)
+            else:
+                super().exec_module(module)
+        if not (self._file.is_loaded or self._file.is_compiled):
+            namespaces.note_workers_own(module)
+
+
+class _Finder(importlib.abc.MetaPathFinder):
+    def __init__(self) -> None:
+        self.settings: Settings = {}
+        self.fetch: Callable[[str], None] = lambda name: None
+        """These two are the current job's."""
+        self._files: dict[str, ModuleFile] = {}
+        self._last_bundle = b""
+
+    def add(self, bundle: bytes) -> None:
+        if bundle != self._last_bundle:
+            self._files.update(pickle.loads(bundle))
+            self._last_bundle = bundle
+
+    def find_spec(self, name: str, path: Any = None, target: object = None) -> ModuleSpec | None:
+        parent = name.rpartition(".")[0]
+        if name in sys.stdlib_module_names and name not in self._files:
+            return None
+        if name not in self._files and (not parent or parent in self._files or name in LIBRARIES):
+            spec = find_elsewhere(name, path, self)
+            if spec and not is_user_spec(spec):
+                return call_after_import(spec, functools.partial(self._set_up, name)) if name in _SET_UP else spec
+            self.fetch(name)
+        return self._spec(name, self._files[name], path) if name in self._files else None
+
+    def _spec(self, name: str, file: ModuleFile, path: Any) -> ModuleSpec:
+        origin, folders = file.path, file.folders
+        if origin and not os.path.exists(origin):
+            # If the node has installed it elsewhere, its data files are there too.
+            with contextlib.suppress(OSError):
+                if (own := find_elsewhere(name, path, self)) and Path(own.origin or "").read_bytes() == file.content:
+                    origin, folders = own.origin, own.submodule_search_locations
+        if origin and file.is_compiled:
+            origin = _on_disk(Path(origin), file.content)
+        spec = ModuleSpec(name, _Loader(file, origin or "<namespace>"), origin=origin)
+        spec.has_location, spec.submodule_search_locations = origin is not None, folders
+        return spec
+
+    def _set_up(self, library: str) -> None:
+        apply_settings(self.settings, [library])
+        if library == "torch":
+            generators.install_for_torch()
+        elif library == "numba":  # its pool has the job's number of threads, and asking for more would raise
+            numba = sys.modules["numba"]
+            set_threads, most = numba.set_num_threads, numba.config.NUMBA_NUM_THREADS
+            numba.set_num_threads = lambda n: set_threads(min(n, most))  # type: ignore[attr-defined]
+
+
+_SET_UP = {*LIBRARIES, "numba"}
+finder = _Finder()
+
+
+def install() -> None:
+    namespaces.adopt_script()
+    sys.meta_path.insert(0, finder)
+
+
+def _on_disk(path: Path, content: bytes) -> str:
+    """A compiled module finds its own libraries relative to its file, so the original is better than a copy."""
+    if not (path.is_file() and path.read_bytes() == content):
+        path = Path(tempfile.mkdtemp(), path.name)
+        path.write_bytes(content)
+    return str(path)

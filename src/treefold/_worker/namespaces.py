@@ -1,0 +1,235 @@
+"""The user's modules and classes in a worker, which hold the values of one job at a time.
+
+After its import a module is emptied, so that no global can quietly have the import's value. A job puts in the globals
+that its code mentions, and fetches any other from its driver when it is first used.
+"""
+
+import builtins
+import contextlib
+import sys
+import threading
+import types
+from collections.abc import Callable, Iterator
+from typing import Any, ClassVar
+
+from treefold._ship.identity import Space, globals_of
+from treefold._ship.packages import SCRIPT, SCRIPT_NAMES
+from treefold._ship.reach import MADE_BY_IMPORT, Setting, class_variables, label
+from treefold._ship.variables import Variables
+
+ABSENT: Any = object()
+
+imported: dict[Space, dict[str, Any]] = {}
+"""What the import of each module gave."""
+_emptied: dict[str, tuple[types.ModuleType, dict[str, Any]]] = {}
+"""The modules that jobs fill, with what each holds between jobs."""
+_workers_own: dict[str, types.ModuleType] = {}
+"""The user's modules that the caller has not imported, and so has no values for."""
+_lock = threading.RLock()
+
+
+class _Module(types.ModuleType):
+    __slots__ = ()
+
+    def __getattr__(self, name: str) -> Any:
+        if (value := _missing(self, name)) is not ABSENT:
+            return value
+        if not name.startswith("__") and (fallback := _missing(self, "__getattr__")) is not ABSENT:
+            return fallback(name)
+        raise AttributeError(f"module {self.__name__!r} has no attribute {name!r}")
+
+    @property
+    def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
+        if sys._getframe(1).f_globals.get("__name__") != "dataclasses":  # which only wants a home for its functions
+            _missing(self, None)
+        return globals_of(self)
+
+
+class _Builtins(dict[str, Any]):
+    """Python looks here for a global that a module lacks. That is slow, so only code that may need it gets these."""
+
+    def __init__(self, module: types.ModuleType) -> None:
+        super().__init__(vars(builtins), globals=self._globals)
+        self._module = module
+
+    def __missing__(self, name: str) -> Any:
+        value = _missing(self._module, name)
+        return vars(builtins)[name] if value is ABSENT else value
+
+    def _globals(self) -> dict[str, Any]:
+        _missing(self._module, None)
+        return sys._getframe(1).f_globals
+
+
+def _missing(module: types.ModuleType, name: str | None) -> Any:
+    """The value of a global that the module does not hold. None asks for all of them."""
+    with _lock:
+        held, job = globals_of(module), Namespaces.current
+        space = job.space_of(module) if job else held["__name__"]
+        as_imported = imported.get(space, {})
+        if job and not job.is_loading and (not (name or "").startswith("__") or name in as_imported):
+            job.fetch(space, name)
+            as_imported = {}
+        value = held.get(name or "", as_imported.get(name or "", sys.modules.get(f"{space}.{name}", ABSENT)))
+        return value.resolve() if type(value).__name__ == "lazy_import" else value
+
+
+def adopt_script() -> None:
+    sys.modules.update(dict.fromkeys(SCRIPT_NAMES, script := _Module(SCRIPT)))
+    globals_of(script)["__builtins__"] = vars(builtins)
+    _emptied[SCRIPT] = script, dict(globals_of(script))
+
+
+class _Importing:
+    """While one of the caller's modules is imported, all of them are as their imports left them."""
+
+    depth = 0
+    new: ClassVar[list[types.ModuleType]] = []
+
+
+@contextlib.contextmanager
+def importing(module: types.ModuleType) -> Iterator[None]:
+    with _lock:
+        job, is_outermost = Namespaces.current, not _Importing.depth
+        if job:
+            job.leave()
+        for name, (other, _) in _emptied.items() if is_outermost else ():
+            globals_of(other).update(imported.get(name, {}))
+        _Importing.depth += 1
+        vars(module)["__builtins__"] = fallback = _Builtins(module)
+        try:
+            yield
+            for name in vars(module).keys() & fallback.keys() - MADE_BY_IMPORT:  # a global hides the builtin
+                del fallback[name]
+            _emptied[module.__name__] = module, {}
+        finally:
+            _Importing.depth -= 1
+            if is_outermost:
+                _empty_all()
+            if job:
+                job.enter()
+
+
+def _empty_all() -> None:
+    for name, (module, rest) in _emptied.items():
+        held = globals_of(module)
+        if name != SCRIPT:
+            held["__builtins__"] = vars(builtins)
+            imported[name] = dict(held)
+            if type(module) is types.ModuleType and not str(held.get("__file__")).endswith(".so"):
+                module.__class__ = _Module
+            rest |= {key: held[key] for key in held if key in MADE_BY_IMPORT or type(module) is not _Module}
+        held.clear()
+        held.update(rest)
+
+
+def note_workers_own(module: types.ModuleType) -> None:
+    _workers_own[module.__name__] = module
+    if Namespaces.current:
+        Namespaces.current.on_new_variables(list(_variables_of(module.__name__, module)))
+
+
+class Namespaces:
+    """One job's values."""
+
+    current: ClassVar["Namespaces | None"] = None
+
+    def __init__(
+        self, fetch: Callable[[Space, str | None], None], on_new_variables: Callable[[Variables], None]
+    ) -> None:
+        self.fetch, self.on_new_variables = fetch, on_new_variables
+        self.is_loading = False
+        self._unnamed: dict[int, types.ModuleType] = {}
+        self._globals: dict[str, dict[str, Any]] = {}
+        self._members: dict[type, dict[str, Any]] = {}
+        """The job's while it is out, and those that they replaced while it is in."""
+        self._own_modules: dict[str, types.ModuleType] = {}
+
+    def enter(self) -> None:
+        if Namespaces.current is not self:
+            if Namespaces.current:
+                Namespaces.current.leave()
+            for name, held in self._globals.items():
+                globals_of(_emptied[name][0]).update(held)
+            sys.modules.update(self._own_modules)
+            self._swap_members()
+            Namespaces.current = self
+
+    def leave(self) -> None:
+        if Namespaces.current is self:
+            Namespaces.current = None
+            for name, (module, rest) in _emptied.items():
+                self._globals[name] = dict(held := globals_of(module))
+                held.clear()
+                held.update(rest)
+            for name in self._own_modules:
+                sys.modules.pop(name, None)
+            self._swap_members()
+
+    @contextlib.contextmanager
+    def loading(self) -> Iterator[None]:
+        """Meanwhile, a global that has yet to be set has the import's value."""
+        with _lock:
+            was_loading, self.is_loading = self.is_loading, True
+            try:
+                yield
+            finally:
+                self.is_loading = was_loading
+
+    def module(self, space: Space) -> types.ModuleType:
+        if isinstance(space, str):
+            return sys.modules.get(space) or __import__(space, fromlist=["__name__"])
+        if space not in self._unnamed:
+            self._unnamed[space] = _Module("<unnamed>")
+            globals_of(self._unnamed[space])["__builtins__"] = vars(builtins)
+        return self._unnamed[space]
+
+    def space_of(self, module: types.ModuleType) -> Space:
+        named = (name for name, (each, _) in _emptied.items() if each is module)
+        return next(named, None) or next((token for token, each in self._unnamed.items() if each is module), 0)
+
+    def allow_any_name(self, space: Space) -> None:
+        """For code that calls `globals` or `eval`."""
+        globals_of(self.module(space))["__builtins__"] = _Builtins(self.module(space))
+
+    def assign(self, settings: list[Setting]) -> None:
+        for owner, name, value in settings:
+            if isinstance(owner, type):
+                self._members.setdefault(owner, dict(vars(owner)))
+                _set_member(owner, name, value)
+            elif owner is not None:
+                globals_of(self.module(owner))[name] = value
+
+    def keep_workers_own_modules(self) -> None:
+        """This job has changed one of them, so other jobs must import their own."""
+        self._own_modules |= _workers_own
+        _workers_own.clear()
+
+    def is_in_a_workers_own_module(self, variable: str) -> bool:
+        return variable.startswith(tuple(f"{name}." for name in _workers_own))
+
+    def variables(self) -> Variables:
+        modules: dict[Any, Any] = {name: module for name, (module, _) in _emptied.items() if type(module) is _Module}
+        for space, module in (modules | _workers_own | self._own_modules | self._unnamed).items():
+            yield from _variables_of(space, module)
+        yield from class_variables(self._members)
+
+    def _swap_members(self) -> None:
+        for kind, wanted in self._members.items():
+            self._members[kind] = now = dict(vars(kind))
+            for name in now.keys() | wanted.keys():
+                _set_member(kind, name, wanted.get(name, ABSENT))
+
+
+def _variables_of(space: Space, module: types.ModuleType) -> Variables:
+    held = list(globals_of(module).items())
+    return ((label(space, name), value) for name, value in held if not name.startswith("__"))
+
+
+def _set_member(kind: type, name: str, value: Any) -> None:
+    if vars(kind).get(name, ABSENT) is not value:
+        if value is ABSENT:
+            with contextlib.suppress(AttributeError, TypeError):
+                delattr(kind, name)
+        else:
+            setattr(kind, name, value)

@@ -1,0 +1,138 @@
+"""Computes one job's spans and merges, as the caller's own process would."""
+
+import contextlib
+import functools
+import gc
+import inspect
+import pickle
+import reprlib
+import types
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from treefold._core.tree import Span, children
+from treefold._errors import EnvironmentMismatch
+from treefold._fold.associativity import TRIAL_ITEMS
+from treefold._fold.compare import digest
+from treefold._fold.numerics import reset_float_state
+from treefold._ship.exceptions import capture
+from treefold._ship.identity import Originals
+from treefold._ship.job import Manifest
+from treefold._ship.settings import arithmetic_can_raise, close_cached_files
+from treefold._values.encoding import Encoded, decode, encode
+from treefold._values.joined import join_lists
+from treefold._worker.inputs import Extent, Mapping, read_extents
+from treefold._worker.loaded import Ask, LoadedJob, kept_caches
+from treefold._worker.purity import Guard
+
+_RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+
+
+class _WithFirstValues(NamedTuple):
+    """A partial of some of the first items carries their values too, to where the trial of `op` has all of them."""
+
+    value: Any
+    first_values: dict[int, Any]
+
+
+class Runner:
+    def __init__(self, buffers: list[list[Extent]], ask: Ask) -> None:
+        """`buffers` says where each of the job's is."""
+        self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
+        self._buffers, self._ask = buffers[1:], ask
+        self._guard: Guard | None = None
+        self._jobs: list[LoadedJob] = []
+        self._mappings: list[Mapping] = []
+        self._cells: list[types.CellType] = []
+        """These two are what closed copies of the job have left in use."""
+        # Adding outside a worker would hide the exception that the caller has asked for.
+        self._may_stripe = not arithmetic_can_raise(self._manifest.settings)
+
+    def load(self) -> Guard:
+        self._guard = self._guard or Guard(self._load, self._discard, self._ask)
+        return self._guard
+
+    def fold(self, span: Span, page: memoryview | None) -> Encoded:
+        """The value of a span. `page` holds its items, unless the job has no pages."""
+        verified = (index for index in self._manifest.verified if span[0] <= index < span[1])
+        observers: dict[int, Callable[[Any], object]] = {
+            each: functools.partial(self._verify, each) for each in verified
+        }
+        guard = self.load()
+        return self._encode(guard.fold(span, page, observers), span, guard.job)
+
+    def merge(self, left: memoryview, right: memoryview, span: Span) -> Encoded:
+        """`op` of the encoded partials of the span's children, which it may overwrite."""
+        guard = self.load()
+        if joined := join_lists(guard.job.folder.op_name, left, right):
+            return joined
+        guard.enter()
+        job, folder = guard.job, guard.job.folder
+        job.local = {}
+        folder.ownership.loans.clear()
+        stack = [decode(left, job), decode(right, job)]
+        for side in (side for side in (0, 1) if type(stack[side]) is _WithFirstValues):
+            folder.first_values |= stack[side].first_values
+            stack[side] = stack[side].value
+        reset_float_state()
+        folder.merge_last_two(stack, (span[0], *children(span)[1]))
+        return self._encode(stack.pop(), span, job)
+
+    def capture(self, error: BaseException) -> bytes:
+        return capture(error, self._jobs[0] if self._jobs else Originals())
+
+    def close(self) -> bool:
+        """Unload the job. False if user code has kept a reference to one of its inputs."""
+        self._guard = None
+        while self._jobs:
+            self._discard(self._jobs[-1])
+        close_cached_files()
+        for step in (lambda: None, gc.collect, self._cut_leftovers):  # each is slower than the last, and seldom needed
+            step()
+            if not any(mapping.is_in_use() for mapping in self._mappings):
+                return True
+        return False
+
+    def _encode(self, value: Any, span: Span, job: LoadedJob) -> Encoded:
+        folder = job.folder
+        if span == (0, self._manifest.item_count):
+            folder.try_op()
+        first_values, folder.first_values = folder.first_values, {}
+        if first_values and span[1] <= TRIAL_ITEMS:
+            value = _WithFirstValues(value, first_values)
+            return encode(value, None, job)
+        encoded = encode(value, folder.op_name if self._may_stripe else None, job)
+        job.local = {}
+        return encoded
+
+    def _verify(self, index: int, value: Any) -> None:
+        expected, text = self._ask("expected", index)[0]
+        if digest(value) != expected:
+            raise EnvironmentMismatch(
+                f"fn gives {text} for item {index} in the caller, and {reprlib.repr(value)} in a worker. Repeat in "
+                "setup= any setting that does not travel, such as one inside compiled code."
+            )
+
+    def _load(self, check_op: bool = True) -> LoadedJob:
+        self._jobs.append(job := LoadedJob(self._manifest, self._buffers, self._ask))
+        job.start(check_op=check_op and self._manifest.check_op)
+        return job
+
+    def _discard(self, job: LoadedJob) -> None:
+        self._jobs.remove(job)
+        inputs, cells = job.close()
+        self._mappings = [each for each in (*self._mappings, *inputs.mappings) if each.is_in_use()]
+        self._cells = cells if self._mappings else []
+
+    def _cut_leftovers(self) -> None:
+        """Many libraries keep an ImportError that they caught. Its traceback holds `fn`, and all that it captures."""
+        for obj in gc.get_objects():
+            if type(obj) is types.FrameType and not obj.f_code.co_flags & _RESUMABLE:
+                with contextlib.suppress(RuntimeError):  # it is still running
+                    obj.clear()
+        gc.collect()
+        if any(mapping.is_in_use() for mapping in self._mappings):
+            kept_caches.clear()
+            for cell in self._cells:
+                del cell.cell_contents
+            gc.collect()
