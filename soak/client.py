@@ -74,6 +74,7 @@ class Client:
             fn = functools.partial(work.hold, ballast, fn)
         timeout = spec["stop_after_s"] if spec["trouble"] == "timeout" else None
         options = {**initial, "timeout": timeout, "rebalance": spec["rebalance"]}
+        options["check_op"] = op not in work.GROUPING_OPS
         number = next(self._numbers)
         self._record("call", call=number, spec=spec)
         if spec["blocking"]:

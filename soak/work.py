@@ -83,6 +83,10 @@ def damp_in_place(left, right):
     return left
 
 
+GROUPING_OPS = (hash_pair, damp, damp_in_place)
+"""Their values show the tree, so treefold has to be told that this is meant."""
+
+
 def hold(ballast, fn, item):
     """Makes `ballast` one of the job's inputs."""
     return fn(item)

@@ -60,7 +60,7 @@ def bits(value):
 
 
 def assert_usable(cluster):
-    assert cluster.map_reduce(label, chain, range(37)) == reference(label, chain, range(37))
+    assert cluster.map_reduce(label, chain, range(37), check_op=False) == reference(label, chain, range(37))
 
 
 @pytest.fixture(scope="module")
@@ -106,7 +106,7 @@ def test_a_float_sum_has_the_trees_bits(connect, count, layout, size, rebalance)
 def test_an_order_sensitive_op_has_the_trees_bits(connect, count, layout, make_items, rebalance):
     items = make_items(count)
     with connect(layout) as cluster:
-        result = cluster.map_reduce(label, chain, items, initial=b"first", rebalance=rebalance)
+        result = cluster.map_reduce(label, chain, items, initial=b"first", rebalance=rebalance, check_op=False)
     assert result == chain(b"first", reference(label, chain, items))
 
 
@@ -116,7 +116,7 @@ def test_the_call_with_no_cluster_and_the_serial_call_have_the_trees_bits(count)
     for call in (treefold.map_reduce, treefold.serial_map_reduce):
         fn = rough_floats(50)
         assert bits(call(fn, operator.add, range(count))) == bits(reference(fn, operator.add, range(count)))
-        assert call(label, chain, iter(range(count))) == reference(label, chain, range(count))
+        assert call(label, chain, iter(range(count)), check_op=False) == reference(label, chain, range(count))
 
 
 # Bad input
@@ -195,21 +195,36 @@ def test_an_exception_in_op_keeps_its_type(cluster, fails_at):
     assert_usable(cluster)
 
 
-@pytest.mark.parametrize("library", ["cloudpickle", "psutil"])
-def test_a_node_with_another_version_is_named_before_any_work(addresses, library, tmp_path, monkeypatch):
+@pytest.fixture(params=["cloudpickle", "psutil"])
+def odd_node(request, addresses, tmp_path, monkeypatch):
+    """A library, and the address of a node with another version of it. The usual nodes have to start first."""
+    library = request.param
     record = tmp_path / "site" / f"{library}-0.0.1.dist-info"
     record.mkdir(parents=True)
     (record / "METADATA").write_text(f"Metadata-Version: 2.1\nName: {library}\nVersion: 0.0.1\n")
     monkeypatch.setenv("PYTHONPATH", str(record.parent), prepend=":")
-    module, gates = __import__(library), Gates(tmp_path)
+    with contextlib.closing(LocalNodes(1, 1, 10**9, KEY)) as odd:
+        yield __import__(library), odd.address
+
+
+def test_a_node_with_another_version_is_named_and_sits_the_job_out(addresses, odd_node):
+    module, odd = odd_node
+    with treefold.Cluster([addresses[0], odd], min_nodes=2, key=KEY) as cluster:
+        with pytest.warns(Warning, match=f"{odd}: {module.__name__} is 0.0.1 there") as warned:
+            job = cluster.submit(lambda item: item + len(module.__name__), operator.add, range(8))
+        assert job.result() == sum(range(8)) + 8 * len(module.__name__)
+    assert not any(addresses[0] in str(warning.message) for warning in warned)
+    assert {node.address: node.outcome for node in job.report.nodes} == {addresses[0]: "ok", odd: "sat out"}
+
+
+def test_a_job_that_no_node_fits_is_refused_before_any_work(odd_node, tmp_path):
+    (module, odd), gates = odd_node, Gates(tmp_path)
     gates.open_all()
     with (
-        contextlib.closing(LocalNodes(1, 1, 10**9, KEY)) as odd,
-        treefold.Cluster([addresses[0], odd.address], min_nodes=2, key=KEY) as cluster,
-        pytest.raises(treefold.EnvironmentMismatch, match=f"{odd.address}: {library} is 0.0.1 there") as raised,
+        treefold.Cluster(odd, key=KEY) as cluster,
+        pytest.raises(treefold.EnvironmentMismatch, match=f"{odd}: {module.__name__} is 0.0.1 there"),
     ):
         cluster.submit(lambda item: gates.enter(item) + len(module.__name__), operator.add, range(8))
-    assert addresses[0] not in str(raised.value)
     assert not gates.arrived()
 
 
@@ -314,7 +329,7 @@ def test_a_timeout_says_how_far_the_job_got(cluster, tmp_path):
 
 def test_leaving_the_block_waits_for_submitted_jobs(connect):
     with connect([1, 2]) as cluster:
-        job = cluster.submit(label, chain, range(500))
+        job = cluster.submit(label, chain, range(500), check_op=False)
     assert job.result(timeout=0) == reference(label, chain, range(500))
     with pytest.raises(RuntimeError, match="closed"):
         cluster.submit(label, chain, range(5))

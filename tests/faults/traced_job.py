@@ -88,7 +88,7 @@ class TracedJob:
                 trace.note("missed")
 
         records = [(item, self._payload(item)) for item in range(self.items)] if self.item_bytes else range(self.items)
-        result = call(cluster, fn, op or self._op(), records, progress=watch, **options)
+        result = call(cluster, fn, op or self._op(), records, progress=watch, check_op=not self.whole, **options)
         return _digest(result), cluster.last_report
 
     def expected(self):

@@ -4,7 +4,8 @@ import numpy as np
 from hypothesis import settings
 from hypothesis import strategies as st
 
-from treefold._values.encoding import encode
+from treefold._ship.identity import Originals
+from treefold._values.encoding import decode, encode
 from treefold._values.window import Window
 
 quick = settings(max_examples=150, deadline=None, derandomize=True, database=None)
@@ -51,10 +52,14 @@ def fold(op, values):
 
 def store(value, op_name):
     """The value's form and bytes, written over garbage."""
-    encoded = encode(value, op_name)
+    encoded = encode(value, op_name, Originals())
     out = np.full(encoded.form.nbytes, 0xA5, np.uint8).data
     encoded.write_into(out)
     return encoded.form, out
+
+
+def load(data):
+    return decode(data, Originals())
 
 
 def assert_same(actual, expected):

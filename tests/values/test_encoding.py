@@ -10,9 +10,10 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from tests.values.samples import assert_same, store
+from tests.values.samples import assert_same, load, store
 from treefold._errors import NotSerializable
-from treefold._values.encoding import decode, encode
+from treefold._ship.identity import Originals
+from treefold._values.encoding import encode
 from treefold._values.window import Window
 
 CUBE = np.arange(24.0).reshape(2, 3, 4)
@@ -38,7 +39,7 @@ ARRAYS = [
 def test_arrays_come_back_alike_and_writable_with_no_copy(array, op_name):
     for value in (array, [b"odd", array], (1.0, array)):
         _, data = store(value, op_name)
-        decoded = decode(data)
+        decoded = load(data)
         assert_same(decoded, value)
         back = decoded if value is array else decoded[1]
         assert back.flags.behaved
@@ -48,12 +49,12 @@ def test_arrays_come_back_alike_and_writable_with_no_copy(array, op_name):
 
 def test_permuted_axes_keep_their_strides():
     array = CUBE.transpose(1, 2, 0)
-    assert [decode(store(array, name)[1]).strides for name in (None, "np.add")] == [array.strides] * 2
+    assert [load(store(array, name)[1]).strides for name in (None, "np.add")] == [array.strides] * 2
 
 
 @pytest.mark.parametrize("op_name", [None, "np.add"])
 def test_unaligned_read_only_bytes_still_give_a_usable_array(op_name):
-    decoded = decode(memoryview(b"x" + bytes(store(CUBE, op_name)[1]))[1:])
+    decoded = load(memoryview(b"x" + bytes(store(CUBE, op_name)[1]))[1:])
     assert decoded.flags.behaved
     assert_same(decoded, CUBE)
 
@@ -65,13 +66,13 @@ def test_unaligned_read_only_bytes_still_give_a_usable_array(op_name):
     ids=lambda value: type(value).__name__,
 )
 def test_ordinary_values_round_trip(value, op_name):
-    assert_same(decode(store(value, op_name)[1]), value)
+    assert_same(load(store(value, op_name)[1]), value)
 
 
 def test_other_libraries_values_round_trip():
     frame = pd.DataFrame({"a": [1.0, 2.0], "b": ["x", "y"]})
     masked, objects = np.ma.masked_array([1, 2], [True, False]), np.array([CUBE, None], object)
-    decoded = decode(store((frame, masked, objects), "treefold.add")[1])
+    decoded = load(store((frame, masked, objects), "treefold.add")[1])
     pd.testing.assert_frame_equal(decoded[0], frame)
     assert decoded[1].tolist() == [None, 2]
     assert_same(decoded[2][0], CUBE)
@@ -88,7 +89,7 @@ def test_a_local_class_comes_back_as_itself_and_unchanged(op_name):
         def scale(self):
             return scale
 
-    decoded = decode(store(Result(CUBE), op_name)[1])
+    decoded = load(store(Result(CUBE), op_name)[1])
     scale = 2
     assert type(decoded) is Result
     assert decoded.scale() == 2
@@ -116,22 +117,22 @@ def test_signatures_and_sizes_agree_between_processes_whose_pickles_differ():
         subprocess.check_output([sys.executable, "-c", SCRIPT, note], cwd=root) for note in ("a", "b" * 99)
     )
     assert (first[:16], len(first)) == (second[:16], len(second))
-    assert decode(memoryview(second)[16:]).total() == 99
+    assert load(memoryview(second)[16:]).total() == 99
 
 
 def test_signatures_differ_whenever_stripes_would_be_wrong():
     x = np.ones((2, 3))
     values = [x, x.T, x.T.copy(), x.T.copy().T, x.astype("f"), (x,), [x], (x, None), (x, 1), (x, 1.0), (1.0, x)]
     values += [(x, np.float64(1)), {"a": x}, {"b": x}, OrderedDict(a=x), namedtuple("One", "a")(x), ((x,),)]
-    signatures = [encode(value, "treefold.add").form.signature for value in values]
-    signatures.append(encode(x, "np.maximum").form.signature)
+    signatures = [encode(value, "treefold.add", Originals()).form.signature for value in values]
+    signatures.append(encode(x, "np.maximum", Originals()).form.signature)
     assert all(signatures)
     assert len(set(signatures)) == len(signatures)
 
 
 def test_a_window_shares_the_signature_of_its_dense_array():
     window = Window(np.ones((2, 2)), (5, 5), (100, 100))
-    sparse, dense = encode(window, "np.add").form, encode(np.asarray(window), "np.add").form
+    sparse, dense = encode(window, "np.add", Originals()).form, encode(np.asarray(window), "np.add", Originals()).form
     assert (sparse.sparse, dense.sparse) == (True, False)
     assert (sparse.signature, sparse.dense_bytes) == (dense.signature, dense.nbytes)
     assert sparse.nbytes < 300
@@ -162,7 +163,7 @@ def _loop():
     ],
 )
 def test_says_why_there_is_no_signature(value, op_name, why):
-    form = encode(value, op_name).form
+    form = encode(value, op_name, Originals()).form
     assert not form.signature
     assert why in form.why_whole
 
@@ -170,7 +171,7 @@ def test_says_why_there_is_no_signature(value, op_name, why):
 @pytest.mark.parametrize("op_name", [None, "treefold.add"])
 def test_an_unpicklable_value_is_named(op_name):
     with pytest.raises(NotSerializable, match=r"tuple cannot be pickled.*lock"):
-        encode((CUBE, threading.Lock()), op_name)
+        encode((CUBE, threading.Lock()), op_name, Originals())
 
 
 @pytest.mark.parametrize("op_name", [None, "np.add", "treefold.add"])
@@ -185,4 +186,4 @@ def test_an_array_is_freed_with_no_help_from_the_garbage_collector(op_name):
 @pytest.mark.parametrize("op_name", [None, "treefold.add"])
 def test_offsets_beyond_4_gib(op_name):
     huge = np.broadcast_to(np.float64(1), (1 << 29) + 1)
-    assert encode((huge, CUBE), op_name).form.nbytes > huge.nbytes > 1 << 32
+    assert encode((huge, CUBE), op_name, Originals()).form.nbytes > huge.nbytes > 1 << 32

@@ -9,10 +9,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tests.values.samples import assert_same, awkward, codes, fold, quick, random_window, seeds, store
+from tests.values.samples import assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
 from treefold._values.add import add
 from treefold._values.elementwise import ELEMENTWISE
-from treefold._values.encoding import decode
 from treefold._values.stripes import Stripes, combine_in_place
 from treefold._values.window import Window
 
@@ -41,7 +40,7 @@ def striped(values, name, chunk_bytes, rng):
 
         if (chunk := fold(combine, [piece.read(i) for piece in pieces])) is not None:
             root[start:stop] = chunk
-    return decode(root)
+    return load(root)
 
 
 @quick
@@ -93,7 +92,7 @@ def test_combining_in_place(rng, name, shape, code):
     left, right = (store(value, name)[1] for value in values)
     before = bytes(right)
     combine_in_place(left, right)
-    assert_same(decode(left), ELEMENTWISE[name].op(*values))
+    assert_same(load(left), ELEMENTWISE[name].op(*values))
     assert bytes(right) == before
 
 
@@ -108,7 +107,7 @@ def test_nothing_is_unpickled(monkeypatch):
     with monkeypatch.context() as patch:
         patch.delattr(pickle, "loads")
         combine_in_place(left, right)
-    assert_same(decode(left), Pair(2.0, np.full(3, 2.0)))
+    assert_same(load(left), Pair(2.0, np.full(3, 2.0)))
 
 
 def test_unlike_partials_are_refused():

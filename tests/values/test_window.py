@@ -11,10 +11,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tests.values.samples import assert_same, awkward, codes, fold, quick, random_window, seeds, store
+from tests.values.samples import assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
 from treefold._values.add import add
 from treefold._values.elementwise import ELEMENTWISE, combine_owned
-from treefold._values.encoding import decode
 from treefold._values.window import Window, densify
 
 shapes = st.sampled_from([(2,), (7, 5), (40_000,), (350, 430), (31, 40, 33), (3, 1, 90, 70)])
@@ -28,9 +27,7 @@ def test_any_schedule_gives_the_dense_trees_bits(rng, shape, code, count, nans, 
     op = ELEMENTWISE[name].op
 
     def merge(left, right):
-        left, right = (
-            decode(store(x, rng.choice([name, None]))[1]) if rng.random() < 0.3 else x for x in (left, right)
-        )
+        left, right = (load(store(x, rng.choice([name, None]))[1]) if rng.random() < 0.3 else x for x in (left, right))
         return combine_owned(name, left, right) if rng.random() < 0.7 else op(left, right)
 
     expected = fold(op, [dense.copy() for _, dense in pairs])
@@ -76,7 +73,7 @@ def test_copies_its_data_and_drops_negative_zero():
 
 def test_an_empty_window_adds_nothing():
     empty, one = Window(np.ones((0, 2)), (0, 0), (2, 2)), Window([[1.0]], (1, 1), (2, 2))
-    assert_same(densify(decode(store(empty + empty, "np.add")[1]) + one + empty), np.array([[0.0, 0], [0, 1]]))
+    assert_same(densify(load(store(empty + empty, "np.add")[1]) + one + empty), np.array([[0.0, 0], [0, 1]]))
 
 
 def _add_through_out(a, b):

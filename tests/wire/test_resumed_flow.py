@@ -6,6 +6,7 @@ import numpy as np
 
 from treefold._core.messages import Flow, Peer, Round, Traffic
 from treefold._node.striped_round import StripedRound
+from treefold._ship.identity import Originals
 from treefold._values.encoding import encode
 from treefold._wire.pool import Cancelled, Scope, in_background
 from treefold._wire.protocol import Chunk, PullStripes
@@ -24,7 +25,7 @@ class Recorder:
 
 
 def test_lost_chunks_are_sent_again_while_the_flow_is_held_back():
-    encoded = encode(np.ones(100_000), "np.add")
+    encoded = encode(np.ones(100_000), "np.add", Originals())
     piece = np.empty(encoded.form.nbytes, np.uint8).data
     encoded.write_into(piece)
     # Nobody pulls the odd chunks, so the even ones are held back after two periods.
