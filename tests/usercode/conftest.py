@@ -2,11 +2,10 @@ import importlib
 import sys
 import textwrap
 
-import in_process
 import pytest
 
 import treefold
-from treefold._usercode.serial import serial_map_reduce
+from treefold._ship.job import Options, PackedJob
 
 
 @pytest.fixture(scope="module")
@@ -15,18 +14,31 @@ def cluster():
         yield cluster
 
 
-@pytest.fixture(params=["serial", "runner", "cluster"])
+@pytest.fixture(scope="module")
+def one_worker():
+    """A cluster in which every item and every job meets the same process."""
+    with treefold.Cluster.local(nodes=1, workers=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["serial", "one_worker", "cluster"])
 def anywhere(request):
     """Each way to compute a reduction."""
-    if request.param == "cluster":
-        return request.getfixturevalue("cluster").map_reduce
-    return serial_map_reduce if request.param == "serial" else in_process.run
+    if request.param == "serial":
+        return treefold.serial_map_reduce
+    return request.getfixturevalue(request.param).map_reduce
 
 
-@pytest.fixture(params=["runner", "cluster"])
+@pytest.fixture(params=["one_worker", "cluster"])
 def remotely(request):
     """Each way that pickles its arguments."""
-    return request.getfixturevalue("cluster").map_reduce if request.param == "cluster" else in_process.run
+    return request.getfixturevalue(request.param).map_reduce
+
+
+@pytest.fixture(scope="session")
+def packed():
+    """`packed(fn, op, items)` gives what a blocking call would send to two workers."""
+    return lambda fn, op, items, **options: PackedJob(fn, op, items, Options(**options), is_submitted=False, workers=2)
 
 
 @pytest.fixture

@@ -8,9 +8,9 @@ import traceback
 
 import pytest
 
-from treefold._errors import RemoteError
-from treefold._usercode.failure import capture, rebuild
-from treefold._usercode.serial import serial_map_reduce
+from treefold import RemoteError, serial_map_reduce
+from treefold._ship.exceptions import capture, rebuild
+from treefold._ship.identity import Originals
 
 
 class TwoArguments(Exception):
@@ -51,9 +51,9 @@ def round_trip(error):
     try:
         explode(error)
     except BaseException as caught:
-        data = capture(caught)
+        data = capture(caught, Originals())
     assert len(data) < 256_000
-    return rebuild(data, "host:1")
+    return rebuild(data, "host:1", Originals())
 
 
 def printed(error):

@@ -1,13 +1,15 @@
 import ctypes
 import dataclasses
 import decimal
+import functools
 import operator
 import platform
-import weakref
+import subprocess
+import sys
+import tracemalloc
 from collections import Counter, OrderedDict, namedtuple
 from types import SimpleNamespace
 
-import in_process
 import numpy as np
 import pandas as pd
 import pytest
@@ -17,7 +19,7 @@ from hypothesis import strategies as st
 from threadpoolctl import threadpool_info, threadpool_limits
 
 import treefold
-from treefold._usercode.serial import serial_map_reduce
+from treefold import serial_map_reduce
 from treefold._values.add import add
 
 
@@ -29,8 +31,8 @@ def reference(fn, op, items):
 
 
 @settings(deadline=None, derandomize=True, max_examples=60)
-@given(count=st.integers(1, 700), odd_one=st.integers(0, 700), most=st.sampled_from([1, 8, 256, 1024]))
-def test_grouping_is_the_trees_also_when_numbers_give_way_to_other_values(count, odd_one, most):
+@given(count=st.integers(1, 700), odd_one=st.integers(0, 700))
+def test_grouping_is_the_trees_also_when_numbers_give_way_to_other_values(one_worker, cluster, count, odd_one):
     def fn(i):
         return [i] if i == odd_one else i
 
@@ -38,12 +40,14 @@ def test_grouping_is_the_trees_also_when_numbers_give_way_to_other_values(count,
         return hash((repr(left).encode()[0], *np.ravel(left).tolist(), *np.ravel(right).tolist()))
 
     expected = reference(fn, op, range(count))
-    assert serial_map_reduce(fn, op, iter(range(count))) == expected
-    assert in_process.run(fn, op, range(count), most=most) == expected
+    assert serial_map_reduce(fn, op, iter(range(count)), check_op=False) == expected
+    for each in (one_worker, cluster):
+        assert each.map_reduce(fn, op, range(count), check_op=False) == expected
 
 
 def test_op_that_builds_containers_from_numbers(anywhere):
-    assert anywhere(int, lambda a, b: [a, b], range(300)) == reference(int, lambda a, b: [a, b], range(300))
+    expected = reference(int, lambda a, b: [a, b], range(300))
+    assert anywhere(int, lambda a, b: [a, b], range(300), check_op=False) == expected
 
 
 @dataclasses.dataclass
@@ -153,27 +157,60 @@ def test_a_single_result_is_the_callers_own(anywhere):
 @pytest.mark.parametrize("kind", ["bare", "view", "tuple", "nested", "object", "slots", "namedtuple"])
 def test_a_fresh_result_is_neither_copied_nor_kept(kind):
     wrap, unwrap = WRAPPERS[kind]
-    made, alive = {}, []
+    made, alive, size = [], [], 100_000
 
     def fn(i):
-        array = np.ones(1000)
-        made[array.ctypes.data] = weakref.ref(array)
-        alive.append(sum(ref() is not None for ref in made.values()))
+        array = np.ones(size)
+        made.append(array.ctypes.data)
+        array[1] = i
+        # A weak reference could not count them, since it is a way to share the array.
+        alive.append(tracemalloc.get_traced_memory()[0] // array.nbytes)
         return wrap(array)
 
     def op(left, right):
-        assert made[unwrap(right).ctypes.data]() is not None
-        unwrap(left)[:] += unwrap(right)
+        assert all(each.ctypes.data == made[int(each[1])] for each in map(unwrap, (left, right)))
+        unwrap(left)[0] += unwrap(right)[0]
         return left
 
-    assert unwrap(serial_map_reduce(fn, op, range(64)))[0] == 64
-    assert max(alive) == 7
+    tracemalloc.start()
+    try:
+        assert unwrap(serial_map_reduce(fn, op, range(64), check_op=False))[0] == 64
+        assert max(alive) == 7
+        # The trial of op holds copies of the first eight values, and then lets them go.
+        made.clear(), alive.clear()
+        assert unwrap(serial_map_reduce(fn, op, range(64)))[0] == 64
+        assert max(alive[8:]) == 7
+    finally:
+        tracemalloc.stop()
+
+
+ASKING_AGAIN = """
+import operator, os, pickle
+from treefold._libc import memfd_create
+from treefold._ship.identity import Originals
+from treefold._ship.job import Options, PackedJob
+from treefold._ship.packet import split
+from treefold._values.encoding import decode
+from treefold._worker.runner import Runner
+
+items = [[i] for i in range(5000)]
+job = PackedJob(lambda item: item.pop(), operator.add, items, Options(), is_submitted=False, workers=2)
+files = [memfd_create("input") for _ in job.buffers]
+runner = Runner(
+    [[(fd, 0, os.write(fd, buffer))] for fd, buffer in zip(files, job.buffers)],
+    lambda *question, note=b"": split(memoryview(b"".join(job.answer(pickle.dumps(question), note)))),
+)
+for span in [(0, 4), (4, 8), (0, 4), (4, 6)]:
+    encoded = runner.fold(span, memoryview(b"".join(job.page(0))))
+    encoded.write_into(value := memoryview(bytearray(encoded.form.nbytes)))
+    print(decode(value, Originals()))
+"""
 
 
 def test_a_span_can_be_asked_for_again_after_fn_changed_its_items():
-    job = in_process.packed(lambda item: item.pop(), operator.add, [[i] for i in range(5000)])
-    with in_process.Loaded(job) as loaded:
-        assert [job.finish(loaded.partial(span)) for span in [(0, 4), (4, 8), (0, 4), (4, 6)]] == [6, 22, 6, 9]
+    """A cluster cannot be made to follow this schedule, and a Runner takes over its process."""
+    done = subprocess.run([sys.executable, "-c", ASKING_AGAIN], capture_output=True, text=True)
+    assert done.stdout.split() == ["6", "22", "6", "9"], done.stderr
 
 
 def flush_to_zero():
@@ -230,9 +267,14 @@ def test_serial_pins_rounding_and_threads_and_gives_the_callers_back():
         (np.zeros(3, int), pd.Series([True] * 3)),
     ],
 )
-def test_initial_that_widens_the_type_is_refused(anywhere, initial, value):
-    with pytest.raises(TypeError, match=r"accumulate in .*astype"):
-        anywhere(lambda i: value, add, range(300), initial=initial)
+def test_initial_that_widens_the_type_gives_the_serial_loops_value(anywhere, initial, value):
+    result = anywhere(lambda i: value, add, range(300), initial=initial)
+    expected = functools.reduce(add, [value] * 300, initial)
+    assert type(result) is type(expected)
+    if isinstance(expected, dict):
+        result, expected = result["hits"], expected["hits"]
+    assert (result.dtype, result.tolist()) == (expected.dtype, expected.tolist())
+    assert np.all(result == 300)
 
 
 def test_initial_that_changes_nothing_is_accepted(anywhere):

@@ -3,9 +3,9 @@ import mmap
 import operator
 import os
 import threading
+import time
 import tracemalloc
 
-import in_process
 import numpy as np
 import pandas as pd
 import pytest
@@ -13,8 +13,8 @@ import scipy.sparse
 
 from treefold._errors import InputChanged, NotSerializable
 from treefold._libc import memfd_create
-from treefold._usercode.pages import PAGE_BYTES
-from treefold._usercode.runner import Runner
+from treefold._ship.items import PAGE_BYTES
+from treefold._worker.inputs import Mapping
 
 
 class Tagged(np.ndarray):
@@ -106,13 +106,14 @@ def test_other_large_values_are_shared(remotely, kind):
     expected = type(value), inside(value).tobytes(), True
 
     def look(value):
-        return type(value), inside(value).tobytes(), is_shared(inside(value))
+        # A bytes object owns its memory, so each worker may have a copy.
+        return type(value), inside(value).tobytes(), type(value) is bytes or is_shared(inside(value))
 
     assert remotely(lambda i: look(value), max, range(1)) == expected
     assert remotely(lambda item: look(item[1]), lambda a, b: b, [(i, value) for i in range(40)]) == expected
 
 
-def test_shared_bytes_behave_as_bytes(remotely):
+def test_large_bytes_behave_as_bytes(remotely):
     text = b"1" + b" " * 999_999
 
     def fn(i):
@@ -142,13 +143,15 @@ def test_tensors(remotely):
         assert not remotely(lambda i: torch.is_grad_enabled(), max, range(2))
 
 
-def test_views_of_one_model_and_repeats_in_items_travel_once():
+@pytest.mark.parametrize(("count", "page_items"), [(999, 0), (1999, 128)])
+def test_views_of_one_model_and_repeats_in_items_travel_once(packed, count, page_items):
     model, others = np.ones((600, 600)), [np.full(50_000, i) for i in range(3)]
     inner = model[4:-4]
-    job = in_process.packed(lambda item: model[0, 0] + inner[0, 0], max, [(model, others[i % 3]) for i in range(999)])
+    job = packed(lambda item: model[0, 0] + inner[0, 0], max, [(model, others[i % 3]) for i in range(count)])
     assert sorted(buffer.nbytes for buffer in job.buffers[1:]) == [400_000] * 3 + [model.nbytes]
-    assert job.page_items == 64
+    assert job.page_items == page_items
     assert job.largest_page_bytes < 20_000
+    assert len(job.buffers[0]) < 100_000
 
 
 class CopiesWhenPickled:
@@ -161,11 +164,11 @@ class CopiesWhenPickled:
 
 @pytest.mark.parametrize("wrap", [lambda row: row, lambda row: row[::3], CopiesWhenPickled])
 @pytest.mark.parametrize("container", [list, iter])
-def test_the_driver_does_not_hold_a_copy_of_the_items(wrap, container):
+def test_the_driver_does_not_hold_a_copy_of_the_items(packed, wrap, container):
     items = container(wrap(row) for row in np.zeros((400, 125_000)))
     tracemalloc.start()
     try:
-        job = in_process.packed(id, max, items)
+        job = packed(id, max, items)
         sizes = [sum(part.nbytes for part in job.page(k)) for k in range(400 // job.page_items)]
         peak = tracemalloc.get_traced_memory()[1]
     finally:
@@ -175,31 +178,36 @@ def test_the_driver_does_not_hold_a_copy_of_the_items(wrap, container):
     assert peak < 80e6
 
 
-def test_pages_shrink_when_later_items_are_larger():
-    job = in_process.packed(len, operator.add, [b""] * 2000 + [os.urandom(50_000) for _ in range(400)])
-    assert job.largest_page_bytes < 3 * PAGE_BYTES
-    with in_process.Loaded(job) as loaded:
-        assert loaded.result(most=1024) == 400 * 50_000
+def test_pages_shrink_when_later_items_are_larger(packed, cluster):
+    items = [b""] * 2000 + [os.urandom(50_000) for _ in range(400)]
+    assert packed(len, operator.add, items).largest_page_bytes < 3 * PAGE_BYTES
+    assert cluster.map_reduce(len, operator.add, items) == 400 * 50_000
 
 
-def test_an_item_that_grows_during_a_blocking_call_is_named():
+def test_an_item_that_grows_during_a_blocking_call_is_named(packed):
     items = [[np.zeros(125_000)] for _ in range(50)]
-    job = in_process.packed(len, max, items)
+    job = packed(len, max, items)
     items[49].append(np.zeros(125_000))
     with pytest.raises(InputChanged, match="49"):
         job.page(49)
 
 
 @pytest.mark.parametrize("size", [2, 100_000])
-def test_a_snapshot_does_not_see_later_edits(size):
+def test_a_snapshot_does_not_see_later_edits(one_worker, tmp_path, size):
     model, initial, items = np.ones(size), np.ones(size), [np.ones(size) for _ in range(5)]
-    gain = np.ones(size)
-    job = in_process.packed(lambda item: item * model, lambda a, b: gain * (a + b), items, initial, snapshot=True)
+    gain, edited = np.ones(size), tmp_path / "edited"
+
+    def fn(item):
+        while not edited.exists():
+            time.sleep(0.01)
+        return item * model
+
+    job = one_worker.submit(fn, lambda a, b: gain * (a + b), items, initial=initial)
     for values in (model, gain, initial, *items):
         values[:] = 9
     items.clear()
-    with in_process.Loaded(job) as loaded:
-        assert (loaded.result() == 6).all()
+    edited.touch()
+    assert (job.result() == 6).all()
 
 
 def test_a_model_edited_between_calls_is_seen(cluster):
@@ -238,7 +246,7 @@ def test_an_iterator_that_refills_its_buffers(remotely, size, count, dead):
     assert total == sum(range(dead, count))
 
 
-def test_an_iterator_that_edits_one_dict_and_repeats_a_model():
+def test_an_iterator_that_edits_one_dict_and_repeats_a_model(packed, cluster):
     model = np.ones(500_000)
 
     def shots():
@@ -246,33 +254,32 @@ def test_an_iterator_that_edits_one_dict_and_repeats_a_model():
         for shot["index"] in range(100):
             yield shot
 
-    job = in_process.packed(lambda shot: shot["index"] * shot["model"][0], operator.add, shots())
-    assert [np.shares_memory(np.asarray(buffer), model) for buffer in job.buffers[1:]] == [True]
-    with in_process.Loaded(job) as loaded:
-        assert loaded.result() == 4950
+    def fn(shot):
+        return shot["index"] * shot["model"][0]
+
+    job = packed(fn, operator.add, shots())
+    assert cluster.map_reduce(fn, operator.add, shots()) == 4950
+    assert [buffer.nbytes for buffer in job.buffers[1:]] == [model.nbytes]
+    assert job.largest_page_bytes < 20_000
 
 
 @pytest.mark.parametrize(("size", "count", "dead"), [(3, 5000, 3000), (10**7, 4, 0)])
-def test_refilling_that_is_seen_too_late_to_copy_is_named(size, count, dead):
-    with pytest.raises(InputChanged, match="yield a copy"):
-        in_process.packed(len, max, refilled(size, count, dead))
+def test_refilling_that_begins_late_or_is_of_huge_buffers(cluster, size, count, dead):
+    total = cluster.map_reduce(lambda trace: trace[-1], operator.add, refilled(size, count, dead))
+    assert total == sum(range(dead, count))
 
 
-def test_scattered_extents_are_mapped_in_order():
+def test_scattered_extents_are_mapped_in_order(packed):
     model = np.arange(100_001.0)
-    job = in_process.packed(lambda i: model, max, range(1))
+    _, buffer = packed(lambda i: model, max, range(1)).buffers
     cut = 20 * mmap.PAGESIZE
     with open(memfd_create("store"), "wb") as file:
         fd = file.fileno()
-        extents = [[(fd, 0, job.buffers[0].nbytes)], [(fd, 5 << 30, cut), (fd, 1 << 20, model.nbytes - cut)]]
-        os.pwrite(fd, job.buffers[0], 0)
-        os.pwrite(fd, job.buffers[1][:cut], 5 << 30)
-        os.pwrite(fd, job.buffers[1][cut:], 1 << 20)
-        runner = Runner(extents)
-    encoded = runner.fold(0, 1, None)
-    encoded.write_into(root := memoryview(bytearray(encoded.form.nbytes)))
-    assert runner.close()
-    assert (job.finish(root.toreadonly()) == model).all()
+        os.pwrite(fd, buffer[:cut], 5 << 30)
+        os.pwrite(fd, buffer[cut:], 1 << 20)
+        mapping = Mapping([(fd, 5 << 30, cut), (fd, 1 << 20, model.nbytes - cut)])
+    assert np.array_equal(np.frombuffer(mapping.view()), model)
+    assert not mapping.is_in_use()
 
 
 class Survey:

@@ -5,10 +5,10 @@ import operator
 
 import numpy as np
 import pytest
-from in_process import packed, run
 
 import treefold
-from treefold._usercode.purity import fingerprint
+from treefold._ship.identity import Originals
+from treefold._ship.variables import changes, take_marks
 from treefold._values.encoding import decode, encode
 from treefold._values.joined import join_lists
 
@@ -20,10 +20,10 @@ def stored(encoded):
 
 
 @pytest.mark.parametrize("large", [{7: 3_000_000}, {7: 20_000_000}, dict.fromkeys(range(900, 906), 1_000_000)])
-def test_a_few_large_items_do_not_make_every_page_tiny(large):
+def test_a_few_large_items_do_not_make_every_page_tiny(packed, cluster, large):
     items = ["x" * large.get(i, 20) for i in range(100_000)]
     assert packed(len, operator.add, items).page_items >= 512
-    assert run(len, operator.add, items, most=1 << 20) == sum(map(len, items))
+    assert cluster.map_reduce(len, operator.add, items) == sum(map(len, items))
 
 
 @pytest.mark.parametrize("op", [operator.add, operator.iadd, lambda a, b: a + b, lambda a, b: b + a])
@@ -44,24 +44,28 @@ def test_only_plain_lists_under_plus_are_joined_as_pickles():
             return list(other) + list(self)
 
     numbers = list(range(20_000))
-    plain = stored(encode(numbers, "operator.add"))
+    plain = stored(encode(numbers, "operator.add", Originals()))
     joined = stored(join_lists("operator.add", plain, plain))
-    assert decode(stored(join_lists("operator.iadd", joined, plain))) == numbers * 3
+    assert decode(stored(join_lists("operator.iadd", joined, plain)), Originals()) == numbers * 3
     for name in (None, "treefold.add", "np.add"):
         assert join_lists(name, plain, plain) is None
     for other in (Reversing(numbers), tuple(numbers), np.array(numbers)):
-        assert join_lists("operator.add", stored(encode(other, "operator.add")), plain) is None
+        assert join_lists("operator.add", stored(encode(other, "operator.add", Originals())), plain) is None
 
 
 @pytest.mark.parametrize("entry", [lambda i: [i], lambda i, text="x" * 100_000: [text]])
 def test_a_change_deep_in_a_long_collection_is_seen(entry):
     table = [entry(i) for i in range(10_000)]
-    before = fingerprint(table, False)
-    assert fingerprint(table, False) == before
+    variables = [("table", table)]
+    before = take_marks(variables)
+    assert not changes(before, take_marks(variables))
     table[9000].append(0)
-    assert fingerprint(table, False) not in (before, None)
+    assert list(changes(before, take_marks(variables))) == ["table"]
     table.append(table)
-    assert fingerprint(table, False) is not None
+    before = take_marks(variables)
+    assert not changes(before, take_marks(variables))
+    table[9000].append(0)
+    assert list(changes(before, take_marks(variables))) == ["table"]
 
 
 def test_a_window_that_fn_keeps_is_not_added_into(anywhere):
@@ -70,10 +74,10 @@ def test_a_window_that_fn_keeps_is_not_added_into(anywhere):
 
 
 @pytest.mark.parametrize("enabled", [True, False])
-def test_the_cycle_collector_is_left_as_it_was(enabled):
+def test_the_cycle_collector_is_left_as_it_was(cluster, enabled):
     (gc.enable if enabled else gc.disable)()
     try:
-        assert run(lambda item: [item], operator.add, [(1,), (2,)]) == [(1,), (2,)]
+        assert cluster.map_reduce(lambda item: [item], operator.add, [(1,), (2,)]) == [(1,), (2,)]
         assert gc.isenabled() == enabled
     finally:
         gc.enable()

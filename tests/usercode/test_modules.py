@@ -2,17 +2,19 @@
 
 import _bisect
 import importlib
+import importlib.metadata
+import itertools
 import operator
 import os
 import shutil
 import sys
+import time
 
-import in_process
 import numpy as np
 import pandas as pd
 import pytest
 
-from treefold._errors import NotSerializable
+from treefold._machine import build_of
 
 
 def each(cluster, fn):
@@ -85,15 +87,15 @@ def test_a_module_that_only_workers_import_is_read_again_when_edited(cluster, wr
         assert each(cluster, through_a_library) == value
 
 
-def test_only_an_edit_or_a_thread_count_replaces_workers(write_module):
-    before = in_process.packed(int, max, range(2)).environment
+def test_only_an_edit_or_a_thread_count_replaces_workers(packed, write_module):
+    before = packed(int, max, range(2)).environment
     write_module("another.py", "def fn(i): return i")
     import another
 
-    assert in_process.packed(another.fn, max, range(2)).environment == before
-    assert in_process.packed(another.fn, max, range(2), threads=2).environment != before
+    assert packed(another.fn, max, range(2)).environment == before
+    assert packed(another.fn, max, range(2), threads=2).environment != before
     write_module("another.py", "def fn(i): return -i")
-    assert in_process.packed(importlib.reload(another).fn, max, range(2)).environment != before
+    assert packed(importlib.reload(another).fn, max, range(2)).environment != before
 
 
 SETTINGS = """
@@ -139,7 +141,7 @@ SETTINGS = """
 """
 
 
-def test_values_assigned_at_run_time_travel(cluster, write_module):
+def test_values_assigned_at_run_time_travel(packed, cluster, write_module):
     write_module("settings.py", SETTINGS)
     import settings
 
@@ -149,27 +151,36 @@ def test_values_assigned_at_run_time_travel(cluster, write_module):
     settings.taper = lambda: 13
     assert each(cluster, settings.product) == settings.product() == 30030
     assert each(cluster, lambda: getattr(settings, "scale".upper())) == 3
-    assert [buffer.nbytes for buffer in in_process.packed(settings.product, max, range(1)).buffers[1:]] == [800_000]
+    assert [buffer.nbytes for buffer in packed(settings.product, max, range(1)).buffers[1:]] == [800_000]
 
 
-def test_two_jobs_alternate_in_one_worker_each_with_its_own_state(write_module):
+def test_two_jobs_alternate_in_one_worker_each_with_its_own_state(one_worker, write_module, tmp_path):
     write_module("shared_by_jobs.py", "SCALE = 0\ndef fn(i): return SCALE")
     import shared_by_jobs
 
     class Local:
         offset = 0
 
+    submitted, log = tmp_path / "submitted", tmp_path / "log"
+
     def fn(i):
-        return shared_by_jobs.fn(i) + Local.offset + np.getbufsize()
+        while not submitted.exists():
+            time.sleep(0.01)
+        time.sleep(0.02)  # so that a job is many tasks
+        value = shared_by_jobs.fn(i) + Local.offset + np.getbufsize()
+        with log.open("a") as file:
+            print(value, file=file)
+        return {value}
 
     jobs = []
     for scale in (1, 2):
         shared_by_jobs.SCALE, Local.offset, usual = scale, 10 * scale, np.setbufsize(1600 * scale)
-        jobs.append(in_process.packed(fn, max, range(2)))
+        jobs.append(one_worker.submit(fn, operator.or_, range(40)))
         np.setbufsize(usual)
     shared_by_jobs.SCALE = 0
-    with in_process.Loaded(jobs[0]) as first, in_process.Loaded(jobs[1]) as second:
-        assert [loaded.result() for loaded in (first, second, first, second)] == [1611, 3222, 1611, 3222]
+    submitted.touch()
+    assert [job.result() for job in jobs] == [{1611}, {3222}]
+    assert len(list(itertools.groupby(log.read_text().split()))) >= 4
     assert (shared_by_jobs.SCALE, np.getbufsize()) == (0, usual)
 
 
@@ -195,7 +206,7 @@ RESOURCES = """
 """
 
 
-def test_a_global_that_cannot_travel_comes_from_the_import_unless_the_caller_changed_it(cluster, write_module):
+def test_what_cannot_travel_comes_from_the_import_and_the_rest_from_the_caller(cluster, write_module):
     write_module("resources.py", RESOURCES)
     import resources
 
@@ -204,12 +215,10 @@ def test_a_global_that_cannot_travel_comes_from_the_import_unless_the_caller_cha
     with resources.HANDLE:
         assert each(cluster, resources.first_letter) == "m"
         resources.READER.gain = 2
-        with pytest.raises(NotSerializable, match=r"`resources\.READER\.gain`"):
-            each(cluster, resources.first_letter)
+        assert each(cluster, resources.first_letter) == resources.first_letter() == "mm"
         resources.READER.gain = 1
         resources.UNITS.set("ft")
-        with pytest.raises(NotSerializable, match=r"resources\.UNITS"):
-            each(cluster, resources.first_letter)
+        assert each(cluster, resources.first_letter) == resources.first_letter() == "ft"
 
 
 CACHED = """
@@ -252,7 +261,7 @@ def test_a_functools_cache_lasts_until_it_could_be_out_of_date(cluster, write_mo
 
 
 @pytest.mark.parametrize("captured", ["global", "closure"])
-def test_a_library_that_keeps_an_import_error_does_not_cost_a_warm_worker(write_module, captured):
+def test_a_library_that_keeps_an_import_error_does_not_cost_a_warm_worker(one_worker, write_module, captured):
     write_module("optional.py", "try:\n    import not_installed\nexcept ImportError as error:\n    REASON = error")
     script = {"__name__": "__main__", "model": np.ones(100_000)}
     exec("def fn(i):\n    import optional\n    return model[i]", script)
@@ -263,9 +272,11 @@ def test_a_library_that_keeps_an_import_error_does_not_cost_a_warm_worker(write_
 
         return optional and model[i]
 
-    with in_process.Loaded(in_process.packed(fn if captured == "closure" else script["fn"], max, range(2))) as loaded:
-        assert loaded.result() == 1
-    assert loaded.released
+    pids = set()
+    for _ in range(4):
+        assert one_worker.map_reduce(fn if captured == "closure" else script["fn"], max, range(2)) == 1
+        pids.add(each(one_worker, os.getpid))
+    assert len(pids) == 1
 
 
 def test_a_failing_import_names_the_module_and_the_node(cluster, write_module):
@@ -292,13 +303,14 @@ def test_a_compiled_module_travels(cluster, write_module, tmp_path):
     assert cluster.map_reduce(fn, max, range(4)) == 2
 
 
-def test_requirements_name_the_libraries_that_functions_and_items_use():
+def test_requirements_name_the_libraries_that_functions_and_items_use(packed):
     def fn(item):
         import scipy.linalg
         from dateutil import parser
 
         return scipy.linalg, parser
 
-    requirements = in_process.packed(fn, max, [pd.Series([1])]).requirements
-    assert requirements.keys() == {"pandas", "scipy", "python-dateutil"}
-    assert requirements["pandas"] == pd.__version__
+    requirements = packed(fn, max, [pd.Series([1])]).requirements
+    assert requirements.keys() - {"numpy"} == {"pandas", "scipy", "python-dateutil"}
+    assert requirements["pandas"] == build_of(importlib.metadata.distribution("pandas"))
+    assert requirements["pandas"].startswith(pd.__version__)

@@ -7,11 +7,12 @@ import warnings
 from os import environ
 from pathlib import Path
 
-import in_process
 import numpy as np
 import pandas as pd
 import pytest
 from threadpoolctl import threadpool_info
+
+import treefold
 
 
 def test_numpy_errors_in_fn_and_in_any_merge(cluster):
@@ -78,21 +79,28 @@ def test_settings_travel_and_do_not_outlast_their_job(cluster, tmp_path):
     assert cluster.map_reduce(view, max, range(8)) == usual
 
 
-def test_the_cluster_key_is_never_sent(monkeypatch):
+def test_the_cluster_key_is_never_sent(packed, monkeypatch):
     monkeypatch.setenv("TREEFOLD_KEY", key := os.urandom(20).hex())
-    job = in_process.packed(lambda i: (environ.get("TREEFOLD_KEY"), os.getenv("TREEFOLD_KEY")), max, range(2))
+    job = packed(lambda i: (environ.get("TREEFOLD_KEY"), os.getenv("TREEFOLD_KEY")), max, range(2))
     assert key.encode() not in b"".join(job.buffers)
 
 
 def test_relative_paths_do_not_fall_back_on_the_nodes_folder(tmp_path, monkeypatch):
     (gone := tmp_path / "gone").mkdir()
-    monkeypatch.chdir(gone)
-    job = in_process.packed(lambda i: Path("another-file-of-that-name").exists(), max, range(1))
     monkeypatch.chdir(tmp_path)
     Path("another-file-of-that-name").touch()
-    gone.rmdir()
-    with in_process.Loaded(job) as loaded:
-        assert not loaded.result()
+
+    def fn(i):
+        return Path("another-file-of-that-name").exists()
+
+    with treefold.Cluster.local(workers=1) as cluster:
+        assert cluster.map_reduce(fn, max, range(1))
+        monkeypatch.chdir(gone)
+        gone.rmdir()
+        assert not cluster.map_reduce(fn, max, range(1))
+        monkeypatch.setattr(os, "getcwd", lambda: str(gone))  # as if only the caller's machine had the folder
+        assert not cluster.map_reduce(fn, max, range(1))
+        monkeypatch.undo()
 
 
 @pytest.mark.parametrize("threads", [2, 1])

@@ -1,21 +1,23 @@
 import ctypes
 import functools
 import operator
+import os
 import random
 import time
+import warnings
 
-import in_process
 import numpy as np
 import pytest
 import scipy.stats
 
-from treefold._errors import ImpureFunction
-from treefold._usercode.inputs import HUGE_BYTES
-from treefold._usercode.serial import serial_map_reduce
+import treefold
+from treefold import ImpureFunction, serial_map_reduce
+
+SIZES = [1 << 20, (128 << 20) + 8]
 
 
 @pytest.mark.parametrize("writer", [0, 5, 7])
-@pytest.mark.parametrize("nbytes", [1 << 20, HUGE_BYTES + 8])
+@pytest.mark.parametrize("nbytes", SIZES)
 def test_one_write_to_a_shared_input_is_named(remotely, writer, nbytes):
     other, velocity = np.ones(50_000), np.zeros(nbytes // 8)
 
@@ -24,22 +26,26 @@ def test_one_write_to_a_shared_input_is_named(remotely, writer, nbytes):
             velocity[-1] = 1
         return velocity[-1] + other[0]
 
-    with pytest.raises(ImpureFunction, match="wrote to `velocity`"):
+    with pytest.raises(ImpureFunction, match="changes `velocity`"):
         remotely(fn, operator.add, range(8))
 
 
-@pytest.mark.parametrize("nbytes", [1 << 20, HUGE_BYTES + 8])
-def test_native_code_may_ask_for_writable_memory_but_not_write(remotely, nbytes):
+@pytest.mark.parametrize("nbytes", SIZES)
+def test_native_code_may_ask_for_writable_memory_and_its_writes_are_seen(remotely, nbytes):
     model = np.zeros(nbytes // 8)
-    assert remotely(lambda i: ctypes.c_double.from_buffer(model).value + i, operator.add, range(8)) == 28
-    with pytest.raises(ImpureFunction, match="wrote to `model`"):
-        remotely(lambda i: ctypes.memset(model.ctypes.data, 1, 1) and 0, operator.add, range(8))
+    with warnings.catch_warnings(action="error"):
+        assert remotely(lambda i: ctypes.c_double.from_buffer(model).value + i, operator.add, range(8)) == 28
+    with pytest.warns(UserWarning, match="changed `model`"):
+        assert remotely(lambda i: ctypes.memset(model.ctypes.data, 1, 1) and i, operator.add, range(8)) == 28
+    with pytest.raises(ImpureFunction, match="changes `model`"):
+        remotely(lambda i: ctypes.memset(model.ctypes.data + i, 1, 1) and model[:1].tobytes(), max, range(8))
+    assert not model.any()
 
 
 def test_changing_all_of_a_shared_input_is_not_taken_for_scratch_space(remotely):
     model = np.ones(100_000)
-    with pytest.raises(ImpureFunction, match="wrote to `model`"):
-        remotely(lambda i: np.maximum(model, i, out=model).sum(), operator.add, range(8))
+    with pytest.raises(ImpureFunction, match="changes `model`"):
+        remotely(lambda i: np.maximum(model, i, out=model).sum(), operator.add, range(8, 0, -1))
 
 
 def test_op_and_items_are_watched_too(remotely):
@@ -49,10 +55,25 @@ def test_op_and_items_are_watched_too(remotely):
         model[0] += left
         return left + right
 
+    items = [(i, model) for i in range(8)]
+    with pytest.warns(UserWarning, match="changed `model`"):
+        assert remotely(int, op, range(8)) == 28
+    with pytest.warns(UserWarning, match="that the items share"):
+        assert remotely(lambda item: item[1].put(0, 5) or item[0], operator.add, items) == 28
+    with pytest.raises(ImpureFunction, match="that the items share"):
+        remotely(lambda item: item[1].put(item[0], 5) or item[1].sum(), operator.add, items)
+    assert (model == 1).all()
+
+
+def test_an_op_whose_writes_change_its_values_is_named(remotely):
+    model = np.ones(100_000)
+
+    def op(left, right):
+        model[0] += 1
+        return left + right + model[0]
+
     with pytest.raises(ImpureFunction, match="`model`"):
-        remotely(int, op, range(8))
-    with pytest.raises(ImpureFunction, match="several items"):
-        remotely(lambda item: item[1].put(0, 5) or 0, operator.add, [(i, model) for i in range(8)])
+        remotely(int, op, range(8), check_op=False)
 
 
 class Tally:
@@ -96,10 +117,16 @@ def test_small_state_that_changes_answers_is_named(remotely, name):
 
 
 @pytest.mark.parametrize("name", stateful_functions())
-def test_also_when_a_worker_gets_a_single_item(name):
-    job = in_process.packed(stateful_functions()[name], operator.add, range(8))
-    with in_process.Loaded(job) as loaded, pytest.raises(ImpureFunction, match=name):
-        loaded.partial((5, 6))
+def test_also_when_a_worker_gets_a_single_item(cluster, tmp_path, name):
+    stateful = stateful_functions()[name]
+
+    def wait_for_both_workers():
+        (tmp_path / str(os.getpid())).touch()
+        while len(os.listdir(tmp_path)) < 2:
+            time.sleep(0.01)
+
+    with pytest.raises(ImpureFunction, match=name):
+        cluster.map_reduce(stateful, operator.add, [2, 5], setup=wait_for_both_workers)
 
 
 @pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
@@ -107,7 +134,7 @@ def test_a_captured_generator_is_named(remotely, make):
     rng = make(0)
     with pytest.raises(ImpureFunction, match=r"draws from `rng`.*Seed from the item"):
         remotely(lambda i: int(rng.random() < 0.5), operator.add, range(8))
-    with pytest.raises(ImpureFunction, match="share one random generator"):
+    with pytest.raises(ImpureFunction, match=r"draws from .* that the items share.*Seed from the item"):
         remotely(lambda item: item[1].random(), operator.add, [(i, rng) for i in range(8)])
 
 
@@ -133,13 +160,13 @@ def test_scipys_distributions_may_be_items(remotely):
     assert remotely(lambda law: law.mean(), operator.add, [scipy.stats.norm(i) for i in range(8)]) == 28
 
 
-def test_the_first_of_a_few_long_items_is_tested_too():
+def test_the_first_of_a_few_long_items_is_tested_too(cluster):
     def fn(i):
         time.sleep(0.3)
         return random.random()
 
     with pytest.raises(ImpureFunction):
-        in_process.run(fn, max, range(1))
+        cluster.map_reduce(fn, max, range(1))
 
 
 def test_caches_logs_and_scratch_buffers_keep_working(remotely):
@@ -159,17 +186,18 @@ def test_caches_logs_and_scratch_buffers_keep_working(remotely):
 
 
 @pytest.mark.parametrize("make", [np.ones, bytes])
-def test_close_says_whether_an_input_is_still_in_use(make):
+def test_a_worker_is_replaced_only_if_an_input_is_still_in_use(make):
     model = make(1 << 20)
 
     def reads(i):
-        return reads(i - 1) if i else model[0]
+        return reads(i - 1) if i else (os.getpid(), model[0])
 
-    with in_process.Loaded(in_process.packed(reads, operator.add, range(2))) as loaded:
-        loaded.result()
-    assert loaded.released
+    def kept(i):
+        return os.getpid(), getattr(random, "kept", model)[-1]
 
-    with in_process.Loaded(in_process.packed(lambda i: setattr(random, "kept", model), max, range(1))) as loaded:
-        loaded.result()
-    assert not loaded.released
-    assert vars(random).pop("kept")[-1] == model[-1]
+    with treefold.Cluster.local(workers=1) as cluster:
+        (first,) = {cluster.map_reduce(reads, max, range(2)) for _ in range(4)}
+        cluster.map_reduce(lambda i: setattr(random, "kept", model), max, range(1))
+        seen = [cluster.map_reduce(kept, max, range(1)) for _ in range(4)]
+    assert {value for _, value in seen} == {model[-1]}
+    assert (seen[-1] == first) == (make is bytes)  # bytes are the worker's own copy
