@@ -1,6 +1,10 @@
 """Finds an `op` whose tree has another value than the serial loop, by trying both on copies of the first values."""
 
+import contextlib
 import functools
+import gc
+import itertools
+import os
 import reprlib
 import time
 from collections.abc import Callable
@@ -9,8 +13,9 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import NotAssociative
-from treefold._fold.compare import differ_clearly, summarize
+from treefold._fold.compare import clear_differences, differences, summarize
 from treefold._fold.initial import NO_INITIAL, numeric_leaves
+from treefold._fold.objects import reachable
 from treefold._fold.ownership import Ownership
 
 TRIAL_ITEMS = 8
@@ -18,70 +23,86 @@ LARGEST_TRIAL_BYTES = 1 << 20
 """Larger values are not kept until the trial. Two of them are tried where they meet."""
 _TRIAL_S = 0.25
 """A slow `op` is tried on fewer values."""
+_PATHS_LOOKED_FOR = 16
+
+Operand = Callable[[], Any]
+"""It gives a new copy of one value."""
 
 
-def try_op(op: Callable[[Any, Any], Any], initial: Any, values: list[Any]) -> None:
-    """Raise if the left fold and the tree clearly differ. An exception in the trial proves nothing."""
-    fewest = 4 if initial is NO_INITIAL else 2  # with fewer, the tree is the left fold
-    if len(values) < fewest:
-        return
-    trial = _Trial(op)
-    try:
-        began, count = time.monotonic(), 1
-        loop = trial.copy(values[0]) if initial is NO_INITIAL else trial.apply(*map(trial.copy, (initial, values[0])))
-        while count < len(values) and (count < fewest or time.monotonic() < began + _TRIAL_S):
-            loop, count = trial.apply(loop, trial.copy(values[count])), count + 1
-        serial, loop = _Outcome(loop), None
-        tree = trial.tree(values[:count])
-        narrow = dict(numeric_leaves(tree))
-        grouped = _Outcome(tree if initial is NO_INITIAL else trial.apply(trial.copy(initial), tree))
-        differ = serial.differs_from(grouped, values[:count])
-    except Exception:
-        return
-    if differ:
-        raise _error(f"For the first {count} values, a serial loop gives {serial.text} and the tree {grouped.text}")
-    for path, wide in serial.types.items():
-        if _overflows_sooner(narrow.get(path), wide) and serial.shape == grouped.shape == _shape(values[0]):
-            raise _error(f"A serial loop would accumulate `result{path}` in {wide}, and the tree in {narrow[path]}")
+class Trial:
+    """Its methods raise if two groupings clearly differ. An exception from `op` proves nothing."""
 
-
-def try_op_on_a_pair(op: Callable[[Any, Any], Any], initial: Any, left: Any, right: Any) -> None:
-    """For values that are too large to keep. Without `initial`, a third operand has to be one of them again."""
-    if initial is not NO_INITIAL:
-        return try_op(op, initial, [left, right])
-    trial = _Trial(op)
-    try:
-        pair = trial.tree([left, right])
-        if summarize(pair).keys() != summarize(left).keys() or _shape(pair) != _shape(left):
-            return None  # `op` gathers its operands, and may treat a repeated one in its own way
-        grouped = _Outcome(trial.apply(trial.copy(right), pair))
-        del pair
-        serial = _Outcome(trial.apply(trial.tree([right, left]), trial.copy(right)))
-        differ = serial.differs_from(grouped, [left, right])
-    except Exception:
-        return None
-    if differ:
-        raise _error(f"For three values, op(op(a, b), c) is {serial.text} and op(a, op(b, c)) is {grouped.text}")
-    return None
-
-
-class _Trial:
-    def __init__(self, op: Callable[[Any, Any], Any]) -> None:
+    def __init__(self, op: Callable[[Any, Any], Any], initial: Any) -> None:
         self._op, self._ownership = op, Ownership(op)
-        self.copy = self._ownership.copy
+        self._initial = [] if initial is NO_INITIAL else [self.operand(initial)]
 
-    def apply(self, left: Any, right: Any) -> Any:
+    def operand(self, value: Any) -> Operand:
+        return functools.partial(self._ownership.copy, value)
+
+    def on_first_values(self, values: list[Operand]) -> None:
+        fewest = 2 if self._initial else 4  # with fewer, the tree is the left fold
+        with _only_a_difference_counts():
+            if len(values) < fewest or _names_a_file(values[0]()):
+                return
+            began, operands = time.monotonic(), [*self._initial, *values]
+            loop, count = operands[0](), 1
+            while count < len(operands) and (
+                count < fewest + len(self._initial) or time.monotonic() < began + _TRIAL_S
+            ):
+                loop, count = self._apply(loop, operands[count]()), count + 1
+            serial, loop, values = _Outcome(loop), None, values[: count - len(self._initial)]
+            narrow: dict[str, Any] = {}
+
+            def grouped() -> Any:
+                narrow.update(numeric_leaves(tree := self._tree(values)))
+                return self._apply(self._initial[0](), tree) if self._initial else tree
+
+            self._compare(serial, grouped, values)
+            for path, wide in serial.types.items():
+                if _overflows_sooner(narrow.get(path), wide) and serial.shape == _shape(values[0]()):
+                    raise _error(f"A loop would accumulate `result{path}` in {wide}, and the tree in {narrow[path]}")
+
+    def on_a_pair(self, left: Operand, right: Operand) -> None:
+        """For values that are too large to keep. Without `initial`, a third operand has to be one of them again."""
+        if self._initial:
+            return self.on_first_values([left, right])
+        with _only_a_difference_counts():
+            serial = _Outcome(self._tree([left, right, right]))
+            # An `op` that joins tables may treat a repeated one in its own way.
+            if serial.is_array or serial.is_shaped_like(_Outcome(left())):
+                self._compare(serial, lambda: self._apply(left(), self._tree([right, right])), [left, right])
+        return None
+
+    def _compare(self, serial: "_Outcome", grouped: Operand, values: list[Operand]) -> None:
+        tree = _Outcome(grouped())
+        if clear_differences(serial.summary, tree.summary, []):
+            paths = clear_differences(serial.summary, tree.summary, [_Outcome(each()).summary for each in values])
+            # What also differs between two equal runs, such as a time stamp, does not count.
+            if paths - differences(tree.summary, _Outcome(grouped()).summary):
+                raise _error(f"For some of the first values, a serial loop gives {serial.text} and a tree {tree.text}")
+
+    def _apply(self, left: Any, right: Any) -> Any:
         result = [self._op(left, right)]
         del left, right
         self._ownership.make_private(result, 0)
         self._ownership.settle([], undo=True)
         return result.pop()
 
-    def tree(self, values: list[Any]) -> Any:
+    def _tree(self, values: list[Operand]) -> Any:
         if len(values) == 1:
-            return self.copy(values[0])
+            return values[0]()
         split = 1 << (len(values) - 1).bit_length() - 1
-        return self.apply(self.tree(values[:split]), self.tree(values[split:]))
+        return self._apply(self._tree(values[:split]), self._tree(values[split:]))
+
+
+@contextlib.contextmanager
+def _only_a_difference_counts() -> Any:
+    try:
+        yield
+    except NotAssociative:
+        raise
+    except Exception:
+        pass
 
 
 class _Outcome:
@@ -89,17 +110,22 @@ class _Outcome:
 
     def __init__(self, value: Any) -> None:
         self.text, self.types, self.shape = reprlib.repr(value), dict(numeric_leaves(value)), _shape(value)
-        # The order of `list(set(a + b))` follows the grouping, and is not relied on.
-        is_unordered = type(value) is list and all(type(each) in (str, int) for each in value)
-        self._summary = summarize(sorted(value, key=repr) if is_unordered else value)
+        self.is_array = isinstance(value, np.ndarray)
+        self.summary = summarize(value, in_order=False)  # the order of a heap or of `list(set(a + b))` is no promise
 
-    def differs_from(self, other: "_Outcome", terms: list[Any]) -> bool:
-        differ = functools.partial(differ_clearly, self._summary, other._summary)
-        return differ([]) and differ([*map(summarize, terms)])
+    def is_shaped_like(self, other: "_Outcome") -> bool:
+        return self.shape == other.shape and self.summary.keys() == other.summary.keys()
 
 
 def _shape(value: Any) -> Any:
     return len(value) if isinstance(value, list | tuple) else getattr(value, "shape", None)
+
+
+def _names_a_file(value: Any) -> bool:
+    """A copy of its name is no copy of the file, which `op` may change or remove."""
+    parts = (part for holder in reachable([value]) for part in gc.get_referents(holder))
+    names = (part for part in parts if isinstance(part, str | os.PathLike))
+    return any(map(os.path.exists, itertools.islice(names, _PATHS_LOOKED_FOR)))
 
 
 def _overflows_sooner(narrow: Any, wide: Any) -> bool:
@@ -108,8 +134,11 @@ def _overflows_sooner(narrow: Any, wide: Any) -> bool:
 
 
 def _error(evidence: str) -> NotAssociative:
-    return NotAssociative(
-        f"op's result depends on how the values are grouped. {evidence}. op also gets results of op as its right "
-        "argument, so do the work on one value in fn: `lambda acc, x: acc + x * x` becomes `operator.add`, with fn "
-        "returning `x * x`. If the tree's value is what you want, as for a sketch, pass check_op=False."
-    )
+    return NotAssociative(f"op's result depends on how the values are grouped. {evidence}. {REMEDY}")
+
+
+REMEDY = (
+    "op gets two values of fn, or results of op on either side, so do the work on one value in fn: "
+    "`lambda acc, x: acc + x * x` becomes `operator.add`, with fn returning `x * x`. If the tree's value is what you "
+    "want, as for a sketch, pass check_op=False."
+)

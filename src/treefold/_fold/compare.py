@@ -1,7 +1,7 @@
 """Compares values by what they hold. Equal values need not have equal pickles, and `==` often gives no answer."""
 
-import decimal
 import math
+import numbers
 from collections.abc import Mapping, Set
 from typing import Any, NamedTuple
 
@@ -13,25 +13,27 @@ from treefold._fold.objects import ATOMS, CONSTANTS, is_tensor
 Summary = dict[str, Any]
 """A small description of a value: text or `_Numbers` for each of its parts, by path."""
 
-_SAMPLE = 4096
+_BLOCKS = 4096
+_MOST_SORTED = 1 << 20
 _LEAST_TOLERANCE = 1e-5
-_ROUNDED = (float, complex, np.inexact, decimal.Decimal)
+_SHORT_FLOAT_TOLERANCE = 0.1
 
 
 class _Numbers(NamedTuple):
     exact: str
     shape: tuple[int, ...] = ()
     sample: Any = None
-    """Some of the numbers, and the sum of all. Those of a single number are just that."""
+    """The number, or the means of an array's blocks."""
     tolerance: float = 0.0
 
     def __repr__(self) -> str:
         return self.exact
 
 
-def summarize(value: Any) -> Summary:
+def summarize(value: Any, *, in_order: bool = True) -> Summary:
+    """Without `in_order`, lists and all but huge arrays are sorted first."""
     summary: Summary = {}
-    _add(summary, "", value, {})
+    _add(summary, "", value, {}, in_order)
     return summary
 
 
@@ -45,42 +47,58 @@ def differences(first: Summary, second: Summary) -> set[str]:
     return {path for path in first.keys() | second.keys() if repr(first.get(path)) != repr(second.get(path))}
 
 
-def differ_clearly(first: Summary, second: Summary, terms: list[Summary]) -> bool:
-    """Whether they differ by more than rounding can explain, if they are both made of `terms`."""
-    for path in differences(first, second):
-        a, b, *others = (summary.get(path) for summary in (first, second, *terms))
-        if type(a) is not _Numbers or type(b) is not _Numbers or a.shape != b.shape:
-            return True
-        numbers = [each for each in (a, b, *others) if type(each) is _Numbers]
-        tolerance = max(each.tolerance for each in numbers)
-        with np.errstate(all="ignore"):
-            scale = max(np.abs(each.sample).max(initial=0, where=np.isfinite(each.sample)) for each in numbers)
-            if not np.allclose(a.sample, b.sample, 0, tolerance * scale, equal_nan=True):
-                return True
-    return False
+def clear_differences(first: Summary, second: Summary, terms: list[Summary]) -> set[str]:
+    """The paths at which they differ by more than rounding can explain, if they are both made of `terms`."""
+    return {
+        path for path in differences(first, second) if _differ(*(each.get(path) for each in (first, second, *terms)))
+    }
 
 
-def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any]) -> None:
-    kind = type(value)
-    if issubclass(kind, _ROUNDED):
-        tolerance = _tolerance(value.dtype) if issubclass(kind, np.inexact) else _LEAST_TOLERANCE
-        summary[path] = _Numbers(repr(value), (), complex(value), tolerance)
-    elif kind is int or issubclass(kind, np.integer | np.bool_):
+def _differ(a: Any, b: Any, *terms: Any) -> bool:
+    if type(a) is not _Numbers or type(b) is not _Numbers or a.shape != b.shape:
+        return True
+    known = [each for each in (a, b, *terms) if type(each) is _Numbers]
+    with np.errstate(all="ignore"):
+        scale = max(np.abs(each.sample).max(initial=0, where=np.isfinite(each.sample)) for each in known)
+        return not np.allclose(a.sample, b.sample, 0, scale * max(each.tolerance for each in known), equal_nan=True)
+
+
+def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order: bool) -> None:
+    kind: Any = type(value)
+    if kind is int or (kind is not np.timedelta64 and issubclass(kind, np.integer | np.bool_)):
         summary[path] = _Numbers(f"{int(value):x}", (), float(value) if abs(int(value)) < 1e308 else math.inf)
-    elif issubclass(kind, CONSTANTS):
+    elif kind is bool or issubclass(kind, CONSTANTS):
         summary[path] = getattr(value, "__qualname__", None) or str(value)
+    elif kind is not np.timedelta64 and issubclass(kind, numbers.Number):
+        summary[path] = _Numbers(
+            repr(value), (), complex(value), _tolerance(value if issubclass(kind, np.inexact) else 0.0)
+        )
     elif kind in ATOMS or kind is bytearray:
         summary[path] = _digest(repr(value).encode(errors="replace"))
     elif kind is np.ndarray and not (value.dtype.hasobject or value.dtype.names):
-        summary[path] = _array(value)
+        summary[path] = _array(value, in_order, _tolerance(value))
+    elif is_tensor(value):
+        dense = value.detach().cpu().to_dense()
+        is_short = dense.is_floating_point() and dense.itemsize < 4  # numpy lacks most of those types
+        array = (dense.float() if is_short else dense).numpy()
+        summary[path] = _array(array, in_order, _SHORT_FLOAT_TOLERANCE if is_short else _tolerance(array))
     elif isinstance(value, Set):
         summary[path] = _digest(repr(sorted(map(_text, value))).encode())
     elif id(value) not in seen:
         seen[id(value)] = value
-        for step, part in _parts(value):
-            _add(summary, path + step, part, seen)
+        for step, part in _parts(sorted(value, key=_rank) if isinstance(value, list) and not in_order else value):
+            _add(summary, path + step, part, seen, in_order)
         if kind in (tuple, list, dict):  # these are visited again, unless that would be a cycle
             del seen[id(value)]
+
+
+def _rank(value: Any) -> list[tuple[str, float]]:
+    """An order in which rounding moves only numbers that are nearly equal."""
+    parts = summarize(value, in_order=False).values()
+    return sorted(
+        (("", float(np.nansum(np.real(each.sample)))) if type(each) is _Numbers else (each, 0.0) for each in parts),
+        reverse=True,
+    )
 
 
 def _parts(value: Any) -> list[tuple[str, Any]]:
@@ -89,9 +107,6 @@ def _parts(value: Any) -> list[tuple[str, Any]]:
         return [(".len", len(value)), *((f"[{_text(key)}]", part) for key, part in value.items())]
     if isinstance(value, list | tuple):
         return [(".len", len(value)), *((f"[{index}]", part) for index, part in enumerate(value))]
-    if is_tensor(value):
-        dense = value.detach().cpu().to_dense()
-        return [("", (dense.float() if dense.is_floating_point() and dense.itemsize < 4 else dense).numpy())]
     if isinstance(value, np.ndarray) and value.dtype.names:
         return [(f"[{name!r}]", np.asarray(value[name])) for name in value.dtype.names]
     if isinstance(value, np.ma.MaskedArray):
@@ -111,19 +126,22 @@ def _parts(value: Any) -> list[tuple[str, Any]]:
     return [(".type", type(value)), (".arguments", arguments), (".state", held)]
 
 
-def _array(array: Any) -> _Numbers | str:
-    flat = array.ravel()
+def _array(array: Any, in_order: bool, tolerance: float) -> _Numbers | str:
+    flat = array.ravel() if in_order or array.size > _MOST_SORTED else np.sort(array, axis=None)
     padded = flat.dtype.char in "gG"  # a long double has arbitrary bytes behind it
     exact = f"{array.dtype}{array.shape}{_digest((flat.astype(complex) if padded else flat).view(np.uint8).data)}"
-    if flat.dtype.kind not in "biufc":
+    if flat.dtype.kind not in "biufc" or not len(flat):
         return exact
+    width, wide = len(flat) // _BLOCKS + 1, complex if flat.dtype.kind == "c" else float
+    whole = len(flat) - len(flat) % width
     with np.errstate(all="ignore"):
-        sample = np.append(flat[:: len(flat) // _SAMPLE + 1], [flat.mean(dtype=complex)] if len(flat) else [])
-    return _Numbers(exact, array.shape, sample.astype(complex), _tolerance(flat.dtype))
+        sums = np.append(flat[:whole].reshape(-1, width).sum(axis=1, dtype=wide), flat[whole:].sum(dtype=wide))
+    return _Numbers(exact, array.shape, sums / width, tolerance)
 
 
-def _tolerance(dtype: np.dtype[Any]) -> float:
-    return max(float(np.finfo(dtype).eps) ** 0.4, _LEAST_TOLERANCE) if dtype.kind in "fc" else 0.0
+def _tolerance(value: Any) -> float:
+    dtype = np.result_type(value)
+    return max(float(np.finfo(dtype).eps) ** 0.5, _LEAST_TOLERANCE) if dtype.kind in "fc" else 0.0
 
 
 def _text(value: Any) -> str:

@@ -3,14 +3,15 @@
 import contextlib
 import functools
 import itertools
+import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
-from treefold._fold.associativity import LARGEST_TRIAL_BYTES, TRIAL_ITEMS, try_op, try_op_on_a_pair
+from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_plain_sum, promote
-from treefold._fold.notes import note_place
+from treefold._fold.notes import add_note, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
 from treefold._fold.objects import ATOMS, is_larger
 from treefold._fold.ownership import Ownership
@@ -20,6 +21,7 @@ from treefold._values.window import Window, densify
 _WIDEST_RECHECKED = 64
 """Looking through every long list that `op` joins, at every level, would cost more than the joins."""
 _BLOCK_ITEMS = 64
+_PRODUCTS = (operator.mul, operator.imul, np.multiply)
 _NUMBERS = ATOMS - {str, bytes, np.str_, np.bytes_}
 _MERGED_WITHOUT_USER_CODE = ATOMS | {np.ndarray, Window, tuple, list, dict}
 _SMALL_ARRAY_BYTES = 4096
@@ -45,7 +47,8 @@ class Folder:
         self._leafwise = self.op_name == LEAFWISE_ADD
         self._pair_stop = 4 if initial is NO_INITIAL else 2
         self._promote = None
-        if initial is not NO_INITIAL and self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add:
+        is_a_sum = self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add
+        if initial is not NO_INITIAL and (is_a_sum or any(op is each for each in _PRODUCTS)):
             self._promote = functools.partial(promote, initial, leafwise=self._leafwise)
 
     def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
@@ -85,10 +88,15 @@ class Folder:
             boundary = first
         return stack.pop()
 
-    def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
-        """`bounds` are the left operand's start, the right one's start, and its stop."""
+    def merge_last_two(
+        self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None = None
+    ) -> None:
+        """`bounds` are the left operand's start, the right one's start, and its stop.
+
+        `again` gives the operands once more, if that costs less memory than copying them.
+        """
         if bounds[2] <= TRIAL_ITEMS and self._check_op:
-            self._try_op_if_due(stack, bounds)
+            self._try_op_if_due(stack, bounds, again)
         try:
             right = stack[-1]
             is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < _SMALL_ARRAY_BYTES)
@@ -101,6 +109,8 @@ class Folder:
                     self._make_last_private(stack, by_op=True)
         except BaseException as error:
             note_place(error, _merge_place(*bounds))
+            if isinstance(error, TypeError | AttributeError) and self._initial is not NO_INITIAL and not self.op_name:
+                add_note(error, f"`initial` is used last, and is not op's left argument here. {REMEDY}")
             raise
 
     def finish(self, initial: Any, root: Any) -> Any:
@@ -123,7 +133,8 @@ class Folder:
     def try_op(self) -> None:
         """Call when the first items have all been mapped. It does nothing a second time."""
         values, self.first_values = self.first_values, {}
-        try_op(self.op, self._initial, [values[index] for index in sorted(values)])
+        trial = Trial(self.op, self._initial)
+        trial.on_first_values([trial.operand(values[index]) for index in sorted(values)])
         reset_float_state()
 
     def _needs_a_trial(self, value: Any) -> bool:
@@ -133,13 +144,14 @@ class Folder:
         if self._needs_a_trial(value) and not is_larger(value, LARGEST_TRIAL_BYTES):
             self.first_values[index] = self.ownership.copy(value)
 
-    def _try_op_if_due(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
+    def _try_op_if_due(self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None) -> None:
         start, _, stop = bounds
         if (start, stop) == (0, TRIAL_ITEMS):
             self.try_op()
         is_the_pair = start + 2 == stop == self._pair_stop
         if is_the_pair and self._needs_a_trial(stack[-1]) and is_larger(stack[-2:], LARGEST_TRIAL_BYTES):
-            try_op_on_a_pair(self.op, self._initial, *stack[-2:])
+            trial = Trial(self.op, self._initial)
+            trial.on_a_pair(*(again or map(trial.operand, stack[-2:])))
             reset_float_state()
 
     def _make_last_private(self, stack: list[Any], *, by_op: bool) -> None:

@@ -64,7 +64,9 @@ class Ownership:
         self.origins: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
         """The copies of objects that compare by identity, with the ids of those."""
 
-    def make_private(self, container: Any, key: Any, widest: int = _ANY_WIDTH, depth: int = 0) -> None:
+    def make_private(
+        self, container: Any, key: Any, widest: int = _ANY_WIDTH, depth: int = 0, memo: _Memo | None = None
+    ) -> None:
         """Leave in `container[key]` an equal value that shares nothing mutable with anything else.
 
         The contents of collections with more than `widest` entries are taken to be private.
@@ -80,21 +82,23 @@ class Ownership:
                 if not alone and kind is not tuple:
                     container[key] = value.copy()
             elif not alone:
-                container[key] = self.copy(value)
+                container[key] = self.copy(value, memo=memo)
             else:
                 container[key] = None
-                value = list(value) if kind is tuple else value
+                value, memo = list(value) if kind is tuple else value, self._memo() if memo is None else memo
                 for part in range(len(value)) if kind in (tuple, list) else value:
                     if type(value[part]) not in ATOMS:
-                        self.make_private(value, part, widest, depth + 1)
+                        self.make_private(value, part, widest, depth + 1, memo)
                 container[key] = tuple(value) if kind is tuple else value
         elif not issubclass(kind, CONSTANTS) and not (alone and holds_only_private_parts(container[key], widest)):
-            container[key] = self.copy(container[key])
+            container[key] = self.copy(container[key], memo=memo)
 
-    def copy(self, value: Any, stand_ins: dict[int, Any] | None = None) -> Any:
+    def copy(self, value: Any, stand_ins: dict[int, Any] | None = None, memo: _Memo | None = None) -> Any:
         """A deep copy, in which `stand_ins` take the places of the objects with these ids."""
+        memo, copied = self._memo() if memo is None else memo, []
+        if id(value) in memo:
+            return memo[id(value)]
         kept: dict[int, Any] = {}
-        copied = []
         for part in reachable(value):
             if isinstance(part, dict | set | frozenset) and not ATOMS.issuperset(map(type, part)):
                 kept |= {id(each): each for key in part for each in reachable(key) if compares_by_identity(each)}
@@ -106,7 +110,8 @@ class Ownership:
                     kept[id(part)] = part
                 else:
                     copied.append(part)
-        memo = self._memo(kept | (stand_ins or {}))
+        memo.update(kept | (stand_ins or {}))
+        memo.setdefault(id(memo), []).append(value)  # so that no id in it is used again
         try:
             value = copy.deepcopy(value, memo)
         except (TypeError, copy.Error) as error:

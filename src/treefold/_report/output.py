@@ -123,6 +123,8 @@ def forward_logging(send: Callable[[bytes], None]) -> None:
         logger = get_logger(name)
         if is_new and name in _applied_levels:
             logger.setLevel(_applied_levels[name])
+        if is_new:
+            _make_parents_with_levels()
         return logger
 
     manager.getLogger = get_with_the_callers_level  # type: ignore[method-assign]
@@ -143,7 +145,7 @@ _applied_levels: dict[str, int] = {}
 def apply_logging_levels(levels: dict[str, int]) -> None:
     """In a worker: take on the caller's `logging_levels()`, and undo any that the caller has since unset.
 
-    It makes no logger, because a library may want its own to be of another class.
+    It makes no logger that is not in use, because a library may want its own to be of another class.
     """
     for name, level in (dict.fromkeys(_applied_levels, logging.NOTSET) | levels).items():
         if name == _DISABLED_UP_TO:
@@ -155,3 +157,11 @@ def apply_logging_levels(levels: dict[str, int]) -> None:
                 logger.setLevel(level)
     _applied_levels.clear()
     _applied_levels.update(levels)
+    _make_parents_with_levels()
+
+
+def _make_parents_with_levels() -> None:
+    """A logger's level holds for its children, but only once it is more than a placeholder."""
+    for name in _applied_levels:
+        if isinstance(logging.root.manager.loggerDict.get(name), logging.PlaceHolder):
+            logging.getLogger(name)

@@ -42,15 +42,18 @@ def shared_objects(items: Sequence[Any]) -> list[Any]:
     starts = range(0, len(items), max(len(items) // _SAMPLED_PAIRS, 2))
     shared: list[Any] = []
     seen: dict[int, Any] = {}
-    bytes_left = _MOST_CACHED_BYTES
+    bytes_left, held_bytes = _MOST_CACHED_BYTES, 0
     for item in (item for start in starts for item in items[start : start + 2]):
         if bytes_left > 0 and (not is_immutable(item) or is_larger([item], _WORTH_SHARING_BYTES)):
             snapshot = Snapshot(item, shared)
             objects = snapshot.objects()
             found = held_by_both(item, objects, seen, shared)
             shared += found
+            bytes_left -= 0 if found or not seen else sum(map(len, snapshot.frames))
+            held_bytes += sum(each.nbytes for each, _ in snapshot.arrays if type(each) is np.ndarray)
+            if held_bytes > _MOST_CACHED_BYTES:  # some may be copies that pickling made
+                seen, held_bytes = {}, 0
             seen |= objects
-            bytes_left -= 0 if found or len(seen) == len(objects) else sum(map(len, snapshot.frames))
     return shared
 
 

@@ -108,7 +108,7 @@ class _Spool:
         fetch = functools.partial(self._read, self._file.seek(0, 2), array.nbytes, array.dtype, array.shape, order)
         self._file.write((array.transpose(order) if order else array).ravel().view(np.uint8).data)
         if version:
-            version.fetch = functools.cache(fetch)
+            version.fetch = functools.cache(lambda: array if self.digest(array) == version.digest else fetch())
         return version.fetch if version and version.fetch else fetch
 
     def assumptions_hold(self) -> bool:

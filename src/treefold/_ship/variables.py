@@ -128,6 +128,10 @@ def changes(before: dict[str, Mark], now: dict[str, Mark], known: Collection[str
     return {name: new._replace(size=new.size - old.size) for name, old, new in pairs if old.content != new.content}
 
 
+def quoted(names: Iterable[str]) -> str:
+    return ", ".join(name if " " in name else f"`{name}`" for name in list(names)[:5])
+
+
 def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes]) -> Mark:
     kind = type(value)
     if kind in ATOMS or issubclass(kind, CONSTANTS):

@@ -118,13 +118,13 @@ class LoadedJob(Originals):
         if not with_warnings:
             warnings.simplefilter("ignore")  # the caller's imports have shown theirs
 
-    def close(self) -> tuple[Inputs, list[types.CellType]]:
-        """What may still be in use afterwards."""
+    def close(self) -> tuple[Inputs, list[Any]]:
+        """Its inputs, and the cells and namespaces through which a function that something has kept could hold them."""
         self.namespaces.leave()
         finder.fetch = lambda name: None
         for token in [token for token, (stamp, _) in kept_caches.items() if stamp.startswith(ONE_JOB_ONLY)]:
             del kept_caches[token]
-        left = self.inputs, self.cells
+        left = self.inputs, [*self.cells, *self.spaces.values()]
         vars(self.namespaces).clear()
         vars(self).clear()  # these refer to each other
         return left

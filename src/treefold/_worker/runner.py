@@ -35,6 +35,21 @@ class _WithFirstValues(NamedTuple):
     first_values: dict[int, Any]
 
 
+def _merge(operands: list[Callable[[], memoryview]], span: Span, job: LoadedJob) -> Any:
+    def load(side: int) -> Any:
+        if type(partial := decode(operands[side](), job)) is not _WithFirstValues:
+            return partial
+        job.folder.first_values |= partial.first_values
+        return partial.value
+
+    job.local = {}
+    job.folder.ownership.loans.clear()
+    stack = [load(0), load(1)]
+    reset_float_state()
+    job.folder.merge_last_two(stack, (span[0], *children(span)[1]), [lambda: load(0), lambda: load(1)])
+    return stack.pop()
+
+
 class Runner:
     def __init__(self, buffers: list[list[Extent]], ask: Ask) -> None:
         """`buffers` says where each of the job's is."""
@@ -43,7 +58,7 @@ class Runner:
         self._guard: Guard | None = None
         self._jobs: list[LoadedJob] = []
         self._mappings: list[Mapping] = []
-        self._cells: list[types.CellType] = []
+        self._holders: list[Any] = []
         """These two are what closed copies of the job have left in use."""
         # Adding outside a worker would hide the exception that the caller has asked for.
         self._may_stripe = not arithmetic_can_raise(self._manifest.settings)
@@ -61,22 +76,12 @@ class Runner:
         guard = self.load()
         return self._encode(guard.fold(span, page, observers), span, guard.job)
 
-    def merge(self, left: memoryview, right: memoryview, span: Span) -> Encoded:
-        """`op` of the encoded partials of the span's children, which it may overwrite."""
+    def merge(self, operands: list[Callable[[], memoryview]], span: Span) -> Encoded:
+        """`op` of the encoded partials of the span's children. Each operand gives a copy-on-write view of one."""
         guard = self.load()
-        if joined := join_lists(guard.job.folder.op_name, left, right):
+        if joined := join_lists(guard.job.folder.op_name, operands[0](), operands[1]()):
             return joined
-        guard.enter()
-        job, folder = guard.job, guard.job.folder
-        job.local = {}
-        folder.ownership.loans.clear()
-        stack = [decode(left, job), decode(right, job)]
-        for side in (side for side in (0, 1) if type(stack[side]) is _WithFirstValues):
-            folder.first_values |= stack[side].first_values
-            stack[side] = stack[side].value
-        reset_float_state()
-        folder.merge_last_two(stack, (span[0], *children(span)[1]))
-        return self._encode(stack.pop(), span, job)
+        return self._encode(guard.merge(functools.partial(_merge, operands, span)), span, guard.job)
 
     def capture(self, error: BaseException) -> bytes:
         return capture(error, self._jobs[0] if self._jobs else Originals())
@@ -120,9 +125,9 @@ class Runner:
 
     def _discard(self, job: LoadedJob) -> None:
         self._jobs.remove(job)
-        inputs, cells = job.close()
+        inputs, holders = job.close()
         self._mappings = [each for each in (*self._mappings, *inputs.mappings) if each.is_in_use()]
-        self._cells = cells if self._mappings else []
+        self._holders = holders if self._mappings else []
 
     def _cut_leftovers(self) -> None:
         """Many libraries keep an ImportError that they caught. Its traceback holds `fn`, and all that it captures."""
@@ -133,6 +138,6 @@ class Runner:
         gc.collect()
         if any(mapping.is_in_use() for mapping in self._mappings):
             kept_caches.clear()
-            for cell in self._cells:
-                del cell.cell_contents
+            for holder in self._holders:
+                holder.clear() if type(holder) is dict else delattr(holder, "cell_contents")
             gc.collect()

@@ -95,11 +95,11 @@ class Worker:
         try:
             runner.load()
             began = time.perf_counter()
-            operands = [self._read(operand) for operand in task.operands]
+            operands = [functools.partial(self._read, operand) for operand in task.operands]
             if len(operands) == 2:
-                result = runner.merge(operands[0], operands[1], task.span)
+                result = runner.merge([*operands], task.span)
             else:
-                result = runner.fold(task.span, operands[0] if operands else None)
+                result = runner.fold(task.span, operands[0]() if operands else None)
         except BaseException as error:
             self._reply(Raised(runner.capture(error)))
             return
@@ -160,7 +160,7 @@ class Worker:
 
     def _read(self, operand: bytearray | Extent) -> memoryview:
         """Copy-on-write, so that nothing `op` does, dying included, can harm a stored partial."""
-        return memoryview(operand) if isinstance(operand, bytearray) else self._map(operand, mmap.ACCESS_COPY)
+        return memoryview(operand[:]) if isinstance(operand, bytearray) else self._map(operand, mmap.ACCESS_COPY)
 
     def _map_for_writing(self, extent: Extent) -> memoryview:
         view = self._map(extent, mmap.ACCESS_WRITE)
