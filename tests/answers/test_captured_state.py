@@ -1,0 +1,319 @@
+"""fn may write to what it captures, if no item's value depends on that."""
+
+import warnings
+
+import pytest
+from program_tables import LAYOUTS, Check, Program, table
+from serial_loop import plain
+
+import treefold
+
+VIEWS = {
+    "row of a wavefield": """
+        field = np.zeros((3, SIZE // 3))
+        surface = field[0]
+        def fn(i):
+            field[:] = i
+            return float(surface.sum())
+    """,
+    "overlapping views without their base": """
+        left, right = (lambda base: (base[:-2], base[:1:-1]))(np.zeros(SIZE))
+        def fn(i):
+            left[:] = np.arange(len(left)) + i
+            return right.copy()
+    """,
+    "view of another dtype": """
+        words = np.zeros(SIZE, np.uint32)
+        octets = words.view(np.uint8)[1::4]
+        def fn(i):
+            words[:] = i << 8
+            return int(octets.sum())
+    """,
+    "field of a record": """
+        headers = np.zeros(SIZE, [("shot", "i2"), ("offset", "f8")])
+        offsets = headers["offset"]
+        def fn(i):
+            offsets[:] = i
+            return float(headers["offset"].sum())
+    """,
+    "read-only broadcast": """
+        row = np.zeros(SIZE)
+        rows = np.broadcast_to(row, (3, SIZE))
+        def fn(i):
+            row[:] = i
+            return [(float(rows.sum()), rows.flags.writeable)]
+    """,
+    "array over a bytearray": """
+        raw = bytearray(SIZE)
+        samples = np.frombuffer(raw, np.uint8)
+        def fn(i):
+            samples[:] = i
+            return raw[-1]
+    """,
+    "view in another module": """
+        # file: grid.py
+        field = np.zeros(SIZE)
+        def fill(i):
+            field[:] = i
+        # main
+        import grid
+        receivers = grid.field[::2]
+        def fn(i):
+            grid.fill(i)
+            return float(receivers.sum())
+    """,
+    "halo that stays zero": """
+        grid = np.zeros(SIZE)
+        def fn(i):
+            grid[1:-1] = i
+            return float(grid.sum())
+    """,
+    "perturb and restore": """
+        model = np.ones(SIZE)
+        def fn(i):
+            model[i % 6] += 1
+            value = float(model @ model)
+            model[i % 6] -= 1
+            return [value]
+    """,
+    "work array under a handler": """
+        work = np.zeros(SIZE)
+        def fn(i):
+            try:
+                return float(np.add(i, 1, out=work).sum())
+            except ValueError:
+                return 0.0
+    """,
+    "work array that is copied out": """
+        work = np.zeros(SIZE)
+        def fn(i):
+            work[:] = i
+            return work.copy()
+    """,
+    "captured array as the value": "model = np.ones(SIZE)\nfn = lambda i: model",
+    "filename of a memory map": """
+        np.save("line7.npy", np.arange(SIZE))
+        traces = np.load("line7.npy", mmap_mode="r")
+        fn = lambda i: [(os.path.basename(traces.filename), traces.offset, int(traces[-1]))]
+    """,
+    "private memory map": """
+        np.save("line7.npy", np.arange(SIZE))
+        traces = np.load("line7.npy", mmap_mode="c")
+        traces[-1] = -7
+        fn = lambda i: int(traces[-1])
+    """,
+}
+
+HARMLESS = {
+    "defaultdict": "statics = collections.defaultdict(float, {3: 0.5})\nfn = lambda i: statics[i]",
+    "memo": "memo = {}\nfn = lambda i: memo.setdefault(i % 3, (i % 3) ** 2)",
+    "log": "seen = []\nfn = lambda i: seen.append(i) or i",
+    "table built on first use": """
+        lookup = None
+        def fn(i):
+            global lookup
+            if lookup is None:
+                lookup = np.arange(SIZE)
+            return int(lookup[i % 6])
+    """,
+    "value with a timing": """
+        import time
+        calls = [0]
+        def timed(i):
+            calls[0] += 1
+            return i, time.perf_counter()
+        program = lambda run: run(timed, treefold.add, range(COUNT))[0]
+    """,
+    "set of plain objects": """
+        class Pick:
+            def __init__(self, time):
+                self.time = time
+        memo = {}
+        picks = lambda i: {Pick(memo.setdefault(i, i * i) + k) for k in range(20)}
+        program = lambda run: sorted(pick.time for pick in run(picks, operator.or_, range(COUNT)))
+    """,
+    "matrix that spsolve sorts": """
+        # needs: scipy
+        import scipy.sparse.linalg
+        matrix = scipy.sparse.csr_matrix(([1.0, 4.0, 5.0, 1.0], [1, 0, 1, 0], [0, 2, 4]))
+        fn = lambda i: [scipy.sparse.linalg.spsolve(matrix, np.array([i, 1.0]))]
+    """,
+    "frame with caches": """
+        # needs: pandas
+        import pandas as pd
+        picks = pd.DataFrame({"time": np.arange(240.0)}, index=np.arange(240) % 24)
+        fn = lambda i: float(picks.loc[i, "time"].sum())
+    """,
+}
+
+IMPURE = {
+    "wavefield never cleared": (
+        """
+        field = np.zeros(SIZE)
+        def fn(i):
+            field[-1] += 1
+            return float(field.sum())
+        """,
+        "field",
+    ),
+    "written through a view": (
+        """
+        field = np.zeros(SIZE)
+        edge = field[::-2]
+        def fn(i):
+            edge[0] += 1
+            return float(field[-1])
+        """,
+        "field|edge",
+    ),
+    "counter": ("numbers = itertools.count()\nfn = lambda i: next(numbers)", "numbers"),
+    "first one wins": ("seen = set()\nfn = lambda i: int(not seen) + (seen.add(i) or 0)", "seen"),
+    "warm start": (
+        """
+        previous = 100
+        def fn(i):
+            global previous
+            previous = (previous + i) / 2
+            return [previous]
+        """,
+        "previous",
+    ),
+    "closure": (
+        """
+        def make():
+            total = 0
+            def fn(i):
+                nonlocal total
+                total += 1
+                return total
+            return fn
+        fn = make()
+        """,
+        "total",
+    ),
+    "default argument": ("def fn(i, history=[]):\n    history.append(i)\n    return len(history)", None),
+    "class attribute": (
+        """
+        class Shot:
+            made = 0
+            def __init__(self):
+                Shot.made += 1
+        fn = lambda i: Shot().made
+        """,
+        "made|Shot",
+    ),
+    "bound method": (
+        """
+        class Filter:
+            state = 0
+            def step(self, i):
+                self.state += 1
+                return self.state
+        fn = Filter().step
+        """,
+        None,
+    ),
+    "global of another module": (
+        "# file: tally.py\nseen = []\n# main\nimport tally\nfn = lambda i: tally.seen.append(i) or len(tally.seen)",
+        "seen",
+    ),
+    "row of a file's memory map": (
+        """
+        breaks = np.lib.format.open_memmap("picks.npy", "w+", float, (SIZE,))
+        def fn(i):
+            breaks[i % 6] = i + 1
+            return 1
+        """,
+        "breaks",
+    ),
+}
+
+SEEDED = {
+    "numpy's global": "fn = lambda i: np.random.seed(i) or [np.random.rand()]",
+    "random's global": "fn = lambda i: random.seed(i) or [random.random()]",
+    "the same seed each time": "fn = lambda i: np.random.seed(0) or [np.random.rand() + i]",
+    "own generator": "fn = lambda i: [np.random.default_rng([7, i]).random()]",
+    "captured and reseeded": "rng = np.random.RandomState()\nfn = lambda i: rng.seed(i) or [rng.rand()]",
+    "captured Random reseeded": "rng = random.Random()\nfn = lambda i: rng.seed(i) or [rng.random()]",
+    "a generator for each item": "items = np.random.default_rng(0).spawn(COUNT)\nfn = lambda rng: [rng.random()]",
+}
+
+UNSEEDED = {
+    "numpy's global": "np.random.seed(0)\nfn = lambda i: [np.random.rand()]",
+    "random's global": "fn = lambda i: [random.random()]",
+    "all but the first item": "fn = lambda i: [i and int(np.random.randint(1000))]",
+    "only the last item": "fn = lambda i: [i == COUNT - 1 and np.random.rand()]",
+    "captured Generator": "rng = np.random.default_rng(0)\nfn = lambda i: rng.random(SIZE)",
+    "captured RandomState": "rng = np.random.RandomState(0)\nfn = lambda i: rng.rand()",
+    "captured Random": "rng = random.Random(0)\nfn = lambda i: rng.random()",
+    "generator that items share": """
+        rng = np.random.default_rng(0)
+        items = [(i, rng) for i in range(COUNT)]
+        fn = lambda item: item[1].random()
+    """,
+}
+
+WARNED = {
+    "dict": "kept = {}\nfn = lambda i: kept.setdefault(i, i * i)",
+    "list": "kept = []\nfn = lambda i: kept.append(i) or i",
+    "array": "kept = np.zeros(SIZE)\nfn = lambda i: kept.fill(i + 1) or float(kept.sum())",
+}
+
+
+@table(VIEWS)
+def test_views_and_work_arrays(check, program):
+    check.same(program)
+
+
+@table(HARMLESS)
+def test_harmless_writes(check, program):
+    check.same(program)
+
+
+@table(IMPURE, "program, name")
+def test_values_that_depend_on_earlier_items_are_refused(check, program, name):
+    check.refused(program, treefold.ImpureFunction, name)
+
+
+@table(SEEDED)
+def test_seeded_draws(check, program):
+    check.same(program)
+
+
+@table(UNSEEDED)
+def test_unseeded_draws_are_refused(check, program):
+    check.refused(program, treefold.ImpureFunction, "[Ss]eed")
+
+
+@table(WARNED)
+@pytest.mark.parametrize("scratch", ["False", "[kept]", "True"])
+def test_a_change_is_named_in_a_warning_unless_it_is_scratch(check, program, scratch):
+    with warnings.catch_warnings(record=True) as seen:
+        warnings.simplefilter("always")
+        check.same(program._replace(text=f"{program.text}\noptions = dict(scratch={scratch})"))
+    assert any("kept" in str(each.message) for each in seen) == (scratch == "False")
+
+
+def test_items_too_long_to_test_never_see_each_others_changes(clusters, tmp_path):
+    text = """
+        import time
+        seen = []
+        def fn(i):
+            time.sleep(1.1)
+            seen.append(i)
+            return [len(seen)]
+    """
+    check = Check(clusters(LAYOUTS[0]), 3, "script", tmp_path)
+    with pytest.warns(Warning, match="seen"):
+        assert check.by_cluster(Program(text)) == plain([1, 1, 1])
+
+
+def test_scratch_excuses_only_what_it_lists(check):
+    text = "memo, seen = {}, []\nfn = lambda i: memo.update({i: i}) or seen.append(i) or len(seen)"
+    check.refused(Program(text + "\noptions = dict(scratch=[memo])"), treefold.ImpureFunction, "seen")
+
+
+@table({"work array": WARNED["array"]})
+def test_the_next_job_starts_from_the_callers_state(check, program):
+    second = "\ndef program(run):\n    run(fn, max, range(COUNT))\n    kept[:] = 0\n"
+    check.same(program._replace(text=program.text + second + "    return run(lambda i: kept.max(), max, range(9))"))

@@ -1,0 +1,345 @@
+"""A global of the user's modules has the caller's value, or raises when it is used."""
+
+from program_tables import SIZES, Program, table
+
+import treefold
+
+CONFIG = """
+# file: config.py
+gain = np.ones(SIZE)
+def read(name):
+    return globals()[name]
+# main
+import config
+config.gain = np.full(SIZE, 10.0)
+"""
+
+READS = {
+    "getattr": "getattr(config, name)",
+    "vars": "vars(config)[name]",
+    "globals": "config.read(name)",
+    "eval": "eval(name, vars(config))",
+    "import_module": "getattr(importlib.import_module(module), name)",
+    "sys.modules": "getattr(sys.modules[config.__name__], name)",
+    "multiplied": "vars(config)[name] * 2",
+    "compared": "np.sum(vars(config)[name] == 10)",
+}
+
+BY_NAME = {
+    name: f"{CONFIG}items = [('config', 'gain')] * COUNT\ndef fn(item):\n    module, name = item\n    return {read}"
+    for name, read in READS.items()
+}
+
+GLOBALS = {
+    "attribute": CONFIG + "fn = lambda i: config.gain",
+    "added and deleted": """
+        # file: config.py
+        old = 1
+        # main
+        import config
+        del config.old
+        config.new = 2
+        fn = lambda i: [getattr(config, name, None) for name in ("old", "new")]
+    """,
+    "from a package": """
+        # file: survey/__init__.py
+        # file: survey/units.py
+        SCALE = 1
+        # file: survey/depth.py
+        def convert(i):
+            from .units import SCALE
+            return SCALE * i
+        # main
+        import survey.depth, survey.units
+        survey.units.SCALE = 10
+        fn = survey.depth.convert
+    """,
+    "class attribute": "class Rock:\n    speed = 1\nRock.speed = 10\nfn = lambda i: getattr(Rock(), 'SPEED'.lower())",
+    "patched function": """
+        # file: physics.py
+        def source(i):
+            return 1
+        def shoot(i):
+            return source(i)
+        # main
+        import physics
+        physics.source = lambda i: 10 * i
+        fn = physics.shoot
+    """,
+    "decorator object": """
+        class Scaled:
+            def __init__(self, function):
+                functools.update_wrapper(self, function)
+                self.scale = 1
+            def __call__(self, x):
+                return self.scale * self.__wrapped__(x)
+        @Scaled
+        def fn(x):
+            return x
+        fn.scale = 10
+    """,
+    "singledispatch": """
+        # file: physics.py
+        GAIN = 1
+        @functools.singledispatch
+        def weight(x):
+            return 1
+        @weight.register
+        def _(x: int):
+            return GAIN * x
+        # main
+        import physics
+        physics.GAIN = 10
+        physics.weight.register(str, len)
+        fn, items = physics.weight, [2, "three", None, 4]
+    """,
+    "subclasses": """
+        # file: physics.py
+        class Term:
+            pass
+        class Gravity(Term):
+            value = 1
+        def force(i):
+            return sum(term.value for term in Term.__subclasses__())
+        # main
+        import physics
+        class Drag(physics.Term):
+            value = 10
+        fn = physics.force
+    """,
+    "class that fn unpickles": """
+        import pickle
+        @dataclasses.dataclass
+        class Shot:
+            amplitude: int
+        items = [pickle.dumps(Shot(i)) for i in range(COUNT)]
+        fn = lambda data: isinstance(pickle.loads(data), Shot) * pickle.loads(data).amplitude
+    """,
+    "changed between jobs": CONFIG
+    + "def program(run):\n"
+    + "    fn = lambda name: float(getattr(config, name)[-1])\n"
+    + "    return [config.gain.fill(k) or run(fn, operator.add, ['gain'] * COUNT) for k in (1, 2, 1)]",
+    "f2py routine": "# needs: scipy\nfrom scipy.linalg.blas import ddot\nfn = lambda i: ddot([1.0, 2.0], [i, i])",
+}
+
+REMADE_BY_THE_IMPORT = {
+    "lock": "thing = threading.Lock()\ndef use(i):\n    with thing:\n        return i",
+    "logger": "import logging\nthing = logging.getLogger('survey')\nuse = lambda i: thing.debug('shot') or i",
+    "thread-local": "thing = threading.local()\nuse = lambda i: getattr(thing, 'gain', 2)",
+    "connection": "import sqlite3\nthing = sqlite3.connect('')\nuse = lambda i: thing.execute('select 2').fetchone()",
+    "open file": "thing = open(__file__, 'rb')\nuse = lambda i: os.pread(thing.fileno(), 6, 0)",
+    "lock in a class": "class Store:\n    lock = threading.Lock()\nuse = lambda i: Store.lock.locked() + i",
+}
+
+SURVEY = "# file: survey.py\n{}\n# main\nimport survey\n{}\nfn = survey.use"
+
+NOT_REMADE = {
+    "another file": SURVEY.format(
+        "thing = open(__file__, 'rb')\nuse = lambda i: os.pread(thing.fileno(), 6, 0)",
+        "pathlib.Path('monitor').write_text('monitor')\nsurvey.thing = open('monitor', 'rb')",
+    ),
+    "another type": SURVEY.format(
+        "thing = None\nuse = lambda i: thing is None or thing.locked()", "survey.thing = threading.Lock()"
+    ),
+    "file among settings": SURVEY.format(
+        "thing = {}\nuse = lambda i: thing.get('gain', 1)", "survey.thing.update(gain=10, log=open('run.log', 'w'))"
+    ),
+    "lock among settings": SURVEY.format(
+        "thing = dict(gain=1, lock=threading.Lock())\nuse = lambda i: thing['gain']", "survey.thing['gain'] = 10"
+    ),
+}
+
+PHYSICS = """
+# file: physics.py
+GAIN = 2
+class Grid:
+    @functools.cached_property
+    def spacing(self):
+        return 25
+    @staticmethod
+    def origin():
+        return 300
+def offset(i, shift=4000):
+    return GAIN * Grid().spacing * i + Grid.origin() + shift
+# main
+import physics
+source = pathlib.Path(physics.__file__)
+edit = lambda old, new: source.write_text(source.read_text().replace(old, new))
+fn = lambda i: physics.offset(i)
+"""
+
+EDITS = {
+    "function": PHYSICS + "edit('+ shift', '- shift')",
+    "constant": PHYSICS + "edit('GAIN = 2', 'GAIN = 30')",
+    "default": PHYSICS + "edit('4000', '1')",
+    "cached_property": PHYSICS + "edit('return 25', 'return 1')",
+    "staticmethod": PHYSICS + "edit('return 300', 'return 1')",
+    "renamed class": PHYSICS + "edit('Grid', 'Mesh')",
+    "half saved": PHYSICS + "edit('+ shift', '+')",
+    "deleted": PHYSICS + "source.unlink(missing_ok=True)",
+    "reloaded between jobs": PHYSICS
+    + "def program(run):\n"
+    + "    before = run(fn, operator.add, range(COUNT))\n"
+    + "    edit('return 25', 'return 1')\n"
+    + "    edited = run(fn, operator.add, range(COUNT))\n"
+    + "    importlib.reload(physics)\n"
+    + "    return before, edited, run(fn, operator.add, range(COUNT))",
+}
+
+IMPORTS = {
+    "parses argv": """
+        # file: config.py
+        import argparse
+        parser = argparse.ArgumentParser()
+        parser.add_argument("--gain", type=int, required=True)
+        args = parser.parse_args()
+        # main
+        sys.argv[1:] = ["--gain", "10"]
+        import config
+        fn = lambda i: config.args.gain * i
+    """,
+    "draws a constant": """
+        # file: config.py
+        token = os.urandom(8)
+        # main
+        import config
+        program = lambda run: run(lambda i: {config.token}, operator.or_, range(COUNT)) == {config.token}
+    """,
+    "another file of that name": """
+        # file: first/late.py
+        GAIN = 1
+        # file: second/late.py
+        GAIN = 10
+        # main
+        def fn(i):
+            import late
+            return late.GAIN
+        def step(run, folder):
+            sys.modules.pop("late", None)
+            sys.path.insert(0, os.path.abspath(folder))
+            return run(fn, operator.add, range(COUNT))
+        program = lambda run: [step(run, "first"), step(run, "second")]
+    """,
+    "registers itself": """
+        # file: registry.py
+        solvers = []
+        # file: acoustic.py
+        import registry
+        registry.solvers.append("acoustic")
+        GAIN = 2
+        # main
+        import acoustic, registry
+        fn = lambda i: acoustic.GAIN * len(registry.solvers)
+    """,
+} | {
+    f"truncates with {name}": f"""
+        # file: config.py
+        {call}
+        GAIN = 10
+        # main
+        import config
+        pathlib.Path("misfits.txt").write_text("iteration 0")
+        def program(run):
+            return run(lambda i: config.GAIN, operator.add, range(COUNT)), pathlib.Path("misfits.txt").read_text()
+    """
+    for name, call in {
+        "open": "OUT = open('misfits.txt', 'w')",
+        "write_text": "pathlib.Path('misfits.txt').write_text('')",
+        "FileHandler": "import logging; logging.FileHandler('misfits.txt', 'w').close()",
+    }.items()
+}
+
+CACHES = {
+    "cleared after its file changed": """
+        @functools.cache
+        def load():
+            return int(pathlib.Path("model.txt").read_text())
+        def step(run, k):
+            pathlib.Path("model.txt").write_text(str(k))
+            load.cache_clear()
+            return run(lambda i: load(), operator.add, range(COUNT))
+    """,
+    "cleared after a global changed": """
+        speeds = np.zeros(SIZE)
+        @functools.lru_cache(maxsize=2)
+        def slowest():
+            return float(speeds.max())
+        def step(run, k):
+            speeds[-1] = k
+            slowest.cache_clear()
+            return run(lambda i: slowest(), operator.add, range(COUNT))
+    """,
+    "dict that is emptied": """
+        memo = {}
+        def step(run, k):
+            memo.clear()
+            return run(lambda i: memo.setdefault("model", k), operator.add, range(COUNT))
+    """,
+    "cached_property": """
+        class Grid:
+            @functools.cached_property
+            def spacing(self):
+                return self.k
+        def step(run, k):
+            grid = Grid()
+            grid.k = k
+            return run(lambda i: grid.spacing, operator.add, range(COUNT))
+    """,
+    "cachetools": """
+        # needs: cachetools
+        import cachetools.func
+        @cachetools.func.lru_cache(maxsize=4)
+        def load():
+            return int(pathlib.Path("model.txt").read_text())
+        def step(run, k):
+            pathlib.Path("model.txt").write_text(str(k))
+            load.cache_clear()
+            return run(lambda i: load(), operator.add, range(COUNT))
+    """,
+}
+
+
+@table(GLOBALS)
+def test_globals_have_the_callers_values(check, program):
+    check.same(program)
+
+
+@table(BY_NAME)
+def test_a_global_that_no_code_mentions_has_the_callers_value_or_is_too_large(check, program):
+    check.same(program, unless=treefold.NotSerializable if program.size == SIZES["large"] else ())
+
+
+@table({name: SURVEY.format(text, "") for name, text in REMADE_BY_THE_IMPORT.items()})
+def test_what_cannot_be_pickled_comes_from_the_workers_import(check, program):
+    check.same(program)
+
+
+@table(NOT_REMADE)
+def test_what_the_import_cannot_give_is_never_quietly_replaced(check, program):
+    check.same(program, unless=treefold.NotSerializable)
+
+
+@table(EDITS)
+def test_an_edit_has_no_effect_until_the_module_is_reloaded(check, program):
+    check.same(program)
+
+
+def test_a_file_that_a_cache_holds_is_flushed_when_the_job_ends(check):
+    text = """
+        log = functools.cache(lambda: open(f"{os.getpid()}.log", "a"))
+        def program(run):
+            run(lambda i: print(i, file=log()) or i, operator.add, range(COUNT))
+            log().close()
+            return {line for path in pathlib.Path().glob("*.log") for line in path.read_text().split()}
+    """
+    check.same(Program(text))
+
+
+@table(IMPORTS)
+def test_imports_with_side_effects(check, program):
+    check.same(program)
+
+
+@table({name: text + "    program = lambda run: [step(run, k) for k in (1, 2, 3)]" for name, text in CACHES.items()})
+def test_warm_workers_keep_no_stale_cache(check, program):
+    check.same(program)
