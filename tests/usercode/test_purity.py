@@ -30,6 +30,21 @@ def test_one_write_to_a_shared_input_is_named(remotely, writer, nbytes):
         remotely(fn, operator.add, range(8))
 
 
+def test_a_write_is_named_when_another_worker_maps_all_the_other_items(cluster, tmp_path):
+    velocity, second_is_done = np.zeros(1 << 17), tmp_path / "done"
+
+    def fn(i):
+        if i == 0:
+            velocity[-1] = 1
+            for _ in range(500):  # bounded, in case this worker has both items
+                time.sleep(0 if second_is_done.exists() else 0.01)
+        second_is_done.touch()
+        return velocity[-1]
+
+    with pytest.raises(ImpureFunction, match="changes `velocity`"):
+        cluster.map_reduce(fn, operator.add, range(2))
+
+
 @pytest.mark.parametrize("nbytes", SIZES)
 def test_native_code_may_ask_for_writable_memory_and_its_writes_are_seen(remotely, nbytes):
     model = np.zeros(nbytes // 8)
