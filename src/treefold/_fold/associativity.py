@@ -24,6 +24,7 @@ LARGEST_TRIAL_BYTES = 1 << 20
 _TRIAL_S = 0.25
 """A slow `op` is tried on fewer values."""
 _PATHS_LOOKED_FOR = 16
+_FILE_CALLS = frozenset({"open", "save", "savez", "tofile", "unlink", "File", "Dataset", "subprocess", "shutil"})
 
 Operand = Callable[[], Any]
 """It gives a new copy of one value."""
@@ -42,7 +43,7 @@ class Trial:
     def on_first_values(self, values: list[Operand]) -> None:
         fewest = 2 if self._initial else 4  # with fewer, the tree is the left fold
         with _only_a_difference_counts():
-            if len(values) < fewest or _names_a_file(values[0]()):
+            if len(values) < fewest or self._may_write_files(values[0]()):
                 return
             began, operands = time.monotonic(), [*self._initial, *values]
             loop, count = operands[0](), 1
@@ -72,6 +73,13 @@ class Trial:
             if serial.is_array or serial.is_shaped_like(_Outcome(left())):
                 self._compare(serial, lambda: self._apply(left(), self._tree([right, right])), [left, right])
         return None
+
+    def _may_write_files(self, value: Any) -> bool:
+        """A copy of a value is no copy of a file that it stands for, and that `op` may change or remove."""
+        parts = (part for holder in reachable([value]) for part in gc.get_referents(holder))
+        paths = itertools.islice((part for part in parts if isinstance(part, str | os.PathLike)), _PATHS_LOOKED_FOR)
+        names = getattr(getattr(self._op, "__code__", None), "co_names", ())
+        return not _FILE_CALLS.isdisjoint(names) or any(map(os.path.exists, paths))
 
     def _compare(self, serial: "_Outcome", grouped: Operand, values: list[Operand]) -> None:
         tree = _Outcome(grouped())
@@ -119,13 +127,6 @@ class _Outcome:
 
 def _shape(value: Any) -> Any:
     return len(value) if isinstance(value, list | tuple) else getattr(value, "shape", None)
-
-
-def _names_a_file(value: Any) -> bool:
-    """A copy of its name is no copy of the file, which `op` may change or remove."""
-    parts = (part for holder in reachable([value]) for part in gc.get_referents(holder))
-    names = (part for part in parts if isinstance(part, str | os.PathLike))
-    return any(map(os.path.exists, itertools.islice(names, _PATHS_LOOKED_FOR)))
 
 
 def _overflows_sooner(narrow: Any, wide: Any) -> bool:

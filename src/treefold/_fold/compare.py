@@ -2,7 +2,8 @@
 
 import math
 import numbers
-from collections.abc import Mapping, Set
+import sys
+from collections.abc import Iterator, Mapping, Set
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ Summary = dict[str, Any]
 """A small description of a value: text or `_Numbers` for each of its parts, by path."""
 
 _BLOCKS = 4096
+_NOISE_EPSILONS = 16
 _MOST_SORTED = 1 << 20
 _LEAST_TOLERANCE = 1e-5
 _SHORT_FLOAT_TOLERANCE = 0.1
@@ -49,18 +51,31 @@ def differences(first: Summary, second: Summary) -> set[str]:
 
 def clear_differences(first: Summary, second: Summary, terms: list[Summary]) -> set[str]:
     """The paths at which they differ by more than rounding can explain, if they are both made of `terms`."""
+    # A part that is a small difference of large ones, such as a third moment, has their rounding errors.
+    noise = max((_size(each) * _epsilon(each) for each in first.values() if type(each) is _Numbers), default=0)
+    paths = differences(first, second)
     return {
-        path for path in differences(first, second) if _differ(*(each.get(path) for each in (first, second, *terms)))
+        path
+        for path in paths
+        if _differ(_NOISE_EPSILONS * noise, *(each.get(path) for each in (first, second, *terms)))
     }
 
 
-def _differ(a: Any, b: Any, *terms: Any) -> bool:
+def _size(numbers: _Numbers) -> float:
+    return float(np.abs(numbers.sample).max(initial=0, where=np.isfinite(numbers.sample)))
+
+
+def _epsilon(numbers: _Numbers) -> float:
+    return sys.float_info.epsilon if numbers.tolerance == _LEAST_TOLERANCE else numbers.tolerance**2
+
+
+def _differ(noise: float, a: Any, b: Any, *terms: Any) -> bool:
     if type(a) is not _Numbers or type(b) is not _Numbers or a.shape != b.shape:
         return True
     known = [each for each in (a, b, *terms) if type(each) is _Numbers]
     with np.errstate(all="ignore"):
-        scale = max(np.abs(each.sample).max(initial=0, where=np.isfinite(each.sample)) for each in known)
-        return not np.allclose(a.sample, b.sample, 0, scale * max(each.tolerance for each in known), equal_nan=True)
+        tolerance = max(map(_size, known)) * max(each.tolerance for each in known)
+        return not np.allclose(a.sample, b.sample, 0, tolerance and max(tolerance, noise), equal_nan=True)
 
 
 def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order: bool) -> None:
@@ -84,10 +99,13 @@ def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order
         summary[path] = _array(array, in_order, _SHORT_FLOAT_TOLERANCE if is_short else _tolerance(array))
     elif isinstance(value, Set):
         summary[path] = _digest(repr(sorted(map(_text, value))).encode())
+    elif not in_order and isinstance(value, Iterator):  # such as a chain, which is nested as it was grouped
+        summary[path] = "an iterator"
     elif id(value) not in seen:
         seen[id(value)] = value
         for step, part in _parts(sorted(value, key=_rank) if isinstance(value, list) and not in_order else value):
-            _add(summary, path + step, part, seen, in_order)
+            if in_order or step != ".index":  # row labels may be left over from the grouping
+                _add(summary, path + step, part, seen, in_order)
         if kind in (tuple, list, dict):  # these are visited again, unless that would be a cycle
             del seen[id(value)]
 
@@ -145,7 +163,11 @@ def _tolerance(value: Any) -> float:
 
 
 def _text(value: Any) -> str:
-    return repr(value if type(value) in (str, int) else summarize(value))
+    return repr(value if _is_literal(value) else summarize(value))
+
+
+def _is_literal(value: Any) -> bool:
+    return type(value) in (str, int) or (type(value) is tuple and all(map(_is_literal, value)))
 
 
 def _digest(data: Any) -> str:

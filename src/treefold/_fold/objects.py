@@ -81,7 +81,7 @@ def reachable(value: Any) -> Iterator[Any]:
 def is_larger(value: Any, most_bytes: int) -> bool:
     """Whether `value` and what it holds take more memory than that, roughly."""
     for part in reachable(value):
-        if isinstance(part, np.ndarray) or is_tensor(part):
+        if issubclass(type(part), np.ndarray) or is_tensor(part):
             most_bytes -= part.itemsize * math.prod(part.shape)
         elif not issubclass(type(part), CONSTANTS):
             most_bytes -= sys.getsizeof(part, 0)

@@ -19,6 +19,7 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._fold.compare import digest
 from treefold._fold.objects import (
     ATOMS,
     CONSTANTS,
@@ -61,8 +62,8 @@ class Ownership:
         self.loans: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The objects that are lent, by id, with their attributes at that time."""
         self.loan_has_changed = False
-        self.origins: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
-        """The copies of objects that compare by identity, with the ids of those."""
+        self.origins: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+        """The copies of objects that compare by identity, with those objects."""
 
     def make_private(
         self, container: Any, key: Any, widest: int = _ANY_WIDTH, depth: int = 0, memo: _Memo | None = None
@@ -100,7 +101,7 @@ class Ownership:
             return memo[id(value)]
         kept: dict[int, Any] = {}
         for part in reachable(value):
-            if isinstance(part, dict | set | frozenset) and not ATOMS.issuperset(map(type, part)):
+            if issubclass(type(part), dict | set | frozenset) and not ATOMS.issuperset(map(type, part)):
                 kept |= {id(each): each for key in part for each in reachable(key) if compares_by_identity(each)}
             elif is_tensor(part):  # a deep copy would take all the storage behind a view, and fail on a loss's graph
                 if not (vars(part) or (part.is_leaf and part.requires_grad)):
@@ -118,12 +119,18 @@ class Ownership:
             raise NotSerializable(f"a result of type {type(value).__qualname__} cannot be copied: {error}") from error
         for part in copied:
             if memo.get(id(part), part) is not part:
-                self.note_origin(memo[id(part)], self.origins.get(part, id(part)) if self.origins else id(part))
+                self.note_origin(memo[id(part)], self.origins[part] if part in self.origins else part)  # noqa: SIM401
         return value
 
-    def note_origin(self, duplicate: Any, origin: int) -> None:
+    def note_origin(self, duplicate: Any, origin: Any) -> None:
         with contextlib.suppress(TypeError):  # it allows no weak references
-            self.origins[duplicate] = origin
+            if duplicate is not origin:
+                self.origins[duplicate] = origin
+
+    def with_originals(self, value: Any) -> Any:
+        """`value`, with the objects themselves in the place of those copies that are still like them."""
+        pairs = [(each, origin) for each, origin in self.origins.items() if digest(each) == digest(origin)]
+        return self.copy(value, {id(each): origin for each, origin in pairs}) if pairs else value
 
     def lend(self, value: Any) -> bool:
         """Whether an object that compares by identity may stay in a value."""

@@ -36,7 +36,7 @@ def serial_map_reduce(
             root = folder.fold(itertools.chain(first, rest), 0)
             folder.try_op()
         last_step = Folder(fn, op)
-        return last_step.finish(last_step.ownership.copy(initial), root)
+        return last_step.finish(last_step.ownership.copy(initial), folder.ownership.with_originals(root))
     except BaseException as error:
         show_place(error)
         raise

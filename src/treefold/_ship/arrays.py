@@ -27,7 +27,7 @@ Place = tuple[int, int, Index | int]
 
 def extent_of(array: Array) -> tuple[int, int, int]:
     """The lowest address that it uses, the end of the highest, and the address of its first element."""
-    first = array.__array_interface__["data"][0]
+    first = array.ctypes.data
     if array.flags.forc:
         return first, first + array.nbytes, first
     before, nbytes = _extent(array.shape, array.strides, array.itemsize)
@@ -136,6 +136,20 @@ class Layout:
     def _put(self, index: int, number: int, offset: int, strides: Index) -> None:
         array, order = self._arrays[index]
         self.places[index] = number, offset, array.nbytes if order is None else strides
+
+
+def any_overlap(arrays: list[Array], sent: Sequence[Region]) -> bool:
+    """Whether a `Layout` would have to keep any of these with another, or to watch it."""
+    bases = {id(array.base): array for array in arrays}
+    if bases.keys() <= {id(None)} and {id(region.array) for region in sent}.isdisjoint(map(id, arrays)):
+        return any(region.array.base is not None for region in sent) and _extents_overlap(arrays, sent)
+    return any(map(is_a_files_memory, bases.values())) or _extents_overlap(arrays, sent)
+
+
+def _extents_overlap(arrays: list[Array], sent: Sequence[Region]) -> bool:
+    extents = [extent_of(array)[:2] for array in arrays] + [(each.start, each.start + each.nbytes) for each in sent]
+    starts, stops = np.sort(np.array(extents).reshape(-1, 2), axis=0).T
+    return bool((starts[1:] < stops[:-1]).any())
 
 
 def _overlapping(extents: list[tuple[int, int, int, int]]) -> list[list[tuple[int, int, int, int]]]:

@@ -36,6 +36,13 @@ def recipe_of(obj: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | None:
     return None
 
 
+def numba_overloads(function: Any) -> list[Any]:
+    """The functions that tell numba how to compile this one, as `@overload` and `@register_jitable` make them."""
+    templates = sys.modules.get("numba.core.typing.templates")
+    kinds = [kind for known, kind in templates.builtin_registry.globals if known is function] if templates else []
+    return [each._overload_func for kind in kinds for each in kind.templates if hasattr(each, "_overload_func")]
+
+
 def token_of(cache: Any) -> str:
     return _tokens.setdefault(cache, secrets.token_hex(8))
 
@@ -72,12 +79,14 @@ def _new_jax_function(kind: Any, state: dict[str, Any]) -> Any:
 def _new_numba_kernel(kind: Any, states: dict[str, Any], on_disk: bool) -> Any:
     """numba would find an earlier job's kernel by its uuid, and forgets `cache=True` when it pickles."""
     states = states | {"uuid": secrets.token_hex(16)} if "uuid" in states else states
-    if not on_disk or "sigs" not in states:
+    if "sigs" not in states:
         return kind._rebuild(**states)
     kernel = kind._rebuild(**states | {"sigs": [], "can_compile": True})
     with contextlib.suppress(RuntimeError):  # the node does not have the file
-        kernel.enable_caching()
-    for signature in states["sigs"]:
-        kernel.compile(signature)
+        if on_disk:
+            kernel.enable_caching()
+    with sys.modules["numba.core.typeinfer"].register_dispatcher(kernel):  # so that it can call itself
+        for signature in states["sigs"]:
+            kernel.compile(signature)
     kernel._can_compile = states["can_compile"]
     return kernel

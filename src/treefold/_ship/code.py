@@ -15,7 +15,6 @@ from blake3 import blake3
 from treefold._fold.objects import attributes, compares_by_identity, reachable, shows_all_its_state
 from treefold._ship import caches
 from treefold._ship.arrays import LARGE_BYTES, Layout, Region, array_at, extent_of, owner_of
-from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of
 from treefold._ship.left_behind import Culprit, culprits, refusal, resemblance
 from treefold._ship.modules import catalogue
@@ -23,7 +22,7 @@ from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is
 from treefold._ship.pickling import STAND_IN, Call, Pickler, by_name, dump, is_library_function, receive
 from treefold._ship.reach import Reach, Setting, label
 from treefold._ship.settings import capture_variables, current_folder
-from treefold._values.arrays import Array
+from treefold._values.arrays import Array, reduce_tiny
 
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 
@@ -31,8 +30,10 @@ _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 class ItemPickler(Pickler):
     """It notes in `reach` what the items refer to, and leaves that to the job's own parts."""
 
-    def __init__(self, reach: Reach, primed: Sequence[Any] = ()) -> None:
+    def __init__(self, reach: Reach, primed: Sequence[Any] = (), *, inline: bool = False) -> None:
+        """With `inline`, tiny arrays go in the stream. That is several times quicker, but they then share no memory."""
         super().__init__(primed)
+        self.inlined: list[Array] | None = [] if inline else None
         self.reach = reach
         self.noted: dict[int, Any] = {}
         """The objects here that compare by identity, by token."""
@@ -44,11 +45,16 @@ class ItemPickler(Pickler):
         self.dump(self.noted.copy())
 
     def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is np.ndarray and obj.dtype.kind == "f" and obj.size:  # the usual item, by the shortest way
+            return self.reduce_array(obj)
         if id(obj) in self.reach.originals:
             return receive, ("original", id(obj))
         return super().reducer_override(obj)
 
     def reduce_array(self, array: Array) -> Any:
+        if self.inlined is not None and array.flags.writeable and (tiny := reduce_tiny(array)):
+            self.inlined.append(array)
+            return tiny
         if self.buffer_owners and id(owner := owner_of(array)) in self.buffer_owners:
             offset = extent_of(array)[2] - extent_of(np.frombuffer(owner, np.uint8))[0]
             return array_at, ((owner, offset, array.strides), array.dtype, array.shape, array.flags.writeable)
@@ -59,14 +65,17 @@ class ItemPickler(Pickler):
         if is_library_function(function):
             self.reach.add_module(function.__module__)
             return NotImplemented
+        if (overloads := caches.numba_overloads(function)) and is_importable(function):  # numba knows the import's
+            for each in (function, *overloads):
+                self.reach.pending += self.reach.add_code(each)[1]
+            return NotImplemented
         if function.__name__ != "__annotate__":
             self.noted[id(function)] = function
         return super().reduce_function(function)
 
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
         space, settings = self.reach.add_code(function)
-        by_name = mentions(function.__code__).reads_globals_by_name and not is_library_module(space)
-        return Call(receive, "namespace", space, by_name), self.with_function(space, settings)
+        return Call(receive, "namespace", space), self.with_function(space, settings)
 
     def with_function(self, space: str | int, settings: list[Setting]) -> Any:
         self.reach.pending += settings
@@ -94,7 +103,7 @@ class ItemPickler(Pickler):
                 self.reach.add_module(reduction[1][0])
         elif callable(obj) and (recipe := caches.recipe_of(obj)):
             return self.reduce_cache(obj, recipe)
-        elif _is_a_decorator_that_pickles_by_name(obj):  # the import's own would keep one job's state for the next
+        elif _is_a_decorator(obj):  # by name, it would be the import's, and keep one job's state for the next
             reduction = object.__new__, (type(obj),), vars(obj)
         if compares_by_identity(obj):
             self.noted[id(obj)] = obj
@@ -114,6 +123,7 @@ class _PartPickler(ItemPickler):
         super().__init__(reach)
         self._shipment = shipment
         self.buffer_owners = shipment.buffer_owners
+        self._caches_begun: set[int] = set()
         self.batch: list[Setting] = []
         """What is being pickled."""
 
@@ -155,12 +165,11 @@ class _PartPickler(ItemPickler):
             return list, ((caches.token_of(cache), caches.times_cleared(cache)),), None, iter(recipe)
         stamp, reach = self._shipment.stamp(cache)
         # A kernel may be compiled as it loads, so what it reads must be there first.
-        places = [
-            (self.reach.add_space(reach.spaces[str(owner)]), name)
-            for owner, name in reach.sent
-            if is_user_module(owner)
-        ]
-        settings = [setting for space, name in places for setting in self.reach.unsent(space, [name])]
+        places = [(str(owner), name) for owner, name in reach.sent if is_user_module(owner)]
+        is_nested = id(cache) in self._caches_begun  # it names itself, and is being built by that way round
+        self._caches_begun.add(id(cache))
+        values = ((space, name, reach.value_of(space, name)) for space, name in places if not is_nested)
+        settings = [setting for setting in values if setting[2] is not cache]
         return receive, ("cache", Call(receive, "assign", settings), caches.token_of(cache), stamp, *recipe)
 
 
@@ -237,11 +246,9 @@ class Shipment:
                     label(owner, name), value, reason, str(module) if is_user_module(module) else None, trail
                 )
                 for culprit in culprits(suspect, self.failure, set()):
-                    if culprit.module or _is_a_decorator_that_pickles_by_name(culprit.value):
+                    if culprit.module or _is_a_decorator(culprit.value):
                         # A new lock is as good as the import's, and lets what it guards travel.
-                        self.left_behind |= {
-                            id(each): culprit for each in reachable(culprit.value) if type(each) in _LOCKS
-                        }
+                        self.left_behind |= {id(each): culprit for each in _locks_in(culprit.value)}
                         if not self.failure(culprit.value):
                             continue
                     if not (culprit.module or lenient):
@@ -259,9 +266,21 @@ def _pickled_owners(pickler: ItemPickler) -> set[int]:
     return owners and owners & pickler.memo.copy().keys()
 
 
-def _is_a_decorator_that_pickles_by_name(obj: Any) -> bool:
-    is_wrapper = callable(obj) and shows_all_its_state(obj) and "__wrapped__" in attributes(obj)
-    return is_wrapper and isinstance(obj.__reduce_ex__(5), str)
+def _is_a_decorator(obj: Any) -> bool:
+    """Whether it wraps a function, and has no pickling of its own but by name."""
+    kind: Any = type(obj)
+    if not (callable(obj) and shows_all_its_state(obj) and "__wrapped__" in attributes(obj)):
+        return False
+    return kind.__getstate__ is object.__getstate__ and (
+        kind.__reduce__ is object.__reduce__ or type(obj.__reduce__()) is str
+    )
+
+
+def _locks_in(obj: Any) -> list[Any]:
+    """Those that only guard it. A queue or an event may be waited on by a thread that the import has started."""
+    parts = list(reachable(obj))
+    is_waited_on = any(type(each) is threading.Condition for each in parts) and not _is_a_decorator(obj)
+    return [] if is_waited_on else [each for each in parts if type(each) in _LOCKS]
 
 
 def _can_be_unset(holder: Any) -> bool:

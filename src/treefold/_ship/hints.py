@@ -45,7 +45,7 @@ def _reduce_alias(alias: Any) -> Any:
         value = alias.__value__
     except Exception:
         value = alias.__name__
-    return _alias, (alias.__name__, _without_aliases(value), alias.__type_params__)
+    return _alias, (alias.__name__, _without_aliases(value), alias.__type_params__, alias.__module__)
 
 
 def _without_aliases(hint: Any) -> Any:
@@ -56,14 +56,25 @@ def _without_aliases(hint: Any) -> Any:
     return str(hint) if holds_one(hint) else hint
 
 
-def _alias(name: str, value: Any, parameters: Any) -> Any:
-    return _ALIASES[0](name, value, type_params=parameters)
+def _alias(name: str, value: Any, parameters: Any, module: str) -> Any:
+    """An alias takes its module from the code that makes it."""
+    make = types.FunctionType((lambda kind, *parts, **options: kind(*parts, **options)).__code__, {"__name__": module})
+    return make(_ALIASES[0], name, value, type_params=parameters)
+
+
+def _reduce_type_variable(variable: Any) -> Any:
+    try:
+        _ = variable.__bound__, variable.__constraints__
+    except NameError:
+        return typing.TypeVar, (variable.__name__,)
+    return NotImplemented
 
 
 _ALIASES: list[Any] = [vars(typing)["TypeAliasType"]] if sys.version_info >= (3, 12) else []
 
 REDUCERS: dict[type, Callable[[Any], Any]] = {
     typing.ForwardRef: lambda hint: (typing.ForwardRef, (hint.__forward_arg__,)),
+    typing.TypeVar: _reduce_type_variable,
     typing.ParamSpec: lambda hint: (typing.ParamSpec, (hint.__name__,)),
     typing.TypeVarTuple: lambda hint: (typing.TypeVarTuple, (hint.__name__,)),
     **dict.fromkeys(_ALIASES, _reduce_alias),

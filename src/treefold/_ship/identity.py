@@ -7,7 +7,7 @@ import types
 from collections import ChainMap
 from typing import Any
 
-from treefold._fold.compare import differences, summarize
+from treefold._fold.compare import digest
 from treefold._fold.objects import compares_by_identity
 from treefold._fold.ownership import Ownership
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
@@ -76,11 +76,12 @@ class Originals:
         known = self.objects[token] if token in self.objects else self.local.setdefault(token, duplicate)
         if is_key:
             return known
-        if known is not duplicate and differences(summarize(known), summarize(duplicate)):
+        if known is not duplicate and digest(known) != digest(duplicate):
             return duplicate
         if self.ownership is None or self.ownership.lend(known):
             return known
-        self.ownership.note_origin(duplicate, id(known))
+        duplicate = self.ownership.copy(known) if known is duplicate else duplicate
+        self.ownership.note_origin(duplicate, known)
         return duplicate
 
     def namespace(self, space: Space) -> dict[str, Any]:
@@ -109,10 +110,10 @@ class ResultPickler(Pickler):
         if not compares_by_identity(obj) or type(obj) is Call or id(obj) in self._begun:
             return super().reducer_override(obj)
         ownership = self._originals.ownership
-        origin = ownership.origins.get(obj) if ownership and ownership.origins and obj in ownership.origins else None
-        if (token := self._tokens.get(origin or id(obj))) is None:
+        origin = ownership.origins[obj] if ownership and obj in ownership.origins else obj
+        if (token := self._tokens.get(id(origin))) is None:
             return super().reducer_override(obj)
-        is_key = not (origin or (ownership and id(obj) in ownership.loans))
+        is_key = origin is obj and not (ownership and id(obj) in ownership.loans)
         if is_key and token in self._originals.objects:
             return receive, ("original", token)
         self._begun.add(id(obj))  # if it holds itself, it travels as a plain copy

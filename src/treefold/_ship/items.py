@@ -13,7 +13,7 @@ import numpy as np
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import InputChanged, NotSerializable
 from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger
-from treefold._ship.arrays import LARGE_BYTES, Layout
+from treefold._ship.arrays import LARGE_BYTES, Layout, any_overlap
 from treefold._ship.code import ItemPickler, Part, Shipment
 from treefold._ship.left_behind import Culprit, culprits, refusal
 from treefold._ship.packet import Packet, copy_memory, join
@@ -80,6 +80,7 @@ class Pages:
     ) -> None:
         self._items, self._shipment, self._shared, self._snapshot = items, shipment, shared, snapshot
         self._regions = shipment.regions
+        self._inline = True
         self._kept: dict[int, Part | list[memoryview]] = {}
         self.parts: list[Part] = []
         """What the job's own pickle must be followed by, for the items' sake."""
@@ -116,9 +117,18 @@ class Pages:
     def _pickle(self, start: int, stop: int, scratch: Reach | None = None) -> Part:
         items = self._items[start:stop]
         try:
-            pickler = dump(lambda: ItemPickler(scratch or self._shipment.reach, self._shared), items)
+            pickler = dump(
+                lambda: ItemPickler(scratch or self._shipment.reach, self._shared, inline=self._inline), items
+            )
         except Exception as error:
             raise self._refusal(items, start, error) from error
+        if (
+            not scratch
+            and pickler.inlined
+            and any_overlap([*pickler.inlined, *(each for each, _ in pickler.arrays)], self._regions)
+        ):
+            self._inline = False
+            return self._pickle(start, stop)
         part, noted = Part(pickler.frames, Layout(pickler.arrays, self._regions)), pickler.noted
         del pickler
         if not scratch:  # what pickling made must not be kept, since it may be a copy of all that an item holds
@@ -148,8 +158,12 @@ class Pages:
         first_seen: dict[tuple[int, int], weakref.ref[Any]] = {}
         recurring: dict[tuple[int, int], Any] = {}
         sizes, kept_bytes = [], 0
+        inline = self._inline
         for number, start in enumerate(range(0, len(self._items), self.page_items)):
             page = self._pickle(start, start + self.page_items)
+            if inline != self._inline and number:  # the sizes so far no longer hold
+                return False
+            inline = self._inline
             sizes.append(size := _size(page))
             if size > 2 * PAGE_BYTES and self._halving_helps(start, self.page_items, size):
                 self.page_items //= 2

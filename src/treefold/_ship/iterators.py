@@ -11,6 +11,7 @@ import mmap
 import sys
 import tempfile
 import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -35,7 +36,7 @@ _SPOOLED_IN_MEMORY_BYTES = 32 << 20
 _EXACT_S = 0.5
 """Once so long has gone into reading one large object again and again, it is read in full only now and then."""
 _SHARE_OF_TIME = 0.1
-_FREE_CHECKS_S = 0.02
+_ALWAYS_CHECKED_ITEMS = 256
 _PROBES = 2048
 _ONE_HOLDER = 2
 
@@ -108,12 +109,19 @@ class _Spool:
         fetch = functools.partial(self._read, self._file.seek(0, 2), array.nbytes, array.dtype, array.shape, order)
         self._file.write((array.transpose(order) if order else array).ravel().view(np.uint8).data)
         if version:
-            version.fetch = functools.cache(lambda: array if self.digest(array) == version.digest else fetch())
+            version.fetch = functools.cache(
+                functools.partial(self._unless_unchanged, weakref.ref(array), version, fetch)
+            )
         return version.fetch if version and version.fetch else fetch
 
     def assumptions_hold(self) -> bool:
         assumed = [(each, each.assumed_of) for each in self.versions.values() if each.assumed_of is not None]
         return all(digest_of(array) == version.digest for version, array in assumed)
+
+    def _unless_unchanged(
+        self, live: Callable[[], Array | None], version: _Version, fetch: Callable[[], Array]
+    ) -> Array:
+        return array if (array := live()) is not None and self.digest(array) == version.digest else fetch()
 
     def _read(self, offset: int, nbytes: int, *layout: Any) -> Array:
         self._file.seek(offset)
@@ -128,6 +136,29 @@ def _key(array: Array) -> object:
 def _is_a_read_only_file(array: Array) -> bool:
     """It may be far larger than memory, and is taken not to change."""
     return not array.flags.writeable and isinstance(owner := owner_of(array), mmap.mmap) and memoryview(owner).readonly
+
+
+class _Arrays:
+    """A quicker `Snapshot`, for the usual item: an array, or a tuple of arrays and immutable values."""
+
+    frames = ()
+
+    def __init__(self, item: Any) -> None:
+        self._parts, self._is_tuple = (item, True) if type(item) is tuple else ((item,), False)
+
+    def digest(self, of_array: Callable[[Array], bytes]) -> bytes:
+        return b"".join([of_array(part) for part in self._parts if type(part) is np.ndarray])
+
+    def save(self, store: Callable[[Array], Callable[[], Array]]) -> Callable[[], Any]:
+        stored = [(store(part), True) if type(part) is np.ndarray else (part, False) for part in self._parts]
+        build: Any = tuple if self._is_tuple else next
+        return lambda: build(part() if is_array else part for part, is_array in stored)
+
+
+def _snapshot(item: Any, trusted: Sequence[Any]) -> Any:
+    parts = item if type(item) is tuple else (item,)
+    is_usual = all(part.dtype.kind in "biufc" if type(part) is np.ndarray else is_immutable(part) for part in parts)
+    return _Arrays(item) if is_usual else Snapshot(item, trusted)
 
 
 class _Drawing:
@@ -150,7 +181,7 @@ class _Drawing:
 
         def check() -> None:
             for name in changes(marks, take_marks([*code.items(), *shipment.reach.variables()])):
-                if "." not in name or name.rpartition(".")[2] in shipment.reach.mapped_names:
+                if name.rpartition(".")[2] not in shipment.reach.drawing_names - shipment.reach.mapping_names:
                     raise InputChanged(
                         f"the iterator changed `{name}`, which fn uses. Items are all drawn before fn runs, so put "
                         "the value in the item, as in `yield frequency, shot`."
@@ -169,15 +200,17 @@ class _Drawing:
             if (now := time.monotonic()) >= check_at:
                 check()
                 checking_s += (seconds := time.monotonic() - now)
-                check_at = now + seconds / _SHARE_OF_TIME * (checking_s > _FREE_CHECKS_S)
+                check_at = now + seconds / _SHARE_OF_TIME * (
+                    checking_s > _EXACT_S / 2 or len(items) > _ALWAYS_CHECKED_ITEMS
+                )
         check()
         for index, trusted, digest, rebuild in self._saved:
-            if Snapshot(items[index], trusted).digest(self._spool.digest) != digest:
+            if _snapshot(items[index], trusted).digest(self._spool.digest) != digest:
                 items[index] = rebuild()
         return items
 
     def _save(self, items: list[Any]) -> None:
-        began, snapshot = time.monotonic(), Snapshot(items[-1], self._trusted)
+        began, snapshot = time.monotonic(), _snapshot(items[-1], self._trusted)
         self._saved.append(
             (len(items) - 1, self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store))
         )

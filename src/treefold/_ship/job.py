@@ -112,7 +112,8 @@ class PackedJob:
         verify = min(options.verify, self.count)
         self._verified = sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)})
 
-        self.environment = f"{options.threads}:{catalogue.edits()}".encode()
+        setup = getattr(options.setup, "__qualname__", options.setup is not None)  # nothing undoes what it has set
+        self.environment = f"{options.threads}:{catalogue.edits()}:{setup}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
         beside: list[memoryview] = []
         files = catalogue.bundle(shipment.reach.modules)

@@ -1,6 +1,9 @@
 """Finds what cannot be pickled. In a user's module, a worker takes it from its own import."""
 
+import contextlib
+import io
 import os
+import secrets
 import sys
 import types
 from collections.abc import Callable, Iterator, Mapping
@@ -10,14 +13,18 @@ from treefold._errors import NotSerializable
 from treefold._fold.objects import ATOMS
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of, module_space
-from treefold._ship.packages import SCRIPT, is_library_module, is_user_module
+from treefold._ship.packages import SCRIPT, is_library_module, is_user_module, top_of
 from treefold._ship.variables import join_name, parts_of
 
 _REMEDY = (
     "Open files, locks and connections cannot travel to workers. Pass a path instead, and open it inside fn "
     "(once a worker, if the function that opens it has `@functools.cache`)."
 )
-_NAMING_ATTRIBUTES = ("name", "_name", "filename", "_filename", "path", "file")
+_NAMING_ATTRIBUTES = ("name", "_name", "filename", "_filename", "path", "file", "fid", "zip")
+_FILE_OF: dict[str, Callable[[Any], str]] = {
+    "sqlite3": lambda connection: connection.execute("PRAGMA database_list").fetchone()[2],
+    "netCDF4": lambda dataset: dataset.filepath(),
+}
 
 
 class Culprit(NamedTuple):
@@ -83,8 +90,12 @@ def _global_holding(value: Any, is_wanted: Callable[[str], bool]) -> tuple[str, 
 
 def resemblance(value: Any) -> object:
     """What must be the same in the caller's object and the import's: its type, its file and its plain settings."""
+    if isinstance(value, Iterator) and not isinstance(value, io.IOBase):
+        return secrets.token_hex(8)  # nothing shows how far it has got
     names = [getattr(value, name, None) for name in _NAMING_ATTRIBUTES]
     names = [getattr(name, "filename", name) for name in names]  # an HDF5 dataset's `file`
+    with contextlib.suppress(Exception):  # it may be closed
+        names.append(_FILE_OF[top_of(type(value).__module__)](value))
     public = {key: each for key, each in getattr(value, "__dict__", {}).items() if not key.startswith("_")}
     settings = {key: repr(each) for key, each in public.items() if type(each) in ATOMS}
     return type(value).__qualname__, [str(name) for name in names if isinstance(name, str | os.PathLike)], settings
@@ -93,21 +104,26 @@ def resemblance(value: Any) -> object:
 class Unavailable:
     """Takes the place of a global that a worker cannot have. Any use of it raises."""
 
-    def __init__(self, message: str, uses: list[str]) -> None:
+    def __init__(self, message: str, uses: list[str], kind: type[Exception] = NotSerializable) -> None:
         """Each use is also added to `uses`, since `fn` might catch the exception."""
-        self._message, self._uses = message, uses
+        self._message, self._uses, self._kind = message, uses, kind
 
     def __getattr__(self, name: str) -> Any:
-        if name in ("_message", "_uses", "__name__", "__qualname__", "__wrapped__"):
+        if name in ("_message", "__name__", "__qualname__", "__wrapped__"):
             raise AttributeError(name)
         return self._refuse()
 
     def _refuse(self, *_: Any, **__: Any) -> Any:
         self._uses.append(self._message)
-        raise NotSerializable(self._message)
-
-    __call__ = __getitem__ = __setitem__ = __iter__ = __next__ = __len__ = __bool__ = __contains__ = _refuse
-    __enter__ = __exit__ = __str__ = __fspath__ = _refuse
+        raise self._kind(self._message)
 
     def __reduce__(self) -> Any:
         raise NotSerializable(self._message)
+
+
+_OPERATORS = "add sub mul matmul truediv floordiv mod pow and or xor"
+_PROTOCOLS = (
+    "call getitem setitem iter next len bool contains enter exit str format fspath index float neg eq ne lt le gt ge"
+)
+for _name in (*_PROTOCOLS.split(), *(side + each for each in _OPERATORS.split() for side in ("", "r"))):
+    setattr(Unavailable, f"__{_name}__", Unavailable._refuse)

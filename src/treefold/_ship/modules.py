@@ -117,9 +117,10 @@ class _Catalogue:
 
 
 def _stamp(path: str | None) -> object:
+    """It changes when the file does, or when the module's name may have come to mean another."""
     with contextlib.suppress(OSError):
         status = os.stat(path or "")
-        return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+        return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns, [*map(os.path.abspath, sys.path)]
     return None
 
 

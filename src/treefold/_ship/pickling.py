@@ -1,11 +1,13 @@
 """The one way that values are pickled. Inputs, items, results and fingerprints each add their own needs to it."""
 
+import ast
 import contextvars
 import copyreg
 import ctypes
 import functools
 import importlib
 import io
+import itertools
 import marshal
 import math
 import pickle
@@ -21,7 +23,7 @@ from typing import Any, TypeVar
 
 import cloudpickle
 import numpy as np
-from cloudpickle.cloudpickle import _dynamic_class_reduce
+from cloudpickle.cloudpickle import _dynamic_class_reduce, _make_skeleton_class
 
 from treefold._fold.objects import compares_by_identity, is_tensor
 from treefold._ship import hints
@@ -110,7 +112,14 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         namespace, needs = self.globals_of(function)
         state = {name: getattr(function, name) for name in _FUNCTION_FIELDS}
         state |= hints.of_function(function) if with_hints else {}
-        return _function, (function.__code__, namespace, function.__closure__), (state, needs), None, None, _set_fields
+        return (
+            new_function,
+            (function.__code__, namespace, function.__closure__),
+            (state, needs),
+            None,
+            None,
+            _set_fields,
+        )
 
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
         """What loads as a function's globals, and anything else to load with the function."""
@@ -124,6 +133,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reduce_class_by_value(self, kind: type) -> Any:
         complete_classes.add(kind)
         make, arguments, (members, _), *_ = _dynamic_class_reduce(kind)
+        if "__slots__" in members and make is _make_skeleton_class:  # set later, they would have no effect
+            arguments[3]["__slots__"] = members["__slots__"]
         return make, arguments, hints.with_evaluated_hints(kind, members), None, None, _set_members
 
     def reduce_object(self, obj: Any) -> Any:
@@ -230,8 +241,9 @@ def copy_of_globals(function: types.FunctionType, copy: dict[str, Any]) -> tuple
     return copy, Call(dict.update, copy, named)
 
 
-def _function(code: types.CodeType, namespace: dict[str, Any], closure: Any) -> types.FunctionType:
-    return types.FunctionType(code, namespace, closure=closure)
+def new_function(code: types.CodeType, namespace: dict[str, Any], closure: Any) -> types.FunctionType:
+    make = getattr(_receiver.get(), "function", types.FunctionType)
+    return make(code, namespace, closure=closure)
 
 
 def _set_fields(function: Any, state: tuple[dict[str, Any], Any]) -> None:
@@ -359,6 +371,7 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = {
     memoryview: lambda view: (memoryview, (np.asarray(view),)),
     functools.cached_property: lambda each: (type(each), (each.func,), {"attrname": each.attrname}),
     contextvars.ContextVar: _reduce_context_variable,
+    itertools.count: lambda count: (itertools.count, ast.literal_eval(f"{repr(count)[6:-1]},")),  # 3.14 cannot
     threading.local: lambda local: (threading.local, (), vars(local), None, None, _set_attributes),
     weakref.WeakKeyDictionary: _reduce_weak_mapping,
     weakref.WeakValueDictionary: _reduce_weak_mapping,

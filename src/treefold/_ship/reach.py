@@ -1,5 +1,6 @@
 """What a job's code mentions in the user's modules. That travels with the job, and the rest only if a worker asks."""
 
+import builtins
 import copy
 import enum
 import inspect
@@ -8,10 +9,13 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from treefold._fold.objects import ATOMS
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import Space, globals_of, module_space
+from treefold._ship.left_behind import Unavailable
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
+from treefold._ship.pickling import Call, receive
 from treefold._ship.variables import Variables
 
 MADE_BY_IMPORT = frozenset(
@@ -24,6 +28,7 @@ Setting = tuple[Owner | None, str, Any]
 
 _LAZY_IMPORT = getattr(types, "LazyImportType", None)
 _MOST_DECORATORS = 20
+_SET_BY_PYTHON = ("__module__", "__doc__", "__firstlineno__", "__hash__", "__slots__")
 _WRAPPED = ("fget", "func", "__func__", "__wrapped__")
 _DRAWING_METHODS = ("__init__", "__iter__", "__next__")
 
@@ -35,8 +40,9 @@ class Reach:
         """Any of these may be read from a module that is used as an object."""
         self.strings: set[str] = set()
         self.filled: set[str] = set()
-        self.mapped_names: set[str] = set()
-        """The names outside code that only builds objects or draws items."""
+        self.drawing_names: set[str] = set()
+        self.mapping_names: set[str] = set()
+        """These two are the names in code that builds objects or draws items, and those in all other code."""
         self.spaces: dict[Space, dict[str, Any]] = {}
         self.classes: dict[type, None] = {}
         self.sent: dict[tuple[Owner, str], None] = {}
@@ -44,7 +50,7 @@ class Reach:
         self.pending: list[Setting] = []
         self.read: Callable[[Owner, Any], Any] = lambda owner, live: live
         """Gives a namespace's or a class's values as they were at submit."""
-        self._as_objects: dict[Space, None] = {}
+        self.as_objects: dict[Space, None] = {}
         self._visited: set[tuple[Space, types.CodeType]] = set()
 
     def copy(self) -> "Reach":
@@ -55,6 +61,10 @@ class Reach:
     def add_module(self, name: str) -> None:
         while name and name not in self.modules:
             self.modules.add(name)
+            if is_user_module(name) and not can_be_emptied(sys.modules[name]):  # so a worker cannot tell what it uses
+                held = globals_of(sys.modules[name])
+                data = [key for key, value in held.items() if not (key.startswith("__") or callable(value))]
+                self.pending += self.unsent(self.add_space(held), data)
             name = name.rpartition(".")[0]
 
     def add_space(self, namespace: dict[str, Any], *, as_object: bool = False) -> Space:
@@ -66,7 +76,7 @@ class Reach:
             else:  # no import gives these
                 self.pending += self.unsent(space, ("__name__", "__package__"))
         if as_object:
-            self._as_objects[space] = None
+            self.as_objects[space] = None
         return space
 
     def add_code(self, function: types.FunctionType) -> tuple[Space, list[Setting]]:
@@ -79,17 +89,21 @@ class Reach:
         self.names |= facts.names | facts.strings
         self.strings |= facts.strings
         self.filled |= facts.filled
-        if not (code.co_flags & inspect.CO_GENERATOR or code.co_name in _DRAWING_METHODS):
-            self.mapped_names |= facts.names | facts.strings
+        is_drawing = code.co_flags & inspect.CO_GENERATOR or code.co_name in _DRAWING_METHODS
+        (self.drawing_names if is_drawing else self.mapping_names).update(facts.names, facts.strings, code.co_freevars)
         for name in facts.absolute_imports(function.__globals__.get("__package__")):
             self.add_module(name)
             while name:
                 if name in sys.modules and (name == SCRIPT or is_user_module(name)):
-                    self.add_space(globals_of(sys.modules[name]), as_object=True)
+                    self.pending.append((None, "", sys.modules[name]))  # so that it is imported before `fn` runs
                 name = name.rpartition(".")[0]
         if facts.imports_by_name and is_user_module(space):
             catalogue.read_neighbours(sys.modules[str(space)])
-        by_name = sorted(facts.strings) if facts.reads_globals_by_name else ()
+        by_name = (
+            sorted(facts.strings | (function.__globals__.keys() & vars(builtins)))
+            if facts.reads_globals_by_name
+            else ()
+        )
         return space, self.unsent(space, (*facts.globals, *by_name))
 
     def add_class(self, kind: type) -> None:
@@ -102,16 +116,21 @@ class Reach:
             self.pending += [(None, "", other) for other in (*kind.__bases__, type(kind))]
             members = self.read(kind, vars(kind))
             self.pending += self.unsent(kind, [name for name in members if is_users_member(kind, name, members[name])])
+            self.pending.append((None, "", Call(receive, "keep_only", kind, list(members))))
+            for member in kind if issubclass(kind, enum.Enum) else ():
+                own = {name: value for name, value in vars(member).items() if not name.startswith("_")}
+                self.pending.append((None, "", Call(dict.update, Call(vars, member), own)))
 
     def unsent(self, owner: Owner, names: Any) -> list[Setting]:
         """Those of the names that exist, and have not been asked for before."""
         held = self.read(owner, vars(owner) if isinstance(owner, type) else self.spaces[owner])
-        skipped = MADE_BY_IMPORT if is_user_module(owner) else ("__builtins__", "__spec__", "__loader__")
+        skipped = MADE_BY_IMPORT if is_user_module(owner) else ("__builtins__", "__loader__")
         names = [name for name in names if name in held and name not in skipped and (owner, name) not in self.sent]
         self.sent |= {(owner, name): None for name in names}
-        return [
-            (owner, name, held[name].resolve() if type(held[name]) is _LAZY_IMPORT else held[name]) for name in names
-        ]
+        return [(owner, name, _resolved(held[name])) for name in names]
+
+    def value_of(self, space: Space, name: str) -> Any:
+        return _resolved(self.read(space, self.spaces[space])[name])
 
     def take_pending(self) -> list[Setting]:
         """What is known to be needed. Pickling it can bring more into reach."""
@@ -121,15 +140,14 @@ class Reach:
         return pending
 
     def _mentioned(self) -> Iterator[Setting]:
-        for space in list(self._as_objects):
+        for space in list(self.as_objects):
             held = self.spaces[space]
             names = sorted(self.names.intersection(held))
             if is_library_module(space):  # `import scipy.linalg` in the script makes `scipy.linalg` work in fn
                 submodules = [name for name in names if sys.modules.get(f"{space}.{name}", self) is held[name]]
                 yield from ((None, name, value) for _, name, value in self.unsent(space, submodules))
-            else:
-                is_compiled = not str(held.get("__file__") or ".py").endswith((".py", ".pyc")) and is_user_module(space)
-                yield from self.unsent(space, [name for name in names if not (is_compiled and callable(held[name]))])
+            elif not is_user_module(space) or can_be_emptied(sys.modules[str(space)]):
+                yield from self.unsent(space, names)
         for kind in list(self.classes) if "__subclasses__" in self.names else ():
             subclasses: list[type] = type.__subclasses__(kind)
             yield from ((None, "", each) for each in subclasses if self._is_new_class(each))
@@ -143,6 +161,19 @@ class Reach:
             if not isinstance(owner, type) and not is_library_module(owner):
                 yield label(owner, name), self.spaces[owner].get(name)
         yield from class_variables(self.classes)
+
+
+def _resolved(value: Any) -> Any:
+    """A lazy import that fails may be on a branch that `fn` never takes."""
+    try:
+        return value.resolve() if type(value) is _LAZY_IMPORT else value
+    except ImportError as error:
+        return Call(Unavailable, str(error), [], type(error))
+
+
+def can_be_emptied(module: types.ModuleType) -> bool:
+    """Whether a worker notices when it lacks a global."""
+    return type(module) is types.ModuleType and not str(globals_of(module).get("__file__")).endswith(".so")
 
 
 def label(owner: Owner | None, name: str) -> str:
@@ -164,9 +195,10 @@ def is_users_member(kind: type, name: str, value: Any) -> bool:
         if (found := next(filter(callable, wrapped), None)) is None:
             break
         inner = found
-    is_special = name.startswith("_") and name.endswith("_")
+    is_special = name.startswith("_") and name.endswith("_") and (type(value) not in ATOMS or name in _SET_BY_PYTHON)
     if type(inner) is types.FunctionType:
         is_generated = is_library_module(inner.__globals__.get("__name__")) or inner.__code__.co_filename[:1] == "<"
-        return not (name.startswith("__annotate") or (is_generated and name.startswith("_")))
+        has_defaults = name in ("__init__", "__new__") and inner.__defaults__  # a record's are those of its fields
+        return not (name.startswith("__annotate") or (is_generated and name.startswith("_") and not has_defaults))
     is_descriptor = hasattr(type(value), "__get__") and is_library_module(type(value).__module__)
     return not (is_special or is_descriptor or name == "_abc_impl" or issubclass(kind, enum.Enum))

@@ -12,7 +12,7 @@ from treefold._ship.arrays import LARGE_BYTES
 from treefold._ship.code import Shipment
 from treefold._ship.identity import Space, globals_of
 from treefold._ship.modules import catalogue
-from treefold._ship.packages import SCRIPT, is_user_module
+from treefold._ship.packages import SCRIPT, is_library_module, is_user_module
 from treefold._ship.packet import Packet, join
 from treefold._ship.pickling import Call, receive
 from treefold._ship.reach import Owner, label
@@ -21,7 +21,6 @@ from treefold._ship.snapshot import freeze
 
 _LARGEST_UNNAMED_BYTES = 4 * LARGE_BYTES
 """A larger global is not copied for `submit`, nor sent for a look at all of a module."""
-_LOOKS_UP_NAMES = frozenset({"getattr", "hasattr", "vars", "globals", "eval", "attrgetter", "import_module", "modules"})
 
 
 class LaterPart(NamedTuple):
@@ -42,32 +41,36 @@ class Answers:
         self.warnings: dict[str, None] = {}
 
     def freeze_namespaces(self) -> None:
-        """Keep the user's globals as they are now, for a job whose caller goes on."""
-        spaces: dict[Space, dict[str, Any]] = {SCRIPT: globals_of(sys.modules[SCRIPT])} | self._shipment.reach.spaces
-        spaces |= {
-            name: globals_of(sys.modules[name]) for name in _user_modules(len(sys.modules)) if name in sys.modules
+        """Keep the user's globals as they are now, for a job whose caller goes on.
+
+        What they hold is copied too, in the namespaces where the job's code could look a name up.
+        """
+        reach = self._shipment.reach
+        spaces: dict[Space, Any] = {
+            name: globals_of(sys.modules[name]) for name in _own_modules(tuple(sys.modules)) if name in sys.modules
         }
-        is_deep = not _LOOKS_UP_NAMES.isdisjoint(self._shipment.reach.names)
-        owners: dict[Owner, Any] = {
-            space: held
-            for space, held in spaces.items()
-            if isinstance(space, int) or space == SCRIPT or is_user_module(space)
-        }
-        for space, held in list(owners.items()):
-            owners |= {
-                each: vars(each) for each in list(held.values()) if isinstance(each, type) and each.__module__ == space
-            }
-        for owner, held in owners.items():
-            self._frozen[owner] = frozen = dict(held)
-            for name, value in frozen.items() if is_deep and owner != SCRIPT else ():
-                if not (
-                    is_immutable(value)
-                    or name.startswith("__")
-                    or (owner, name) in self._shipment.reach.sent
-                    or hasattr(type(value), "__get__")
-                ):
-                    frozen[name] = _Frozen(_too_large(owner, name, value) or freeze(value))
-        self._shipment.reach.read = self._as_at_submit
+        spaces |= {space: held for space, held in reach.spaces.items() if not is_library_module(space)}
+        deep = set(reach.as_objects)
+        if not reach.names.isdisjoint(("globals", "eval", "exec")):
+            deep.update(reach.spaces)
+        if not reach.names.isdisjoint(("import_module", "__import__", "modules")):
+            deep.update(spaces.keys() - {SCRIPT})
+        for space, held in spaces.items():
+            self._frozen[space] = dict(held)
+            if space in deep:
+                classes = [each for each in held.values() if issubclass(type(each), type) and each.__module__ == space]
+                for owner in (space, *classes):
+                    self._freeze(owner, dict(vars(owner) if isinstance(owner, type) else held))
+        reach.read = self._as_at_submit
+
+    def _freeze(self, owner: Owner, held: dict[str, Any]) -> None:
+        self._frozen[owner] = held
+        for name, value in held.items():
+            is_code = callable(value) or hasattr(type(value), "__get__")
+            if not (
+                is_code or is_immutable(value) or name.startswith("__") or (owner, name) in self._shipment.reach.sent
+            ):
+                held[name] = _Frozen(_too_large(owner, name, value) or freeze(value))
 
     def answer(self, question: bytes, note: bytes) -> list[memoryview]:
         method, *arguments = pickle.loads(question)
@@ -80,9 +83,9 @@ class Answers:
     def file(self, module: str) -> bytes:
         return catalogue.look_again(module)
 
-    def globals(self, space: Space, name: str | None) -> int:
-        """How many parts a worker must have loaded to have that global, if the caller has it. None is for all."""
-        reach = self._shipment.reach
+    def globals(self, space: Space, name: str | None) -> tuple[int, list[str]]:
+        """How many parts a worker must load to have that global, or all for None, and the names."""
+        reach, names = self._shipment.reach, []
         if space in reach.spaces or space in sys.modules:
             reach.add_space(held := reach.spaces.get(space) or globals_of(sys.modules[str(space)]))
             names = [name] if name else list(reach.read(space, held))
@@ -96,7 +99,7 @@ class Answers:
             self._later_parts.append(
                 [memoryview(b"".join(join(lambda beside: LaterPart(Packet.of(*part, beside), *extras))))]
             )
-        return self._first_later_part + len(self._later_parts)
+        return self.parts(0), names
 
     def parts(self, token: int) -> int:
         return self._first_later_part + len(self._later_parts)
@@ -117,7 +120,7 @@ class _Frozen(NamedTuple):
 
 
 def _too_large(owner: Owner, name: str, value: Any) -> Callable[[], Any] | None:
-    if not is_larger(value, _LARGEST_UNNAMED_BYTES):
+    if callable(value) or not is_larger(value, _LARGEST_UNNAMED_BYTES):
         return None
     message = (
         f"`{label(owner, name)}` is large and no code that fn reaches names it, so it did not travel. Name it in fn."
@@ -126,5 +129,5 @@ def _too_large(owner: Owner, name: str, value: Any) -> Callable[[], Any] | None:
 
 
 @functools.lru_cache(maxsize=1)
-def _user_modules(modules_loaded: int) -> list[str]:
-    return list(filter(is_user_module, list(sys.modules)))
+def _own_modules(loaded: tuple[str, ...]) -> list[str]:
+    return [SCRIPT, *filter(is_user_module, loaded)]

@@ -3,7 +3,9 @@
 import collections
 import contextlib
 import functools
+import itertools
 import random
+import sys
 import threading
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
@@ -21,6 +23,7 @@ Variables = Iterable[tuple[str, Any]]
 
 _DEEPEST = 4
 _MOST_PARTS = 64
+_PLAIN, _LONG, _MOST_PLAIN_PARTS = {list, tuple, dict, set, frozenset}, 4096, 20_000_000
 _CONTAINERS = (np.ndarray, list, dict, set, bytearray, collections.deque)
 _GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
 _PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
@@ -138,16 +141,40 @@ def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes])
         return Mark((kind, value if kind in (str, bytes, int) else str(value)), value is not None)
     if kind is np.ndarray and not value.dtype.hasobject:
         return Mark((value.shape, value.dtype, of_array(value)), value.nbytes, True)
+    if kind in _PLAIN and len(value) > _LONG and not exempt and (parts := _plain_parts(value)):
+        return Mark(parts, len(value), True)
     snapshot = _Watched(value, exempt)
     size = sum(map(len, snapshot.frames))
-    return Mark(snapshot.digest(of_array), size, issubclass(kind, _CONTAINERS), snapshot.met_a_generator)
+    return Mark(snapshot.digest(of_array), size, issubclass(kind, (*_CONTAINERS, Iterator)), snapshot.met_a_generator)
+
+
+def _plain_parts(value: Any) -> list[Any] | None:
+    """All that nested containers of atoms hold. Comparing these lists is several times quicker than pickling."""
+    parts, level = [], [value]
+    for _ in range(_DEEPEST):
+        if not _PLAIN.issuperset(map(type, level)) or sum(sizes := [*map(len, level)]) > _MOST_PLAIN_PARTS:
+            break
+        held = [*itertools.chain(*level), *itertools.chain(*(each.values() for each in level if type(each) is dict))]
+        parts += [sizes, held, kinds := [*map(type, held)]]
+        if ATOMS.issuperset(kinds):
+            return parts
+        level = [each for each in held if type(each) not in ATOMS]
+    return None
 
 
 class _Watched(Snapshot):
     met_a_generator = False
 
+    def reducer_override(self, obj: Any) -> Any:
+        if issubclass(type(obj), np.ma.MaskedArray):
+            _ = obj.fill_value  # it is set when it is first read
+        return super().reducer_override(obj)
+
     def reduce_object(self, obj: Any) -> Any:
         reduction = super().reduce_object(obj)
-        is_generator = issubclass(type(obj), _GENERATORS) or type(obj).__name__ == "Generator"  # the latter is torch's
-        self.met_a_generator |= is_generator and reduction is NotImplemented
+        self.met_a_generator |= is_a_generator(obj) and reduction is NotImplemented
         return reduction
+
+
+def is_a_generator(value: Any) -> bool:
+    return issubclass(type(value), _GENERATORS) or type(value) is getattr(sys.modules.get("torch"), "Generator", None)

@@ -1,15 +1,18 @@
-"""The files that user code opens in a worker: an import may not empty them, and they are flushed after each task."""
+"""The files that user code opens in a worker. An import may not spoil them, and they are flushed after each task."""
 
 import builtins
 import contextlib
+import functools
 import io
 import os
 import sys
+import traceback
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._libc import flush_c_streams, memfd_create
+from treefold._ship.packages import is_library_module, top_of
 
 _open, _os_open = open, os.open
 _written: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -28,7 +31,7 @@ class _Open:
 
 
 def install() -> None:
-    builtins.open = io.open = _Open()
+    builtins.open = io.open = functools.update_wrapper(_Open(), _open)
 
 
 def flush_all() -> None:
@@ -39,11 +42,29 @@ def flush_all() -> None:
     flush_c_streams()
 
 
-@contextlib.contextmanager
-def no_truncation() -> Iterator[None]:
-    """The caller's import has written a module's files already. So what a worker's import writes to them is dropped.
+def _is_called_by_the_user() -> bool:
+    """Libraries that the import loads manage their own files."""
+    modules = (str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(sys._getframe()))
+    outside = (name for name in modules if name != __name__ and top_of(name) not in sys.stdlib_module_names)
+    return not is_library_module(next(outside, ""))
 
-    One that stays open is appended to from then on.
+
+def _unless_it_exists(function: Callable[..., None]) -> Callable[..., None]:
+    def guarded(path: Any, *arguments: Any, dir_fd: int | None = None, **options: Any) -> None:
+        if not (os.access(path, os.F_OK, dir_fd=dir_fd) and _is_called_by_the_user()):
+            function(path, *arguments, dir_fd=dir_fd, **options)
+
+    return guarded
+
+
+_GUARDED = {name: _unless_it_exists(getattr(os, name)) for name in ("mkdir", "rmdir", "remove", "unlink")}
+
+
+@contextlib.contextmanager
+def protected() -> Iterator[None]:
+    """The caller's import has made, removed and written a module's files, so a worker's leaves them as they are.
+
+    A file that stays open is appended to from then on.
     """
     diverted: list[tuple[int, os.stat_result, str, int]] = []
 
@@ -56,11 +77,12 @@ def no_truncation() -> Iterator[None]:
         diverted.append((fd := memfd_create("diverted"), os.fstat(fd), os.path.abspath(path), flags))
         return fd
 
-    outer, os.open = os.open, os_open
+    outer = {name: getattr(os, name) for name in ("open", *_GUARDED)}
+    vars(os).update(_GUARDED, open=os_open)
     try:
         yield
     finally:
-        os.open = outer
+        vars(os).update(outer)
         for fd, status, path, flags in diverted:
             with contextlib.suppress(OSError):  # it has been closed
                 if os.path.samestat(os.fstat(fd), status):

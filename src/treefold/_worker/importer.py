@@ -14,9 +14,10 @@ from pathlib import Path
 from typing import Any
 
 from treefold._fold.imports import call_after_import, find_elsewhere
+from treefold._ship.bytecode import mentions
 from treefold._ship.modules import ModuleFile
 from treefold._ship.packages import is_user_spec
-from treefold._ship.settings import LIBRARIES, Settings, apply_settings
+from treefold._ship.settings import LIBRARIES, Settings, apply_settings, swap_variables
 from treefold._worker import files, generators, namespaces
 
 
@@ -39,20 +40,25 @@ class _Loader(importlib.abc.SourceLoader):
     def exec_module(self, module: types.ModuleType) -> None:
         emptying = namespaces.importing(module) if self._file.is_loaded else contextlib.nullcontext()
         # The caller runs what it read before an edit, and that is what the job brings.
-        with emptying, files.no_truncation(), contextlib.suppress(*[Exception] * self._file.is_edited):
+        with emptying, files.protected(), contextlib.suppress(*[Exception] * self._file.is_edited):
             if self._file.is_compiled:
                 ExtensionFileLoader(module.__name__, self._path).exec_module(module)
             else:
                 super().exec_module(module)
-        if not (self._file.is_loaded or self._file.is_compiled):
-            namespaces.note_workers_own(module)
+        if self._file.is_loaded:  # the caller may have changed these again since its own import
+            swap_variables(finder.variables)
+            apply_settings(finder.settings, ["os"])
+        elif not self._file.is_compiled:
+            code = self.source_to_code(self._file.content, self._path)
+            namespaces.note_workers_own(module, mentions(code, False).absolute_imports(module.__package__))
 
 
 class _Finder(importlib.abc.MetaPathFinder):
     def __init__(self) -> None:
         self.settings: Settings = {}
+        self.variables: dict[str, str | None] = {}
         self.fetch: Callable[[str], None] = lambda name: None
-        """These two are the current job's."""
+        """These three are the current job's."""
         self._files: dict[str, ModuleFile] = {}
         self._last_bundle = b""
 

@@ -62,6 +62,11 @@ class LoadedJob(Originals):
         self.manifest, self.inputs, self._ask = manifest, Inputs(buffers), ask
         self.on_new_variables: Callable[[Variables], None] = lambda variables: None
         self.namespaces = Namespaces(self._fetch_global, lambda variables: self.on_new_variables(variables))
+        self.assign, self.function, self.keep_only = (
+            self.namespaces.assign,
+            self.namespaces.function,
+            self.namespaces.keep_only,
+        )
         self.cells: list[types.CellType] = []
         self.files: list[Array] = []
         """The memory that is a file's in the caller."""
@@ -84,9 +89,10 @@ class LoadedJob(Originals):
             _size_thread_pools(manifest.threads)
             sys.path += [entry for entry in manifest.search_path if entry not in sys.path]
             finder.add(bytes(self._piece(manifest.files, self.inputs.read)))
-            self.enter(with_warnings=False)
-            modules = len(sys.modules)
-            self.roots, *_ = (self._load_part(each, self.inputs.read, self.inputs.view) for each in manifest.parts)
+            with self.namespaces.loading():
+                self.enter(with_warnings=False)
+                modules = len(sys.modules)
+                self.roots, *_ = (self._load_part(each, self.inputs.read, self.inputs.view) for each in manifest.parts)
             # An import of the user's may have changed a setting that the caller changed again afterwards.
             apply_settings(manifest.settings, LIBRARIES if len(sys.modules) != modules else ["warnings"])
             np.seterrcall(self.roots["error_callback"])
@@ -108,7 +114,7 @@ class LoadedJob(Originals):
 
     def enter(self, *, with_warnings: bool = True) -> None:
         self.namespaces.enter()
-        finder.settings, finder.fetch = self.manifest.settings, self._fetch_file
+        finder.settings, finder.variables, finder.fetch = self.manifest.settings, self._variables, self._fetch_file
         if LoadedJob._in_force is not self.manifest:
             swap_variables(LoadedJob._undo_variables)
             LoadedJob._in_force, LoadedJob._undo_variables = self.manifest, swap_variables(self._variables)
@@ -223,7 +229,11 @@ class LoadedJob(Originals):
             finder.add(bundle)
 
     def _fetch_global(self, space: Space, name: str | None) -> None:
-        self._load_later_parts(self._ask_once("globals", space, name) or 0)
+        parts, names = self._ask_once("globals", space, name) or (0, [])
+        self._load_later_parts(parts)
+        held = self.namespace(space) if len(names) > 1 else {}
+        for each in filter(held.__contains__, names):  # into the caller's order
+            held[each] = held.pop(each)
 
     def _ask_once(self, *question: Any) -> Any:
         if question not in self._asked:
@@ -256,13 +266,8 @@ class LoadedJob(Originals):
             self.spaces[space] = globals_of(self.namespaces.module(space))
         return self.namespaces.module(space)
 
-    def namespace(self, space: Space, any_name: bool = False) -> dict[str, Any]:
-        if any_name:
-            self.namespaces.allow_any_name(space)
+    def namespace(self, space: Space) -> dict[str, Any]:
         return globals_of(self.module(space))
-
-    def assign(self, settings: list[Setting]) -> None:
-        self.namespaces.assign(settings)
 
     def set_members(self, kind: type, members: dict[str, Any]) -> None:
         if not self.namespaces.is_loading:

@@ -6,18 +6,22 @@ that its code mentions, and fetches any other from its driver when it is first u
 
 import builtins
 import contextlib
+import itertools
 import sys
 import threading
 import types
 from collections.abc import Callable, Iterator
 from typing import Any, ClassVar
 
+from treefold._ship.bytecode import mentions, nested_code
 from treefold._ship.identity import Space, globals_of
-from treefold._ship.packages import SCRIPT, SCRIPT_NAMES
-from treefold._ship.reach import MADE_BY_IMPORT, Setting, class_variables, label
+from treefold._ship.packages import SCRIPT, SCRIPT_NAMES, top_of
+from treefold._ship.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, is_users_member, label
 from treefold._ship.variables import Variables
 
 ABSENT: Any = object()
+_WANT_NO_VALUES = ("dataclasses", "numba")
+"""They ask for a module's `__dict__` only as a home for the functions that they make."""
 
 imported: dict[Space, dict[str, Any]] = {}
 """What the import of each module gave."""
@@ -40,7 +44,7 @@ class _Module(types.ModuleType):
 
     @property
     def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
-        if sys._getframe(1).f_globals.get("__name__") != "dataclasses":  # which only wants a home for its functions
+        if top_of(sys._getframe(1).f_globals.get("__name__") or "") not in _WANT_NO_VALUES:
             _missing(self, None)
         return globals_of(self)
 
@@ -54,6 +58,7 @@ class _Builtins(dict[str, Any]):
 
     def __missing__(self, name: str) -> Any:
         value = _missing(self._module, name)
+        globals_of(self._module)["__builtins__"] = self  # for any function that this code goes on to define
         return vars(builtins)[name] if value is ABSENT else value
 
     def _globals(self) -> dict[str, Any]:
@@ -84,49 +89,53 @@ class _Importing:
     """While one of the caller's modules is imported, all of them are as their imports left them."""
 
     depth = 0
-    new: ClassVar[list[types.ModuleType]] = []
+    job: "Namespaces | None" = None
 
 
 @contextlib.contextmanager
 def importing(module: types.ModuleType) -> Iterator[None]:
-    with _lock:
-        job, is_outermost = Namespaces.current, not _Importing.depth
-        if job:
-            job.leave()
-        for name, (other, _) in _emptied.items() if is_outermost else ():
-            globals_of(other).update(imported.get(name, {}))
+    with _lock:  # which is not held meanwhile, since the module may wait for a thread of its own
+        if not _Importing.depth:
+            _Importing.job = Namespaces.current
+            if _Importing.job:
+                _Importing.job.leave()
+            for name, (other, _) in _emptied.items():
+                globals_of(other).update(imported.get(name, {}))
         _Importing.depth += 1
-        vars(module)["__builtins__"] = fallback = _Builtins(module)
-        try:
-            yield
-            for name in vars(module).keys() & fallback.keys() - MADE_BY_IMPORT:  # a global hides the builtin
-                del fallback[name]
-            _emptied[module.__name__] = module, {}
-        finally:
+    vars(module)["__builtins__"] = fallback = _Builtins(module)
+    try:
+        yield
+        for name in vars(module).keys() & fallback.keys() - MADE_BY_IMPORT:  # a global hides the builtin
+            del fallback[name]
+        _emptied[module.__name__] = module, {}
+    finally:
+        with _lock:
             _Importing.depth -= 1
-            if is_outermost:
+            if not _Importing.depth:
                 _empty_all()
-            if job:
-                job.enter()
+                if job := _Importing.job:
+                    _Importing.job = None
+                    job.enter()
 
 
 def _empty_all() -> None:
     for name, (module, rest) in _emptied.items():
         held = globals_of(module)
         if name != SCRIPT:
-            held["__builtins__"] = vars(builtins)
             imported[name] = dict(held)
-            if type(module) is types.ModuleType and not str(held.get("__file__")).endswith(".so"):
+            if can_be_emptied(module):
                 module.__class__ = _Module
             rest |= {key: held[key] for key in held if key in MADE_BY_IMPORT or type(module) is not _Module}
         held.clear()
         held.update(rest)
 
 
-def note_workers_own(module: types.ModuleType) -> None:
+def note_workers_own(module: types.ModuleType, imports: set[str]) -> None:
     _workers_own[module.__name__] = module
     if Namespaces.current:
         Namespaces.current.on_new_variables(list(_variables_of(module.__name__, module)))
+        if not imports.isdisjoint(_emptied):  # it may have read or changed this job's values
+            Namespaces.current.keep_workers_own_modules()
 
 
 class Namespaces:
@@ -144,6 +153,8 @@ class Namespaces:
         self._members: dict[type, dict[str, Any]] = {}
         """The job's while it is out, and those that they replaced while it is in."""
         self._own_modules: dict[str, types.ModuleType] = {}
+        self._quick: list[dict[str, Any]] = []
+        self._any_name: set[int] = set()
 
     def enter(self) -> None:
         if Namespaces.current is not self:
@@ -169,12 +180,14 @@ class Namespaces:
     @contextlib.contextmanager
     def loading(self) -> Iterator[None]:
         """Meanwhile, a global that has yet to be set has the import's value."""
-        with _lock:
-            was_loading, self.is_loading = self.is_loading, True
-            try:
-                yield
-            finally:
-                self.is_loading = was_loading
+        was_loading, self.is_loading = self.is_loading, True
+        try:
+            yield
+        finally:
+            self.is_loading = was_loading
+            while self._quick and not was_loading:
+                if id(held := self._quick.pop()) not in self._any_name:
+                    held["__builtins__"] = vars(builtins)
 
     def module(self, space: Space) -> types.ModuleType:
         if isinstance(space, str):
@@ -188,9 +201,23 @@ class Namespaces:
         named = (name for name, (each, _) in _emptied.items() if each is module)
         return next(named, None) or next((token for token, each in self._unnamed.items() if each is module), 0)
 
-    def allow_any_name(self, space: Space) -> None:
-        """For code that calls `globals` or `eval`."""
-        globals_of(self.module(space))["__builtins__"] = _Builtins(self.module(space))
+    def function(self, code: types.CodeType, held: dict[str, Any], closure: Any) -> types.FunctionType:
+        """One of the job's. It and those that it defines get Python's own builtins, unless it calls `eval` or such."""
+        modules = itertools.chain((each for each, _ in _emptied.values()), self._unnamed.values())
+        if mentions(code).reads_globals_by_name and (home := next((m for m in modules if globals_of(m) is held), None)):
+            held["__builtins__"] = _Builtins(home)
+            self._any_name.add(id(held))
+        elif type(slow := held.get("__builtins__")) is _Builtins:
+            held["__builtins__"] = vars(builtins)
+            function, held["__builtins__"] = types.FunctionType(code, held, closure=closure), slow
+            self._quick += [held] if nested_code(code) else []
+            return function
+        return types.FunctionType(code, held, closure=closure)
+
+    def keep_only(self, kind: type, names: list[str]) -> None:
+        """Remove what the caller has deleted from a class."""
+        extra = [name for name, value in vars(kind).items() if name not in names and is_users_member(kind, name, value)]
+        self.assign([(kind, name, ABSENT) for name in extra])
 
     def assign(self, settings: list[Setting]) -> None:
         for owner, name, value in settings:
@@ -227,9 +254,13 @@ def _variables_of(space: Space, module: types.ModuleType) -> Variables:
 
 
 def _set_member(kind: type, name: str, value: Any) -> None:
+    """A metaclass of the user's may forbid this, but one that is compiled must be gone through."""
     if vars(kind).get(name, ABSENT) is not value:
+        setter = next(
+            base for base in type(kind).__mro__ if type(vars(base).get("__setattr__")) is types.WrapperDescriptorType
+        )
         if value is ABSENT:
             with contextlib.suppress(AttributeError, TypeError):
-                delattr(kind, name)
+                vars(setter)["__delattr__"](kind, name)
         else:
-            setattr(kind, name, value)
+            vars(setter)["__setattr__"](kind, name, value)

@@ -5,6 +5,7 @@ import time
 import numpy as np
 
 from treefold._errors import ImpureFunction
+from treefold._ship.arrays import extent_of
 from treefold._ship.snapshot import Snapshot
 from treefold._ship.variables import Mark, Variables, changes, quoted, take_marks
 from treefold._values.arrays import Array
@@ -12,6 +13,7 @@ from treefold._worker.loaded import LoadedJob
 
 _LOOKS_S, _LOOKS_SHARE, _QUICK_LOOK_S = 0.05, 0.02, 0.001
 """Looks that are not quick may take so many seconds, and after that this share of the time."""
+_LOOKS_GROWTH = 16
 _OVERLAPPING_ITEMS = "memory that several items share"
 
 
@@ -36,7 +38,7 @@ class Watch:
         """The variables that have newly changed, after so many more items."""
         job, began = self._job, time.perf_counter()
         self._items += items
-        is_due = began >= self._look_at or self._items >= 4 * self._items_at_look
+        is_due = began >= self._look_at or self._items >= _LOOKS_GROWTH * self._items_at_look
         new: dict[str, Mark] = {}
         if job.inputs.scan(only_if_grown=not (is_due or job.files)) or is_due or self._wrote_to_a_file():
             new = changes(self._marks, self._take(job.variables()), self.changed)
@@ -72,5 +74,10 @@ class Watch:
         return [*map(self._digest, arrays)]
 
     def _digest(self, array: Array) -> bytes:
-        is_scratch = any(np.may_share_memory(array, each) for each in self._scratch_arrays)
+        is_scratch = any(_lies_in(array, each) for each in self._scratch_arrays)
         return b"" if is_scratch else self._job.inputs.digest(array)
+
+
+def _lies_in(array: Array, other: Array) -> bool:
+    (start, stop, _), (low, high, _) = extent_of(array), extent_of(other)
+    return low <= start and stop <= high and (other.flags.forc or (start, array.strides) == (low, other.strides))
