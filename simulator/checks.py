@@ -19,6 +19,8 @@ def check_outcome(world: "World", run: Run, outcome: set[int] | Exception) -> No
             raise Violation(f"needless error: {run.id} ended with {outcome!r}")
     elif outcome != {reference(world.salt(run.id), 0, run.spec.count)}:
         raise Violation(f"wrong bits: {run.id}")
+    elif _is_undisturbed(world) and _mapped_items_twice(run):
+        raise Violation(f"a healthy job mapped items twice: {run.id}")
     elif not run.spec.rebalance and _is_undisturbed(world):
         partials = Counter(run.coordinator.reduction.holders.values())
         if max(partials.values()) > 1:
@@ -45,6 +47,13 @@ def _is_undisturbed(world: "World") -> bool:
     """A node that is late, or that other jobs keep waiting, has its items done for it as if it had failed."""
     scenario = world.scenario
     return not scenario.faults and len(scenario.jobs) == 1 and not any(node.joins_at for node in scenario.nodes)
+
+
+def _mapped_items_twice(run: Run) -> bool:
+    """Racing a slow item does so on purpose."""
+    members = run.coordinator.members.values()
+    mapped = sum(member.status.work.items for member in members if member.status)
+    return mapped > run.spec.count and not any(member.spares for member in members)
 
 
 def _is_justified(world: "World", run: Run, error: Exception) -> bool:

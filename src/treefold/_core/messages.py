@@ -173,6 +173,8 @@ class Status(Message):
     traffic: Traffic
     work: Work
     awaits_items: bool = False
+    begun_unwanted: list[Span] = field(default_factory=list)
+    """The items that it had begun by the time its orders took them away."""
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

@@ -133,7 +133,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reduce_class_by_value(self, kind: type) -> Any:
         complete_classes.add(kind)
         make, arguments, (members, _), *_ = _dynamic_class_reduce(kind)
-        if "__slots__" in members and make is _make_skeleton_class:  # set later, they would have no effect
+        if members.get("__slots__") and make is _make_skeleton_class:  # set later, they would have no effect
             arguments[3]["__slots__"] = members["__slots__"]
         return make, arguments, hints.with_evaluated_hints(kind, members), None, None, _set_members
 

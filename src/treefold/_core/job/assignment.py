@@ -1,10 +1,12 @@
 """Keeps every item in the hands of a node that is getting on with it.
 
-Work done twice is only a spare copy, so none of this needs a node's consent.
+Work done twice is only a spare copy, so a repair needs no node's consent. A steal waits for the victim to say that it
+had not begun, so that a healthy job maps each item once.
 """
 
 from collections import Counter
 from statistics import median
+from typing import NamedTuple
 
 from .. import ranges
 from ..messages import Admit, NodeId
@@ -12,7 +14,7 @@ from ..node.folding import MOST_PAGE_FETCHES
 from ..ranges import Ranges
 from ..tree import Span, length
 from .layout import Load, Move, one_span_each, spread, steal
-from .member import Member
+from .member import PATIENCE_S, Member
 
 OVERDUE_TIMES = 4  # the longest task that has finished
 LEAST_OVERDUE_S = 2.0
@@ -21,6 +23,13 @@ AWAITING_ITEMS_S = 60.0  # the link may be far slower than it is taken for
 LAST_RESORT_S = 60.0  # before an item that is stuck goes back to the node where it crashed
 ROBBED_S = 1.0  # or nodes that look idle but can start nothing would pass one item round and round
 LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
+
+
+class _Handover(NamedTuple):
+    move: Move
+    serial: int
+    """That of the victim's last orders before it."""
+    at: float
 
 
 class Assignment:
@@ -35,6 +44,7 @@ class Assignment:
         self._has_spares = False
         self._next_look_at = float("-inf")
         self._copies: Counter[tuple[NodeId, Span]] = Counter()
+        self._handovers: list[_Handover] = []
         self.last_try: list[Span] = []
         self._crashed_on: dict[NodeId, Ranges] = {}
 
@@ -46,8 +56,26 @@ class Assignment:
                 self._give(self._members[node], span)
             return
         kept = ranges.union(*(member.wanted for member in live), *(member.pieces for member in live))
+        kept = ranges.union(kept, (each.move.span for each in self._handovers))
         if orphans := ranges.subtract([(0, self._count)], kept):
             self._give_spares(orphans, self._worth_using(live, orphans) or live, now)
+
+    def finish_steals(self, now: float) -> None:
+        """Give each thief its span, or give it back if the victim had begun it. A lost victim leaves orphans."""
+        waiting = [each for each in self._handovers if self._members[each.move.victim].live]
+        self._handovers = []
+        for handover in waiting:
+            span = handover.move.span
+            victim, thief = self._members[handover.move.victim], self._members[handover.move.thief]
+            status = victim.status if victim.status and victim.status.serial > handover.serial else None
+            begun = ranges.intersect([span], status.begun_unwanted) if status else []
+            if status is None and now < handover.at + PATIENCE_S:
+                self._handovers.append(handover)
+            elif begun or not thief.live:
+                self._give(victim, span)
+                victim.unstarted = ranges.subtract(victim.unstarted, begun)
+            else:
+                self._give(thief, span)
 
     def drop_finished_elsewhere(self, live: list[Member], now: float) -> None:
         """Where two nodes have the same items, the first to finish counts."""
@@ -107,6 +135,7 @@ class Assignment:
             elapsed_s = now - min(member.ready_at or now for member in idle)
             transfer_s = max(member.status.work.partial_bytes for member in ready if member.status) / link_rate
             loads, useful = self._loads(live, now), {member.id for member in self._worth_using(live, [])}
+            useful -= {each.move.thief for each in self._handovers}
             for load in loads:
                 load.can_take &= load.node in useful
             for move in steal(self._count, loads, elapsed_s, transfer_s):
@@ -127,10 +156,10 @@ class Assignment:
 
     def _move(self, move: Move, now: float) -> None:
         victim, thief = self._members[move.victim], self._members[move.thief]
-        if self._is_new_to(thief, move.span):
+        if self._is_new_to(thief, move.span) and ranges.contains(victim.wanted, move.span):
             victim.steals_from = now + ROBBED_S
             self.take(victim, [move.span])
-            self._give(thief, move.span)
+            self._handovers.append(_Handover(move, victim.serial, now))
 
     def _is_new_to(self, member: Member, items: Span) -> bool:
         """Not if it is racing them, nor if one has crashed there, since its last try belongs on another node."""

@@ -192,6 +192,7 @@ class Coordinator:
         self._relays.outdated |= self._membership_changed
         self._relays.plan(live)
         self.link_rate = self._relays.link_rate or self.link_rate
+        self._assignment.finish_steals(now)
         if self._membership_changed:
             self._assignment.cover_orphans(live, now)
         changed = self._membership_changed or self._pieces_changed

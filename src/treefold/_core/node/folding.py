@@ -45,6 +45,9 @@ class Folding:
         self.work = Work()
         self.item_s = 0.0
         self.unstarted: Ranges = []
+        self.begun_unwanted: Ranges = []
+        self.withdrawals = 0
+        """How often its orders have taken items away."""
         self.pieces: dict[Span, Partial] = {}
         self.running: dict[ValueId, Step] = {}
         self.round: Round | None = None
@@ -63,6 +66,7 @@ class Folding:
     # Events
 
     def obey(self, orders: Orders) -> None:
+        self.withdrawals += bool(ranges.subtract(self._wanted, orders.wanted))
         self._wanted, self._last_try = orders.wanted, orders.last_try
         for item in orders.last_try:
             self._strikes[item] = STRIKES - 1
@@ -200,9 +204,9 @@ class Folding:
         for span, partial in lonely.items():
             self._settle(span, partial)
         under_way = [step.span for step in (*self.running.values(), *self._merges) if not step.for_round]
-        self.unstarted = ranges.subtract(
-            self._wanted, ranges.union(self.pieces, self._lonely, under_way, self.crashing())
-        )
+        begun = ranges.union(self.pieces, self._lonely, under_way)
+        self.unstarted = ranges.subtract(self._wanted, ranges.union(begun, self.crashing()))
+        self.begun_unwanted = ranges.subtract(begun, self._wanted)
 
     def _settle(self, span: Span, partial: Partial) -> None:
         above = parent(span, self._count)

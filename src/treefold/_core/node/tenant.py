@@ -66,6 +66,7 @@ class Tenant:
             bool(folding.unstarted),
             self.broken[-1:],
             folding.work.crashes,
+            folding.withdrawals,
             self.state == "ready" and not folding.running,
         )
 
@@ -89,4 +90,5 @@ class Tenant:
             traffic=self.traffic,
             work=folding.work,
             awaits_items=folding.awaits_items(),
+            begun_unwanted=folding.begun_unwanted,
         )
