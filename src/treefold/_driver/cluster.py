@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import queue
 import secrets
@@ -10,13 +11,15 @@ import time
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable
-from concurrent.futures import wait
+from concurrent.futures import CancelledError, wait
 from typing import Any, NoReturn, Self, TypeVar
+
+import msgspec
 
 from .. import _worker
 from .._core.job.coordinator import Coordinator, beat_s, refusal
 from .._core.messages import Admit
-from .._errors import EnvironmentMismatch, NotSerializable
+from .._errors import EnvironmentMismatch, ImpureFunction, NotSerializable
 from .._fold.initial import NO_INITIAL, empty_result
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
@@ -208,18 +211,45 @@ class Cluster:
         self._check_open()
         if timeout is not None and not timeout >= 0:
             raise ValueError(f"timeout must be a number of seconds, not {timeout!r}")
-        tally, session = Tally(time.monotonic()), self._session
-        reporter = job._reporter
+        tally, reporter = Tally(time.monotonic()), job._reporter
         if _worker.inside:  # waiting for cores that the outer job holds could wait for ever
             return _finish_here(job, options.run_serially(fn, op, items), updates, is_submitted)
-        links = list(session.links.by_node.values())
+        links = list(self._session.links.by_node.values())
         workers = max(sum(link.facts.workers for link in links) // options.threads, 1)
         packed = PackedJob(fn, op, items, options, is_submitted=is_submitted, workers=workers)
         if not packed.count:
             return _finish_here(job, empty_result(options.initial), updates, is_submitted)
         admit = _admit(packed, options.threads, links)
         packed.detach()
-        blocks = cut_into_blocks(packed.buffers)
+        packed.run_audit = functools.partial(self._run_audit, admit)
+        self._last_reporter = lambda: reporter.result()()
+        self._launch(job, packed, admit, tally, updates, timeout, rebalance)
+
+    def _run_audit(self, audited: Admit, audit: PackedJob, timeout: float) -> None:
+        """Only a difference in values proves anything, so any other end leaves the job's result as it is."""
+        sizes = [len(buffer) for buffer in audit.buffers]
+        admit = msgspec.structs.replace(audited, job=secrets.token_hex(6), count=1, page_items=0, buffer_sizes=sizes)
+        job: Job[Any] = Job()
+        with contextlib.suppress(RuntimeError, CancelledError):  # the cluster has been closed
+            try:
+                self._check_open()
+                self._launch(job, audit, admit, Tally(time.monotonic()), None, timeout, rebalance=False)
+                if isinstance(error := job.exception(), ImpureFunction):
+                    raise error
+            finally:
+                job.cancel()
+
+    def _launch(
+        self,
+        job: Job[Any],
+        packed: PackedJob,
+        admit: Admit,
+        tally: Tally,
+        updates: Updates | None,
+        timeout: float | None,
+        rebalance: bool,
+    ) -> None:
+        session, blocks = self._session, cut_into_blocks(packed.buffers)
         deadline = None if timeout is None else tally.called_at + timeout
 
         def begin() -> None:
@@ -245,7 +275,6 @@ class Cluster:
                 self._loop.call_soon_threadsafe(session.end, admit.job)
 
         self._jobs.add(job)
-        self._last_reporter = lambda: reporter.result()()
         self._loop.call_soon_threadsafe(begin)
         job.add_done_callback(end)
         for names in name_blocks(admit.job, blocks):

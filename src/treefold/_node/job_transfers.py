@@ -53,7 +53,6 @@ class JobTransfers:
         self._changed = threading.Condition()
         self._pieces: dict[Span, ValueId] = {}
         self._striped: StripedRound | None = None
-        self.finished_item = b""
         self._answers: dict[bytes, Future[Segment]] = {}
         self._damage: Counter[NodeId] = Counter()
         changed = Failure("changed", "an input kept arriving with other bytes than it had when the call began")

@@ -19,20 +19,7 @@ from .._values.stripes import combine_in_place
 from .._wire.channel import Channel
 from .._wire.pool import in_background
 from .._wire.protocol import ClearCache, Later, PullChunks, PullPiece, PullStripes
-from .._worker.protocol import (
-    FINISHED_ITEM,
-    Answer,
-    Ask,
-    Compute,
-    Computed,
-    FromWorker,
-    Load,
-    Need,
-    Raised,
-    Store,
-    Unload,
-    Unloaded,
-)
+from .._worker.protocol import Answer, Ask, Compute, Computed, FromWorker, Load, Need, Raised, Store, Unload, Unloaded
 from .arena import Segment
 from .block_store import Block, BlockStore
 from .broadcast import STARVED_S
@@ -246,9 +233,7 @@ class Runtime:
             if process.id in self._nursery.processes:
                 process.send(Answer(answer.extent or bytearray(answer.view)))
 
-        if (job := self._jobs.get(ask.job)) and ask.question == FINISHED_ITEM:
-            reply(Segment(memoryview(job.finished_item)))
-        elif job:  # otherwise the worker is being ended
+        if job := self._jobs.get(ask.job):  # otherwise the worker is being ended
             answer = job.ask_the_driver(ask.question, ask.note)
             answer.add_done_callback(lambda done: self._post(lambda: reply(done.result())))
 
@@ -292,7 +277,6 @@ class Runtime:
     def _task_done(self, task: Task, worker: WorkerId | None, result: Segment, form: Form, seconds: float) -> None:
         if self.scheduler.task_done(task, worker, form, seconds, time.monotonic()):
             self._values[task.id], self._forms[task.id] = result, form
-            self._jobs[task.job].finished_item = b"%d" % task.span[0]
 
     def _unload_ended_jobs(self, process: WorkerProcess) -> None:
         if not process.task:

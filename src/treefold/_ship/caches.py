@@ -85,8 +85,8 @@ def _new_numba_kernel(kind: Any, states: dict[str, Any], on_disk: bool) -> Any:
     with contextlib.suppress(RuntimeError):  # the node does not have the file
         if on_disk:
             kernel.enable_caching()
-    with sys.modules["numba.core.typeinfer"].register_dispatcher(kernel):  # so that it can call itself
-        for signature in states["sigs"]:
+    for signature in states["sigs"]:
+        with sys.modules["numba.core.typeinfer"].register_dispatcher(kernel):  # so that it can call itself
             kernel.compile(signature)
     kernel._can_compile = states["can_compile"]
     return kernel

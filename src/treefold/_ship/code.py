@@ -19,9 +19,10 @@ from treefold._ship.identity import globals_of
 from treefold._ship.left_behind import Culprit, culprits, refusal, resemblance
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
-from treefold._ship.pickling import STAND_IN, Call, Pickler, by_name, dump, is_library_function, receive
+from treefold._ship.pickling import STAND_IN, Call, Pickler, by_name, dump, is_library_function, receive, set_attributes
 from treefold._ship.reach import Reach, Setting, label
 from treefold._ship.settings import capture_variables, current_folder
+from treefold._ship.variables import is_plain_user_class
 from treefold._values.arrays import Array, reduce_tiny
 
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
@@ -103,8 +104,8 @@ class ItemPickler(Pickler):
                 self.reach.add_module(reduction[1][0])
         elif callable(obj) and (recipe := caches.recipe_of(obj)):
             return self.reduce_cache(obj, recipe)
-        elif _is_a_decorator(obj):  # by name, it would be the import's, and keep one job's state for the next
-            reduction = object.__new__, (type(obj),), vars(obj)
+        elif _is_a_decorator(obj) or _would_not_load(obj):
+            reduction = object.__new__, (type(obj),), vars(obj), None, None, set_attributes
         if compares_by_identity(obj):
             self.noted[id(obj)] = obj
         return reduction
@@ -267,13 +268,21 @@ def _pickled_owners(pickler: ItemPickler) -> set[int]:
 
 
 def _is_a_decorator(obj: Any) -> bool:
-    """Whether it wraps a function, and has no pickling of its own but by name."""
+    """Whether it wraps a function, and has no pickling of its own but by name, which would give the import's."""
     kind: Any = type(obj)
     if not (callable(obj) and shows_all_its_state(obj) and "__wrapped__" in attributes(obj)):
         return False
     return kind.__getstate__ is object.__getstate__ and (
         kind.__reduce__ is object.__reduce__ or type(obj.__reduce__()) is str
     )
+
+
+def _would_not_load(obj: Any) -> bool:
+    """A settings object's `__getattr__` recurses while it is empty, and a `__new__` may need arguments."""
+    kind: Any = type(obj)
+    has_hooks = hasattr(kind, "__getattr__") or type(kind.__new__) is types.FunctionType
+    is_plain = has_hooks and is_plain_user_class(kind) and shows_all_its_state(obj)
+    return is_plain and not any(hasattr(kind, hook) for hook in ("__setstate__", "__getnewargs__", "__slots__"))
 
 
 def _locks_in(obj: Any) -> list[Any]:

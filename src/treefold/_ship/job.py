@@ -1,5 +1,6 @@
 """The driver's side: turns a call's arguments into bytes, and the root's bytes into the result."""
 
+import copy
 import functools
 import os
 import pickle
@@ -29,13 +30,15 @@ from treefold._ship.iterators import as_sequence
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import requirements
 from treefold._ship.packet import Packet, Piece, copy_memory, join, piece_for
-from treefold._ship.requests import Answers
+from treefold._ship.requests import Answers, Change
 from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables
 from treefold._ship.snapshot import freeze
 from treefold._values.encoding import decode
 
 _THREADS_OWN_SETTINGS = ("numpy", "decimal")
 _SKETCHED_ENTRIES = 64
+_MOST_AUDITED = 3
+_AUDIT_PATIENCE_S = 20.0
 
 
 @dataclass(frozen=True)
@@ -77,6 +80,8 @@ class Manifest(NamedTuple):
     check_op: bool
     check_fn: bool
     verified: list[int]
+    audited: tuple[Change, ...] = ()
+    """If there are any, this is a job of one task, which tests these changes after the real job."""
 
 
 class PackedJob:
@@ -132,7 +137,9 @@ class PackedJob:
             check_fn=options.scratch is not True,
             verified=self._verified,
         )
-        self._settings = manifest.settings
+        self._manifest = manifest
+        self.run_audit: Callable[[PackedJob, float], None] = lambda audit, seconds: None
+        """The driver sets this to a function that runs a job and waits for it, for at most so long."""
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
         """The broadcast inputs."""
         self.page_items = self._pages.page_items
@@ -182,11 +189,13 @@ class PackedJob:
         """What the job's future gets. A caller that waits takes the last step itself, under its thread's settings."""
         if not self._is_submitted:
             return functools.partial(self._finish, root)
-        apply_settings(self._settings, _THREADS_OWN_SETTINGS)
+        apply_settings(self._manifest.settings, _THREADS_OWN_SETTINGS)
         return self._finish(root)
 
     def _finish(self, root: memoryview) -> Any:
         """The job's result. It keeps using the memory of `root` if that is writable."""
+        if self._answers.to_audit and self.count > 1:
+            self._audit()
         for text in self._answers.warnings:
             warn(text)
         folder, initial = Folder(self._fn, self._frozen_op()), self._initial
@@ -200,6 +209,12 @@ class PackedJob:
         except BaseException as error:
             show_place(error)
             raise
+
+    def _audit(self) -> None:
+        audit, changes = copy.copy(self), tuple(self._answers.to_audit.values())[:_MOST_AUDITED]
+        audit.buffers = [memoryview(pickle.dumps(self._manifest._replace(audited=changes))), *self.buffers[1:]]
+        audit.count, audit.page_items, audit._is_submitted = 1, 0, False
+        self.run_audit(audit, _AUDIT_PATIENCE_S * (1 + max(change.item_s for change in changes)))
 
     def _originals(self) -> Originals:
         originals, reach = Originals(), self._shipment.reach

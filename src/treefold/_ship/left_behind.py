@@ -97,7 +97,9 @@ def resemblance(value: Any) -> object:
     with contextlib.suppress(Exception):  # it may be closed
         names.append(_FILE_OF[top_of(type(value).__module__)](value))
     public = {key: each for key, each in getattr(value, "__dict__", {}).items() if not key.startswith("_")}
-    settings = {key: repr(each) for key, each in public.items() if type(each) in ATOMS}
+    settings = {
+        key: repr(each) for key, each in public.items() if type(each) in (str, float, bool)
+    }  # an int may be a count
     return type(value).__qualname__, [str(name) for name in names if isinstance(name, str | os.PathLike)], settings
 
 

@@ -303,10 +303,10 @@ def _reduce_subclass(array: Array) -> Any:
         return NotImplemented
     held = getattr(array, "__dict__", {})
     held = held | {"_mmap": None} if "_mmap" in held else held
-    return np.ndarray.view, (np.ndarray.view(array, np.ndarray), kind), held or None, None, None, _set_attributes
+    return np.ndarray.view, (np.ndarray.view(array, np.ndarray), kind), held or None, None, None, set_attributes
 
 
-def _set_attributes(obj: Any, held: dict[str, Any]) -> None:
+def set_attributes(obj: Any, held: dict[str, Any]) -> None:
     vars(obj).update(held)
 
 
@@ -372,7 +372,7 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = {
     functools.cached_property: lambda each: (type(each), (each.func,), {"attrname": each.attrname}),
     contextvars.ContextVar: _reduce_context_variable,
     itertools.count: lambda count: (itertools.count, ast.literal_eval(f"{repr(count)[6:-1]},")),  # 3.14 cannot
-    threading.local: lambda local: (threading.local, (), vars(local), None, None, _set_attributes),
+    threading.local: lambda local: (threading.local, (), vars(local), None, None, set_attributes),
     weakref.WeakKeyDictionary: _reduce_weak_mapping,
     weakref.WeakValueDictionary: _reduce_weak_mapping,
 }

@@ -29,8 +29,19 @@ class LaterPart(NamedTuple):
     variables: dict[str, str | None]
 
 
+class Change(NamedTuple):
+    """What a worker has seen `fn` change."""
+
+    names: list[str]
+    generators: list[str]
+    """Those of the names that hold a random generator."""
+    start: int
+    """The first item of the span after which it was seen."""
+    item_s: float
+
+
 class Answers:
-    """Each public method answers the question of that name. Its arguments are the rest of the question."""
+    """Each public method answers the question of that name. Its arguments are the question's rest, and any note."""
 
     def __init__(self, shipment: Shipment, parts: int) -> None:
         self._shipment, self._first_later_part = shipment, parts
@@ -39,6 +50,7 @@ class Answers:
         self._frozen: dict[Owner, dict[str, Any]] = {}
         self._lock = threading.RLock()
         self.warnings: dict[str, None] = {}
+        self.to_audit: dict[str, Change] = {}
 
     def freeze_namespaces(self) -> None:
         """Keep the user's globals as they are now, for a job whose caller goes on.
@@ -77,7 +89,9 @@ class Answers:
         with self._lock:
             if method == "part":
                 return self._later_parts[arguments[0] - self._first_later_part]
-            found = self._firsts.setdefault(question, note) if method == "first" else getattr(self, method)(*arguments)
+            if method == "first":
+                return join(lambda _: self._firsts.setdefault(question, note))
+            found = getattr(self, method)(*arguments, *filter(None, [note]))
         return join(lambda _: found)
 
     def file(self, module: str) -> bytes:
@@ -104,8 +118,11 @@ class Answers:
     def parts(self, token: int) -> int:
         return self._first_later_part + len(self._later_parts)
 
-    def warn(self, text: str) -> None:
-        self.warnings[text] = None
+    def changed(self, names: list[str], is_audited: bool, warning: str, note: bytes) -> None:
+        self.warnings |= {warning: None} if warning else {}
+        if is_audited:
+            change = pickle.loads(note)
+            self.to_audit[names[0]] = min(self.to_audit.get(names[0], change), change, key=lambda each: each.start)
 
     def _as_at_submit(self, owner: Owner, live: Any) -> Any:
         if owner not in self._frozen:

@@ -46,7 +46,7 @@ def parts_of(value: Any) -> list[tuple[str, Any]] | None:
         return [(".__func__", value.__func__)]
     if kind is threading.local:
         return [(f".{name}", part) for name, part in vars(value).items()]
-    if kind is types.SimpleNamespace or (_is_plain_user_class(kind) and shows_all_its_state(value)):  # type: ignore[arg-type]
+    if kind is types.SimpleNamespace or (is_plain_user_class(kind) and shows_all_its_state(value)):  # type: ignore[arg-type]
         return [(f".{name}", part) for name, part in attributes(value).items()]
     if callable(value) and not issubclass(kind, CONSTANTS) and recipe_of(value):
         return [(".__wrapped__", getattr(value, "__wrapped__", None))]
@@ -58,7 +58,7 @@ def join_name(name: str, step: str) -> str:
 
 
 @functools.lru_cache(maxsize=1024)
-def _is_plain_user_class(kind: type) -> bool:
+def is_plain_user_class(kind: type) -> bool:
     is_users = not is_library_module(kind.__module__) and not issubclass(kind, (*CONSTANTS, *_CONTAINERS, tuple))
     return is_users and all(getattr(kind, h) is getattr(object, h) for h in _PICKLING_HOOKS)
 

@@ -13,6 +13,7 @@ from typing import Any, ClassVar
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
+from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._errors import NotSerializable
 from treefold._fold.fold import Folder, Observers
@@ -80,7 +81,7 @@ class LoadedJob(Originals):
         self._unset: list[tuple[str, Any, str, str, Any]] = []
         self._page: Sequence[Any] = ()
         self._page_originals: dict[int, Any] = {}
-        self._unused = range(0)
+        self._unused: ranges.Ranges = []
         """The items of `_page` that `fn` has not seen, and so cannot have changed."""
 
     def start(self, *, check_op: bool) -> None:
@@ -164,21 +165,17 @@ class LoadedJob(Originals):
             self.local = {}
             return inline[start:stop]
         first = start - start % per_page if per_page else 0
-        if start not in self._unused:
+        if not ranges.contains(self._unused, (start, stop)):
             self._page, self._page_originals, self.page_files, self.page_overlaps = (), {}, [], []
             try:
-                self._load_page(
-                    *(
-                        split(memoryview(inline or page or b""))
-                        if inline or page
-                        else self._ask("page", start // per_page)
-                    )
-                )
+                at_hand = inline or page
+                self._load_page(*(split(memoryview(at_hand)) if at_hand else self._ask("page", start // per_page)))
             except BaseException as error:
                 note_place(error, f"loading item {start} or one near it")
                 raise
-        items, self._unused = self._page[start - first : stop - first], range(stop, first + len(self._page))
-        self.local = self._page_originals
+            self._unused = [(first, first + len(self._page))]
+        items, self.local = self._page[start - first : stop - first], self._page_originals
+        self._unused = ranges.subtract(self._unused, [(start, stop)])
         if not self._unused:
             self._page, self._page_originals = (), {}
         return items

@@ -85,49 +85,48 @@ def adopt_script() -> None:
     _emptied[SCRIPT] = script, dict(globals_of(script))
 
 
-class _Importing:
-    """While one of the caller's modules is imported, all of them are as their imports left them."""
-
-    depth = 0
-    job: "Namespaces | None" = None
+_importing: set[str] = set()
 
 
 @contextlib.contextmanager
 def importing(module: types.ModuleType) -> Iterator[None]:
+    """Meanwhile, the caller's modules are as their imports left them, unless other threads of `fn` may need them."""
     with _lock:  # which is not held meanwhile, since the module may wait for a thread of its own
-        if not _Importing.depth:
-            _Importing.job = Namespaces.current
-            if _Importing.job:
-                _Importing.job.leave()
+        job = Namespaces.current
+        others = [each for each in threading.enumerate() if not each.daemon and each is not threading.current_thread()]
+        if is_alone := not _importing and bool(job and (job.is_loading or not others)):
+            assert job
+            job.leave()
             for name, (other, _) in _emptied.items():
                 globals_of(other).update(imported.get(name, {}))
-        _Importing.depth += 1
+        _importing.add(module.__name__)
     vars(module)["__builtins__"] = fallback = _Builtins(module)
     try:
         yield
         for name in vars(module).keys() & fallback.keys() - MADE_BY_IMPORT:  # a global hides the builtin
             del fallback[name]
         _emptied[module.__name__] = module, {}
+        if Namespaces.current:
+            _empty(module.__name__)
     finally:
         with _lock:
-            _Importing.depth -= 1
-            if not _Importing.depth:
-                _empty_all()
-                if job := _Importing.job:
-                    _Importing.job = None
-                    job.enter()
+            _importing.discard(module.__name__)
+            if job and is_alone:
+                for name in _emptied:
+                    _empty(name)
+                job.enter()
 
 
-def _empty_all() -> None:
-    for name, (module, rest) in _emptied.items():
-        held = globals_of(module)
-        if name != SCRIPT:
-            imported[name] = dict(held)
-            if can_be_emptied(module):
-                module.__class__ = _Module
-            rest |= {key: held[key] for key in held if key in MADE_BY_IMPORT or type(module) is not _Module}
-        held.clear()
-        held.update(rest)
+def _empty(name: str) -> None:
+    module, rest = _emptied[name]
+    held = globals_of(module)
+    if name != SCRIPT:
+        imported[name] = dict(held)
+        if can_be_emptied(module):
+            module.__class__ = _Module
+        rest |= {key: held[key] for key in held if key in MADE_BY_IMPORT or type(module) is not _Module}
+    held.clear()
+    held.update(rest)
 
 
 def note_workers_own(module: types.ModuleType, imports: set[str]) -> None:

@@ -58,10 +58,6 @@ class Ask(Message):
     note: bytes
 
 
-FINISHED_ITEM = b"a finished item"
-"""The one question that the node answers itself: with the index of an item that it has mapped, or with nothing."""
-
-
 class Need(Message):
     nbytes: int
 

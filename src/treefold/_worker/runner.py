@@ -24,6 +24,7 @@ from treefold._values.joined import join_lists
 from treefold._worker.inputs import Extent, Mapping, read_extents
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.purity import Guard
+from treefold._worker.replays import Replayer
 
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
@@ -64,11 +65,15 @@ class Runner:
         self._may_stripe = not arithmetic_can_raise(self._manifest.settings)
 
     def load(self) -> Guard:
-        self._guard = self._guard or Guard(self._load, self._discard, self._ask)
+        self._guard = self._guard or Guard(Replayer(self._load, self._discard), self._ask)
         return self._guard
 
     def fold(self, span: Span, page: memoryview | None) -> Encoded:
         """The value of a span. `page` holds its items, unless the job has no pages."""
+        if self._manifest.audited:
+            for change in self._manifest.audited:
+                Replayer(self._load, self._discard).audit(change, self._manifest.item_count)
+            return encode(None, None, Originals())
         verified = (index for index in self._manifest.verified if span[0] <= index < span[1])
         observers: dict[int, Callable[[Any], object]] = {
             each: functools.partial(self._verify, each) for each in verified

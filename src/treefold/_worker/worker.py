@@ -28,7 +28,6 @@ from .._wire.protocol import ClearCache
 from . import files, generators, importer
 from .loaded import kept_caches
 from .protocol import (
-    FINISHED_ITEM,
     INLINE_BYTES,
     Answer,
     Ask,
@@ -113,7 +112,9 @@ class Worker:
         store = self._wait_for(Store)
         if store.in_background:
             seconds = time.perf_counter() - began
-            self._storer = threading.Thread(target=self._store, args=(result, store.extent, lambda: seconds))
+            self._storer = threading.Thread(
+                target=self._store, args=(result, store.extent, lambda: seconds), daemon=True
+            )
             self._storer.start()
         else:
             self._store(result, store.extent, lambda: time.perf_counter() - began)
@@ -139,10 +140,8 @@ class Worker:
         if self._computing_in != os.getpid():
             raise LookupError("only a worker that is running fn or op can ask its driver")
         with self._asking:
-            is_for_the_node = question == (FINISHED_ITEM,)
-            self._send(Ask(job, FINISHED_ITEM if is_for_the_node else pickle.dumps(question), note))
-            answer = self._read(self._wait_for(Answer).value)
-            return (bytes(answer), []) if is_for_the_node else split(answer)
+            self._send(Ask(job, pickle.dumps(question), note))
+            return split(self._read(self._wait_for(Answer).value))
 
     def _wait_for(self, kind: type[_Message]) -> _Message:
         while not isinstance(message := self._receive(), kind):
