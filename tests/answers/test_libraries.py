@@ -109,6 +109,20 @@ PROGRAMS = {
 }
 
 KERNELS = {
+    "numba, cached on disk and called by a kernel with a signature": """
+        # needs: numba
+        # file: physics.py
+        import numba
+        @numba.njit(cache=True)
+        def step(i):
+            return 3.0 * i
+        @numba.njit("f8(f8)")
+        def twice(x):
+            return step(step(x))
+        # main
+        import physics
+        fn = lambda i: physics.step(i)
+    """,
     "numba": """
         # needs: numba
         # file: physics.py

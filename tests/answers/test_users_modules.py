@@ -54,6 +54,27 @@ GLOBALS = {
         survey.units.SCALE = 10
         fn = survey.depth.convert
     """,
+    "read while a value loads": """
+        # file: units.py
+        TABLE = {"km": 1000}
+        def lookup(name):
+            return Unit(name, TABLE[name])
+        class Unit:
+            def __init__(self, name, metres):
+                self.name, self.metres = name, metres
+            def __reduce__(self):
+                return lookup, (self.name,)
+        # main
+        import units
+        km = units.lookup("km")
+        fn = lambda i: km.metres * i
+    """,
+    "thousands of closures with one variable name": """
+        def scaled(factor):
+            return lambda i: factor * i
+        globals().update({f"f{k}": scaled(k) for k in range(2000)})
+        fn = lambda i: sum(function(i) for name, function in list(globals().items()) if name[1:].isdigit())
+    """,
     "class attribute": "class Rock:\n    speed = 1\nRock.speed = 10\nfn = lambda i: getattr(Rock(), 'SPEED'.lower())",
     "patched function": """
         # file: physics.py

@@ -110,7 +110,7 @@ def take_marks(
     known: Collection[str] = (),
 ) -> dict[str, Mark]:
     """By name. `exempt` objects and the `known` names are left out."""
-    marks: dict[str, Mark] = {}
+    marks = collections.defaultdict[str, list[Mark]](list)  # two functions may each have a variable of one name
     by_id: dict[int, tuple[Any, Mark]] = {}
     exempt_ids = set(map(id, exempt))
     for root, whole in variables:
@@ -118,10 +118,8 @@ def take_marks(
             if name not in known and not issubclass(type(value), types.ModuleType):
                 if id(value) not in by_id:
                     by_id[id(value)] = value, _mark(value, exempt, of_array)
-                mark = by_id[id(value)][1]
-                # Two functions may each have a variable of this name.
-                marks[name] = mark._replace(content=(marks[name].content, mark.content)) if name in marks else mark
-    return marks
+                marks[name].append(by_id[id(value)][1])
+    return {name: same[0] if len(same) == 1 else same[-1]._replace(content=same) for name, same in marks.items()}
 
 
 def changes(before: dict[str, Mark], now: dict[str, Mark], known: Collection[str] = ()) -> dict[str, Mark]:

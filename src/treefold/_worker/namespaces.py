@@ -15,13 +15,13 @@ from typing import Any, ClassVar
 
 from treefold._ship.bytecode import mentions, nested_code
 from treefold._ship.identity import Space, globals_of
-from treefold._ship.packages import SCRIPT, SCRIPT_NAMES, top_of
+from treefold._ship.packages import SCRIPT, SCRIPT_NAMES
 from treefold._ship.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, is_users_member, label
 from treefold._ship.variables import Variables
 
 ABSENT: Any = object()
-_WANT_NO_VALUES = ("dataclasses", "numba")
-"""They ask for a module's `__dict__` only as a home for the functions that they make."""
+_WANT_NO_VALUES = ("dataclasses.", "numba.", "inspect.findsource")
+"""They ask for a module's `__dict__` only as a home for the functions that they make, or to find its file."""
 
 imported: dict[Space, dict[str, Any]] = {}
 """What the import of each module gave."""
@@ -44,7 +44,8 @@ class _Module(types.ModuleType):
 
     @property
     def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
-        if top_of(sys._getframe(1).f_globals.get("__name__") or "") not in _WANT_NO_VALUES:
+        caller = sys._getframe(1)
+        if not f"{caller.f_globals.get('__name__')}.{caller.f_code.co_name}".startswith(_WANT_NO_VALUES):
             _missing(self, None)
         return globals_of(self)
 
@@ -154,6 +155,8 @@ class Namespaces:
         self._own_modules: dict[str, types.ModuleType] = {}
         self._quick: list[dict[str, Any]] = []
         self._any_name: set[int] = set()
+        self._stand_ins: set[tuple[Space, str]] = set()
+        """The globals that have the import's value until the job's own has loaded."""
 
     def enter(self) -> None:
         if Namespaces.current is not self:
@@ -187,6 +190,9 @@ class Namespaces:
             while self._quick and not was_loading:
                 if id(held := self._quick.pop()) not in self._any_name:
                     held["__builtins__"] = vars(builtins)
+            while self._stand_ins and not was_loading:  # the caller has deleted it
+                space, name = self._stand_ins.pop()
+                globals_of(self.module(space)).pop(name, None)
 
     def module(self, space: Space) -> types.ModuleType:
         if isinstance(space, str):
@@ -202,6 +208,11 @@ class Namespaces:
 
     def function(self, code: types.CodeType, held: dict[str, Any], closure: Any) -> types.FunctionType:
         """One of the job's. It and those that it defines get Python's own builtins, unless it calls `eval` or such."""
+        as_imported = imported.get(space := held.get("__name__", ""), {})
+        if self.is_loading and as_imported and globals_of(self.module(space)) is held:  # a `__reduce__` may name it
+            for name in (as_imported.keys() & mentions(code).globals) - held.keys():
+                held[name] = as_imported[name]
+                self._stand_ins.add((space, name))
         modules = itertools.chain((each for each, _ in _emptied.values()), self._unnamed.values())
         if mentions(code).reads_globals_by_name and (home := next((m for m in modules if globals_of(m) is held), None)):
             held["__builtins__"] = _Builtins(home)
@@ -225,6 +236,7 @@ class Namespaces:
                 _set_member(owner, name, value)
             elif owner is not None:
                 globals_of(self.module(owner))[name] = value
+                self._stand_ins.discard((owner, name))
 
     def keep_workers_own_modules(self) -> None:
         """This job has changed one of them, so other jobs must import their own."""
