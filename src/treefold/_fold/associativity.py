@@ -109,8 +109,8 @@ def _only_a_difference_counts() -> Any:
         yield
     except NotAssociative:
         raise
-    except Exception:
-        pass
+    except Exception as error:
+        error.__traceback__ = None  # on Python 3.12 and 3.13 it is part of a cycle, and would keep the operands
 
 
 class _Outcome:

@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import pickle
 import sys
 import types
 from collections import ChainMap
@@ -17,6 +18,8 @@ from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usa
 Space = str | int
 """A namespace of globals: a module's name, or the token of one that cannot be imported."""
 
+_NUMBER_BYTES = 21
+"""A float's pickle. It has no room to name a function of ours, or a NaN."""
 _MANY_ARRAYS = 16
 """After this many, a result's tiny arrays go inside the pickle, which is several times quicker for each."""
 
@@ -51,10 +54,14 @@ class Originals:
         self._tokens_known = 0
 
     def dump(self, value: Any) -> tuple[list[Any], list[tuple[Array, Index | None]]]:
+        if type(value) in (int, float) and value == value:  # a tiny job would feel the making of a pickler
+            return [pickle.dumps(value)], []
         pickler = dump(lambda: ResultPickler(self), value)
         return pickler.frames, pickler.arrays
 
     def load(self, stream: Any, buffers: list[Any]) -> Any:
+        if len(stream) <= _NUMBER_BYTES:
+            return pickle.loads(stream, buffers=buffers)
         return Loader([stream], buffers, self, ChainMap(self.local, self.objects)).load()
 
     def tokens(self) -> ChainMap[int, int]:

@@ -215,8 +215,13 @@ def close_cached_files() -> None:
 
 def arithmetic_can_raise(settings: Settings) -> bool:
     """Whether an overflow or an invalid operation does more than print a warning."""
-    modes = set(pickle.loads(settings["numpy"])[0].values())
-    for action, text, kind, module, line in pickle.loads(settings["warnings"]) if "warn" in modes else ():
+    return _can_raise(settings["numpy"], settings["warnings"])
+
+
+@functools.lru_cache(maxsize=1)
+def _can_raise(numpy_state: bytes, filters: bytes) -> bool:
+    modes = set(pickle.loads(numpy_state)[0].values())
+    for action, text, kind, module, line in pickle.loads(filters) if "warn" in modes else ():
         if kind in (("builtins", "RuntimeWarning"), ("builtins", "Warning"), ("builtins", "Exception")):
             if action == "error":
                 return True

@@ -137,6 +137,8 @@ def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes])
     kind = type(value)
     if kind in ATOMS or issubclass(kind, CONSTANTS):
         return Mark((kind, value if kind in (str, bytes, int) else str(value)), value is not None)
+    if kind is np.ufunc or (kind is types.BuiltinFunctionType and type(value.__self__) is types.ModuleType):
+        return Mark(value.__name__, 1)
     if kind is np.ndarray and not value.dtype.hasobject:
         return Mark((value.shape, value.dtype, of_array(value)), value.nbytes, True)
     if kind in _PLAIN and len(value) > _LONG and not exempt and (parts := _plain_parts(value)):

@@ -15,6 +15,7 @@ from treefold._core import ranges
 from treefold._core.tree import Span, length
 from treefold._errors import ImpureFunction
 from treefold._fold.compare import Summary, summarize
+from treefold._fold.objects import ATOMS
 from treefold._ship.requests import Change
 from treefold._ship.variables import Mark, quoted
 from treefold._worker import generators
@@ -89,7 +90,8 @@ class Guard:
         """If `op` has changed something, one worker tests whether a merge gives the same value twice in a row."""
         self._enter()
         value = merge(self.job)
-        if self._watch and (new := self._watch.look(1)):
+        is_plain_sum = self.job.folder.op_name and type(value) in ATOMS
+        if self._watch and not is_plain_sum and (new := self._watch.look(1)):
             self._report(new, 0)
             with self._testing():
                 once = self._claim("merge", min(new)) and self._replayer.run(lambda job: summarize(merge(job)))

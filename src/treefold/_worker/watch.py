@@ -22,7 +22,8 @@ class Watch:
 
     def __init__(self, job: LoadedJob) -> None:
         self._job, self._scratch = job, job.roots["scratch"]
-        self._scratch_arrays = [each for each, _ in Snapshot(self._scratch).arrays if isinstance(each, np.ndarray)]
+        arrays = Snapshot(self._scratch).arrays if self._scratch else []
+        self._scratch_arrays = [each for each, _ in arrays if isinstance(each, np.ndarray)]
         self.changed: dict[str, Mark] = {}
         self._marks = self._take(job.variables())
         self._files = self._digests(job.files)
