@@ -11,7 +11,7 @@ import time
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable
-from concurrent.futures import CancelledError, wait
+from concurrent.futures import wait
 from typing import Any, NoReturn, Self, TypeVar
 
 import msgspec
@@ -19,7 +19,7 @@ import msgspec
 from .. import _worker
 from .._core.job.coordinator import Coordinator, beat_s, refusal
 from .._core.messages import Admit
-from .._errors import EnvironmentMismatch, ImpureFunction, NotSerializable
+from .._errors import EnvironmentMismatch, NotSerializable
 from .._fold.initial import NO_INITIAL, empty_result
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
@@ -221,23 +221,19 @@ class Cluster:
             return _finish_here(job, empty_result(options.initial), updates, is_submitted)
         admit = _admit(packed, options.threads, links)
         packed.detach()
-        packed.run_audit = functools.partial(self._run_audit, admit)
         self._last_reporter = lambda: reporter.result()()
         self._launch(job, packed, admit, tally, updates, timeout, rebalance)
 
-    def _run_audit(self, audited: Admit, audit: PackedJob, timeout: float) -> None:
-        """Only a difference in values proves anything, so any other end leaves the job's result as it is."""
+    def _run_audit(
+        self, audited: Admit, called_at: float, timeout: float | None, of: Job[Any], audit: PackedJob
+    ) -> None:
+        """Wait for it as for any job, since a result whose audit was cut short may be wrong."""
         sizes = [len(buffer) for buffer in audit.buffers]
         admit = msgspec.structs.replace(audited, job=secrets.token_hex(6), count=1, page_items=0, buffer_sizes=sizes)
         job: Job[Any] = Job()
-        with contextlib.suppress(RuntimeError, CancelledError):  # the cluster has been closed
-            try:
-                self._check_open()
-                self._launch(job, audit, admit, Tally(time.monotonic()), None, timeout, rebalance=False)
-                if isinstance(error := job.exception(), ImpureFunction):
-                    raise error
-            finally:
-                job.cancel()
+        of.add_done_callback(lambda _: job.cancel())
+        self._launch(job, audit, admit, Tally(called_at), None, timeout, rebalance=False)
+        job.result()
 
     def _launch(
         self,
@@ -267,6 +263,7 @@ class Cluster:
                 session.pool,
                 flush_output=session.flush_output,
                 on_closed=session.run_closed,
+                run_audit=functools.partial(self._run_audit, admit, tally.called_at, timeout),
             )
 
         def end(done: Any) -> None:

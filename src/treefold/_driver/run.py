@@ -57,12 +57,13 @@ class Run:
         *,
         flush_output: Callable[[], None],
         on_closed: Callable[["Run"], None],
+        run_audit: Callable[[Job[Any], PackedJob], None],
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
         self._blocks, self._requirements = blocks, packed.requirements
         self._updates, self._links = updates, links
-        self._flush_output, self._on_closed = flush_output, on_closed
+        self._flush_output, self._on_closed, self._run_audit = flush_output, on_closed, run_audit
         self._loop = asyncio.get_running_loop()
         self._scope = Scope()
         self._collector = Collector(self.id, pool, self._finish, self._collection_broke)
@@ -127,8 +128,8 @@ class Run:
             if link := self._links.by_node.get(member.id):
                 link.send(End(self.id))
         if self._updates:
-            succeeded = self.job.done() and not self.job.cancelled() and not self.job.exception()
-            if succeeded:
+            has_failed = self.job.done() and (self.job.cancelled() or self.job.exception())
+            if self.tally.result_bytes and not has_failed:
                 self._updates.put(reporting.progress(self.coordinator, self.tally, now, done=True))
             self._updates.put(None)
         self._timer.cancel()
@@ -186,7 +187,14 @@ class Run:
         packed, self._packed = self._packed, None  # so that a round that was planned meanwhile finishes nothing
         if packed:
             self.tally.result_bytes = len(root)
-            self.settle(lambda: packed.deliver(root))
+            self.settle(functools.partial(self._deliver, packed, root))
+
+    def _deliver(self, packed: PackedJob, root: memoryview) -> Any:
+        if audit := packed.audit():
+            job = self.job
+            self._loop.call_soon_threadsafe(self.end)  # or repairs after a fault would hold the workers that it needs
+            self._run_audit(job, audit)
+        return packed.deliver(root)
 
     def _collection_broke(self, round_id: int) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed

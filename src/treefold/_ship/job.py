@@ -13,7 +13,6 @@ from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
-from treefold._fold.associativity import LARGEST_TRIAL_BYTES
 from treefold._fold.compare import digest
 from treefold._fold.fold import Folder
 from treefold._fold.initial import NO_INITIAL
@@ -36,9 +35,8 @@ from treefold._ship.snapshot import freeze
 from treefold._values.encoding import decode
 
 _THREADS_OWN_SETTINGS = ("numpy", "decimal")
-_SKETCHED_ENTRIES = 64
+_SKETCHED_ENTRIES, _LARGEST_SENT_INITIAL_BYTES = 64, 4096
 _MOST_AUDITED = 3
-_AUDIT_PATIENCE_S = 20.0
 
 
 @dataclass(frozen=True)
@@ -138,8 +136,6 @@ class PackedJob:
             verified=self._verified,
         )
         self._manifest = manifest
-        self.run_audit: Callable[[PackedJob, float], None] = lambda audit, seconds: None
-        """The driver sets this to a function that runs a job and waits for it, for at most so long."""
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
         """The broadcast inputs."""
         self.page_items = self._pages.page_items
@@ -187,6 +183,8 @@ class PackedJob:
 
     def deliver(self, root: memoryview) -> Any:
         """What the job's future gets. A caller that waits takes the last step itself, under its thread's settings."""
+        if self._manifest.audited:
+            return None
         if not self._is_submitted:
             return functools.partial(self._finish, root)
         apply_settings(self._manifest.settings, _THREADS_OWN_SETTINGS)
@@ -194,8 +192,6 @@ class PackedJob:
 
     def _finish(self, root: memoryview) -> Any:
         """The job's result. It keeps using the memory of `root` if that is writable."""
-        if self._answers.to_audit and self.count > 1:
-            self._audit()
         for text in self._answers.warnings:
             warn(text)
         folder, initial = Folder(self._fn, self._frozen_op()), self._initial
@@ -210,11 +206,15 @@ class PackedJob:
             show_place(error)
             raise
 
-    def _audit(self) -> None:
+    def audit(self) -> "PackedJob | None":
+        """Once the root has come: a job that must succeed before the root may be delivered."""
+        if not self._answers.to_audit or self.count == 1:
+            return None
         audit, changes = copy.copy(self), tuple(self._answers.to_audit.values())[:_MOST_AUDITED]
-        audit.buffers = [memoryview(pickle.dumps(self._manifest._replace(audited=changes))), *self.buffers[1:]]
-        audit.count, audit.page_items, audit._is_submitted = 1, 0, False
-        self.run_audit(audit, _AUDIT_PATIENCE_S * (1 + max(change.item_s for change in changes)))
+        audit._manifest = self._manifest._replace(audited=changes)
+        audit.buffers = [memoryview(pickle.dumps(audit._manifest)), *self.buffers[1:]]
+        audit.count, audit.page_items = 1, 0
+        return audit
 
     def _originals(self) -> Originals:
         originals, reach = Originals(), self._shipment.reach
@@ -232,7 +232,7 @@ def warn(text: str) -> None:
 
 def _sketch(initial: Any) -> Any:
     """A value of the same types that costs little to send. Workers need one to promote leaves and to try `op`."""
-    if not is_larger(initial, LARGEST_TRIAL_BYTES):
+    if not is_larger(initial, _LARGEST_SENT_INITIAL_BYTES):
         return initial
     if type(initial) in (list, str, bytes) and len(initial) > _SKETCHED_ENTRIES:
         return _sketch(initial[:_SKETCHED_ENTRIES])
