@@ -87,3 +87,14 @@ def test_cancelling_ends_the_audit(cluster, tmp_path):
     worker = auditor(tmp_path)
     assert job.cancel()
     wait_until(lambda: not worker.is_running())
+
+
+def test_progress_and_the_report_wait_for_the_audit(cluster, tmp_path):
+    updates = []
+    job = cluster.submit(counting(tmp_path), operator.add, range(2), progress=updates.append)
+    auditor(tmp_path)
+    time.sleep(1)
+    (tmp_path / "go").touch()
+    assert job.report.wall_s > 1
+    assert isinstance(job.exception(0), treefold.ImpureFunction)
+    assert "done" not in [update.phase for update in updates]

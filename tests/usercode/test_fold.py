@@ -308,3 +308,9 @@ def test_windows_come_back_dense(anywhere):
     image = anywhere(lambda i: treefold.Window(np.ones(2), (i,), (6,)), operator.add, range(5), initial=np.ones(6))
     assert type(image) is np.ndarray
     assert image.tolist() == [2, 3, 3, 3, 3, 2]
+
+
+@pytest.mark.parametrize("size", [10, 1000, 1_000_000])
+def test_the_trial_of_op_starts_from_the_values_of_an_initial_of_any_size(anywhere, size):
+    with pytest.raises(treefold.NotAssociative):
+        anywhere(lambda i: np.full(size, i + 2.0), np.divide, range(3), initial=np.ones(size))

@@ -19,7 +19,7 @@ import msgspec
 from .. import _worker
 from .._core.job.coordinator import Coordinator, beat_s, refusal
 from .._core.messages import Admit
-from .._errors import EnvironmentMismatch, NotSerializable
+from .._errors import EnvironmentMismatch, JobTimeout, NotSerializable
 from .._fold.initial import NO_INITIAL, empty_result
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
@@ -233,7 +233,10 @@ class Cluster:
         job: Job[Any] = Job()
         of.add_done_callback(lambda _: job.cancel())
         self._launch(job, audit, admit, Tally(called_at), None, timeout, rebalance=False)
-        job.result()
+        if isinstance(error := job.exception(), JobTimeout):
+            raise JobTimeout(f"all {audited.count} items were reduced, but the check of fn's changes ran out of time")
+        if error:
+            raise error
 
     def _launch(
         self,

@@ -109,15 +109,25 @@ class Run:
             self._decide_soon()
         elif status.state == "ended":
             self._yet_to_end.discard(node)
-            if not self._yet_to_end:
+            if not self._yet_to_end and self.job.done():
                 self.close()
 
     def end(self) -> None:
-        """Free the cluster, then wait a moment for the nodes' last counts."""
+        """Once the future is done: free the cluster, then wait a moment for the nodes' last counts."""
+        self._free_the_nodes()
+        updates, self._updates = self._updates, None
+        if updates:
+            if self.job.done() and not self.job.cancelled() and not self.job.exception():
+                updates.put(reporting.progress(self.coordinator, self.tally, time.monotonic(), done=True))
+            updates.put(None)
+        self._timer.cancel()
+        self._timer = self._loop.call_later(LAST_WORDS_S if self._yet_to_end else 0, self.close)
+
+    def _free_the_nodes(self) -> None:
         if self.ended:
             return
-        now = time.monotonic()
-        self.tally.ended_at = self.tally.ended_at or now
+        self._timer.cancel()
+        self.tally.ended_at = self.tally.ended_at or time.monotonic()
         self.coordinator.end(self.tally.ended_at)
         self._scope.cancel()
         self._collector.close()
@@ -127,13 +137,6 @@ class Run:
         for member in members:
             if link := self._links.by_node.get(member.id):
                 link.send(End(self.id))
-        if self._updates:
-            has_failed = self.job.done() and (self.job.cancelled() or self.job.exception())
-            if self.tally.result_bytes and not has_failed:
-                self._updates.put(reporting.progress(self.coordinator, self.tally, now, done=True))
-            self._updates.put(None)
-        self._timer.cancel()
-        self._timer = self._loop.call_later(LAST_WORDS_S if self._yet_to_end else 0, self.close)
 
     def close(self) -> None:
         self.end()
@@ -142,7 +145,7 @@ class Run:
         self.tally.partials_received = self._collector.received_bytes
         reporter = functools.partial(reporting.report, self.coordinator, self.tally, self._processors)
         self.job._reporter.set_result(functools.cache(reporter))
-        del self.job  # which holds the result
+        del self.job, self._run_audit  # which hold the result and the cluster
 
     def serve(self, channel: Channel, request: PullChunks | PullPage | PullAnswer) -> None:
         packed, blocks = self._packed, self._blocks
@@ -191,9 +194,9 @@ class Run:
 
     def _deliver(self, packed: PackedJob, root: memoryview) -> Any:
         if audit := packed.audit():
-            job = self.job
-            self._loop.call_soon_threadsafe(self.end)  # or repairs after a fault would hold the workers that it needs
-            self._run_audit(job, audit)
+            # Otherwise this job's memory, and its repairs after a fault, could keep the audit from starting.
+            self._loop.call_soon_threadsafe(self._free_the_nodes)
+            self._run_audit(self.job, audit)
         return packed.deliver(root)
 
     def _collection_broke(self, round_id: int) -> None:

@@ -236,10 +236,10 @@ def _sketch(initial: Any) -> Any:
         return initial
     if type(initial) in (list, str, bytes) and len(initial) > _SKETCHED_ENTRIES:
         return _sketch(initial[:_SKETCHED_ENTRIES])
-    zeros: dict[int, Any] = {}
+    flat: dict[int, Any] = {}  # each array, filled with its first element
     for part in reachable(initial):
-        if type(part) is np.ndarray and not part.dtype.hasobject:
-            zeros[id(part)] = np.broadcast_to(np.zeros((), part.dtype), part.shape)
-        elif is_tensor(part):
-            zeros[id(part)] = part.new_zeros(()).expand(part.shape)
-    return Ownership().copy(initial, zeros)
+        if type(part) is np.ndarray and part.size and not part.dtype.hasobject:
+            flat[id(part)] = np.broadcast_to(part.flat[:1].reshape(()), part.shape)
+        elif is_tensor(part) and part.numel():
+            flat[id(part)] = part[(0,) * part.ndim].detach().clone().expand(part.shape)
+    return Ownership().copy(initial, flat)
