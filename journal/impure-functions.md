@@ -44,3 +44,53 @@ Small mutable results, such as a list or a four-element array, still cost 1.1 to
 
 Huge read-only inputs were first looked at only now and then, so a native write near a job's end could be missed. Workers now keep their
 freed heap, which makes their private memory steady after the first spans, so the test "has private memory changed?" is cheap enough for them too.
+
+## The second design: one rule at every size
+
+Everything above describes release 0.1.0. Of 153 programs written to probe it, 70 were silently wrong and 32 got a false error.
+The cause was the switching. Small state was copied and tested; large state was shared and refused, unless it looked like scratch
+space; huge state was read-only. A 720 kB wavefield and a view of it became two arrays, and the sum was 0 for 8,400.
+
+Now all state is copy-on-write, arrays overlap as in the caller, and one question is asked: does a value depend on another item's
+writes? A change is only the trigger. It is found by comparing digests of named variables, and for mapped inputs only on the pages
+that `pagemap` shows as written. The rest of this entry is about how to get the answer.
+
+### Which items to map again
+
+| Test | Outcome |
+|---|---|
+| Repeat the item on the changed state | Passes `np.maximum(model, i, out=model)`. Refuses `if k in seen`, even if no key recurs. Not kept. |
+| Map the worker's 1st, 2nd, 4th, ... later item again on clean state | Kept. Sound, as the item is the worker's own and is finished. Blind if each worker gets one item. |
+| Also map a pair of finished items, during the job (`0b7f885`, removed in `921e0dc`) | An item of another worker may still be running, and two runs at once can spoil its files. So the driver had to say which had finished, and in a short job none had. Whether `seen.add(k)` was refused depended on the layout. |
+| Map some items in order and in reverse, in a job of one task after the real one | Kept. Nothing else runs then, and the layout does not matter. |
+
+The audit stops at half the items, so that calls stay under twice the loop's. That is a real limit: 60 items whose keys recur 37
+apart still give a wrong count on two of four layouts, with only the warning.
+
+### The audit was wrong under faults at first
+
+We reasoned that only a difference proves anything, so an audit that ended in any other way, or took over 20 s, let the result
+stand. An independent check with aimed faults got 2 for 3 by pausing the nodes for 25 s, and once with no fault, when another job held
+the workers. The soak, with 1,767 calls and 103 faults, had seen nothing: its `fn` writes nothing. The same check found that after a node was
+lost, the finished job's repairs held the workers that the audit needed.
+
+Now the audit has no patience of its own, any failure of it is the job's, and the real job frees its nodes first. The price is that a
+waiting job can evict the model in between: two 600 MB jobs on a 1 GB node moved 1,802 MB, not 1,202. Keeping the real job admitted would
+avoid that, but the audit could then queue behind a job that waits for the real one's memory, for ever.
+
+### Random draws
+
+We meant to refuse any unseeded draw from a global generator, which is exact and needs no second run. But `SVC.fit` draws a
+seed that does not affect its answer, and 0.1.0 ran it. So a draw is an error only if other seeds change the value. A coin toss often comes
+out the same, hence up to 48 tries. Calls of `seed` are counted, so an `fn` that seeds from its item is called once; 0.1.0 called item 0 121 times.
+
+### Long items
+
+No test is affordable for a shot of minutes. Such an item starts from restored state, which makes the answer independent of the
+schedule, but a warm start then differs from the loop's with only a warning. If two items build the same thing it is a cache, and is left.
+
+### A healthy job mapped items twice
+
+Counting calls showed a cause in the engine. A steal went by the victim's last status, so both nodes could begin the span.
+Now the thief waits for the victim's next status. The simulator's new check failed 39 of 4,000 seeds before, and 0 of 100,000 after.
+A skewed job of 512 items took 10.2 s (10.2-10.3), against 10.0 s (10.0-11.8).

@@ -1,0 +1,29 @@
+# Catching an `op` that works only in a loop
+
+**Problem.** `lambda acc, x: acc + x * x` is ordinary in `functools.reduce`. In a tree it gave 6.7e14 for 204, with no error. And
+`initial=np.zeros(shape)` with float32 images raised `TypeError`, since the loop would add in float64 and the tree in float32.
+
+**Options.**
+
+- Read `op`'s bytecode. It says nothing about compiled code or methods. Not built.
+- Map the first items in the caller and try `op` there. That calls `fn` twice, on a machine that may lack the data or the device. Not built.
+- Try it in a worker, on values that the job makes anyway. Chosen. Partials of the first eight items carry copies of their values up to
+  the merge that has them all, so the verdict does not depend on the layout.
+
+**Large values.** Eight copies of 400 MB are too many, so over 1 MiB two values are tried where they meet.
+
+- Copying those two broke the memory bound: 2,210 MB for 2,058. Operands are now decoded again from their copy-on-write mappings.
+- The first triple was `a, b, a`. That is a palindrome, and for `(a + b) / 2` both groupings are equal. It is now `a, b, b`.
+- Thinning the arrays would be cheaper, but breaks any `op` that knows their shape. Rejected.
+
+**False errors** are the risk, since such programs ran before. Differences are judged against the operands' size, because sums cancel. The
+order of a list does not count, because a heap's or `list(set(a + b))`'s is no promise; so an `op` that only reorders is missed. What differs
+between two equal runs does not count. An `op` that merges files would do so twice, and is not tried.
+
+**`initial`.** Workers need only its types. Sending it whole up to 1 MiB broke the soak's check that a small edit sends little, in 8 of 495
+calls. Zeros in its place hid `np.divide` from `np.ones`. Over 4 KiB, each array now goes as its first element.
+
+**Known sums** skip the trial. Each leaf is instead cast to the type that `initial + leaf` has, which gives the loop's dtype.
+
+**Still missed.** An `op` whose first eight values are uninformative, such as zeros. Trials on later items would have to be at fixed places,
+or the error would come and go with the schedule. We did not build them.
