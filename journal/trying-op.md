@@ -13,7 +13,7 @@
 **Large values.** Eight copies of 400 MB are too many, so over 1 MiB two values are tried where they meet.
 
 - Copying those two broke the memory bound: 2,210 MB for 2,058. Operands are now decoded again from their copy-on-write mappings.
-- The first triple was `a, b, a`. That is a palindrome, and for `(a + b) / 2` both groupings are equal. It is now `a, b, b`.
+- The first triple was `a, b, a`. That is a palindrome, so any commutative `op`, such as `(a + b) / 2`, passed. It is now `a, b, b`.
 - Thinning the arrays would be cheaper, but breaks any `op` that knows their shape. Rejected.
 
 **False errors** are the risk, since such programs ran before. Differences are judged against the operands' size, because sums cancel. The
