@@ -21,7 +21,8 @@ order of a list does not count, because a heap's or `list(set(a + b))`'s is no p
 between two equal runs does not count. An `op` that merges files would do so twice, and is not tried.
 
 **`initial`.** Workers need only its types. Sending it whole up to 1 MiB broke the soak's check that a small edit sends little, in 8 of 495
-calls. Zeros in its place hid `np.divide` from `np.ones`. Over 4 KiB, each array now goes as its first element.
+calls. Zeros in its place hid `np.divide` from `np.ones`. Each array now goes as its first element, which still hides
+it from `np.arange`. So that is done over 4 KiB for a known `op`, and only over 1 MiB for one that is tried.
 
 **Known sums** skip the trial. Each leaf is instead cast to the type that `initial + leaf` has, which gives the loop's dtype.
 

@@ -94,6 +94,8 @@ def test_progress_and_the_report_wait_for_the_audit(cluster, tmp_path):
     job = cluster.submit(counting(tmp_path), operator.add, range(2), progress=updates.append)
     auditor(tmp_path)
     time.sleep(1)
+    seen = len(updates)
+    wait_until(lambda: len(updates) > seen)
     (tmp_path / "go").touch()
     assert job.report.wall_s > 1
     assert isinstance(job.exception(0), treefold.ImpureFunction)

@@ -310,7 +310,7 @@ def test_windows_come_back_dense(anywhere):
     assert image.tolist() == [2, 3, 3, 3, 3, 2]
 
 
-@pytest.mark.parametrize("size", [10, 1000, 1_000_000])
-def test_the_trial_of_op_starts_from_the_values_of_an_initial_of_any_size(anywhere, size):
+@pytest.mark.parametrize(("make", "size"), [(np.ones, 10), (np.ones, 1000), (np.arange, 1000), (np.ones, 1_000_000)])
+def test_the_trial_of_op_starts_from_the_values_of_an_initial_of_any_size(anywhere, make, size):
     with pytest.raises(treefold.NotAssociative):
-        anywhere(lambda i: np.full(size, i + 2.0), np.divide, range(3), initial=np.ones(size))
+        anywhere(lambda i: np.full(size, i + 2.0), np.divide, range(3), initial=make(size))

@@ -126,7 +126,6 @@ class Run:
     def _free_the_nodes(self) -> None:
         if self.ended:
             return
-        self._timer.cancel()
         self.tally.ended_at = self.tally.ended_at or time.monotonic()
         self.coordinator.end(self.tally.ended_at)
         self._scope.cancel()
@@ -212,6 +211,15 @@ class Run:
     def _decide(self) -> None:
         now = time.monotonic()
         self._timer = self._loop.call_later(TICK_S, self._decide)
+        if not self.ended:  # otherwise its audit is running
+            self._command(now)
+        if self._updates:
+            phase = reporting.phase(self.coordinator)
+            if phase != self._last_update[0] or now - self._last_update[1] >= PROGRESS_S:
+                self._last_update = (phase, now)
+                self._updates.put(reporting.progress(self.coordinator, self.tally, now))
+
+    def _command(self, now: float) -> None:
         self.coordinator.reduction.collected(*self._collector.prefix())
         for command in self.coordinator.decide(now):
             match command:
@@ -225,11 +233,6 @@ class Run:
                 case Reraise(exception, address) if self._packed:
                     in_background(self.settle, functools.partial(self._packed.reraise, exception, address))
         self._redial_the_silent(now)
-        if self._updates:
-            phase = reporting.phase(self.coordinator)
-            if phase != self._last_update[0] or now - self._last_update[1] >= PROGRESS_S:
-                self._last_update = (phase, now)
-                self._updates.put(reporting.progress(self.coordinator, self.tally, now))
 
     def _redial_the_silent(self, now: float) -> None:
         """After a partition, a new connection works long before TCP retries on the old one."""

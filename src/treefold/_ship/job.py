@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
+from treefold._fold.associativity import LARGEST_TRIAL_BYTES
 from treefold._fold.compare import digest
 from treefold._fold.fold import Folder
 from treefold._fold.initial import NO_INITIAL
@@ -32,10 +33,11 @@ from treefold._ship.packet import Packet, Piece, copy_memory, join, piece_for
 from treefold._ship.requests import Answers, Change
 from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables
 from treefold._ship.snapshot import freeze
+from treefold._values.elementwise import elementwise_name
 from treefold._values.encoding import decode
 
 _THREADS_OWN_SETTINGS = ("numpy", "decimal")
-_SKETCHED_ENTRIES, _LARGEST_SENT_INITIAL_BYTES = 64, 4096
+_SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
 _MOST_AUDITED = 3
 
 
@@ -105,7 +107,9 @@ class PackedJob:
         shipment, shared = Shipment(), shared_objects(items)
         roots = {"fn": fn, "op": op, "setup": options.setup, "items": shared, "error_callback": np.geterrcall()}
         roots["scratch"] = [] if isinstance(options.scratch, bool) else list(options.scratch)
-        if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial)):
+        is_tried = options.check_op and not elementwise_name(op)
+        most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
+        if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch
         parts = [shipment.add(roots)]
         self._pages = Pages(items, shipment, shared, workers, self._needs_copies)
@@ -230,12 +234,12 @@ def warn(text: str) -> None:
     warnings.warn(text, stacklevel=level)
 
 
-def _sketch(initial: Any) -> Any:
+def _sketch(initial: Any, most_bytes: int) -> Any:
     """A value of the same types that costs little to send. Workers need one to promote leaves and to try `op`."""
-    if not is_larger(initial, _LARGEST_SENT_INITIAL_BYTES):
+    if not is_larger(initial, most_bytes):
         return initial
     if type(initial) in (list, str, bytes) and len(initial) > _SKETCHED_ENTRIES:
-        return _sketch(initial[:_SKETCHED_ENTRIES])
+        return _sketch(initial[:_SKETCHED_ENTRIES], most_bytes)
     flat: dict[int, Any] = {}  # each array, filled with its first element
     for part in reachable(initial):
         if type(part) is np.ndarray and part.size and not part.dtype.hasobject:
