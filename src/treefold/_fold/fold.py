@@ -15,6 +15,7 @@ from treefold._fold.notes import add_note, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
 from treefold._fold.objects import ATOMS, is_larger
 from treefold._fold.ownership import Ownership
+from treefold._libc import return_freed_memory
 from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned, elementwise_name
 from treefold._values.window import Window, densify
 
@@ -152,6 +153,7 @@ class Folder:
         if is_the_pair and self._needs_a_trial(stack[-1]) and is_larger(stack[-2:], LARGEST_TRIAL_BYTES):
             trial = Trial(self.op, self._initial)
             trial.on_a_pair(*(again or map(trial.operand, stack[-2:])))
+            return_freed_memory()  # or a worker would keep a partial more than any task needs
             reset_float_state()
 
     def _make_last_private(self, stack: list[Any], *, by_op: bool) -> None:
