@@ -28,3 +28,7 @@ it from `np.arange`. So that is done over 4 KiB for a known `op`, and only over 
 
 **Still missed.** An `op` whose first eight values are uninformative, such as zeros. Trials on later items would have to be at fixed places,
 or the error would come and go with the schedule. We did not build them.
+
+**Memory, again.** A worker keeps its freed heap, so the pair's trial left one partial more for the rest of the job: 2,111 MB for a bound of 2,058,
+in six runs of eight. It now gives that back (1,911-2,004). Forty drivers on a 600 MB node also peaked at up to 614 MB, and at up to 613 before any trial existed.
+A new worker was budgeted 8 MiB and measures 12 to 14 MB. With 16 MiB, sixteen runs peaked at 471-555 MB.

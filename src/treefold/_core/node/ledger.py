@@ -9,7 +9,7 @@ from ..messages import Admit, JobId
 from .commands import Command, Discard, Spill, ValueId
 
 DAEMON_BYTES = 96 << 20  # the node's own process, the one that forks workers, and buffers for transfers
-WORKER_BYTES = 8 << 20  # what a forked worker does not share before it loads anything
+WORKER_BYTES = 16 << 20  # what a forked worker no longer shares once it has run a small task
 HEADROOM = 0.04  # for what workers allocate between two measurements
 CACHE_SHARE = 0.25
 MOST_CACHED_BLOCKS = 4096
