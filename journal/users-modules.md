@@ -63,7 +63,7 @@ so `open` and `os` are wrapped while a user's module imports. Compiled code gets
 
 ## Size
 
-The aim was to go from 4,022 lines to 3,000. The layer has 6,591: `_ship` 3,505, `_worker` 1,923 and `_fold` 1,163. We expected rules to replace
+The aim was to go from 4,022 lines to 3,000. The layer had 6,591 at `c5c4c5e`: `_ship` 3,505, `_worker` 1,923 and `_fold` 1,163. We expected rules to replace
 mechanisms, and they did replace the switches by size. But four things are new (the trial of `op`, promotion, fetching, newer Pythons' hints), and every
 program that 0.1.0 ran had to keep running with no option, which ruled out the short answer of refusing. Our estimate for cutting
 fetching (250), exact iterators (120), lent objects (130), the finer tests of `fn` (100) and smaller things was still about 5,000, and each cut
