@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._core.tree import children
 from treefold._errors import NotAssociative
 from treefold._fold.compare import clear_differences, differences, summarize
 from treefold._fold.initial import NO_INITIAL, numeric_leaves
@@ -99,7 +100,7 @@ class Trial:
     def _tree(self, values: list[Operand]) -> Any:
         if len(values) == 1:
             return values[0]()
-        split = 1 << (len(values) - 1).bit_length() - 1
+        (_, split), _ = children((0, len(values)))
         return self._apply(self._tree(values[:split]), self._tree(values[split:]))
 
 

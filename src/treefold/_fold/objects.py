@@ -28,7 +28,7 @@ CONSTANTS = (type, enum.Enum, np.dtype, pathlib.PurePath, types.FunctionType, ty
 
 _TRANSPARENT = {object, dict, list, tuple, set, frozenset, bytearray, types.SimpleNamespace, collections.deque}
 _TRANSPARENT |= {collections.defaultdict, collections.OrderedDict}
-_HEAP_TYPE = 1 << 9
+HEAP_TYPE = 1 << 9
 
 
 def compares_by_identity(value: Any) -> bool:
@@ -57,7 +57,7 @@ def _is_transparent(kind: type) -> bool:
     return all(
         base in _TRANSPARENT or not isinstance(vars(base).get("__new__"), types.BuiltinFunctionType)
         for base in kind.__mro__
-    ) and bool(kind in _TRANSPARENT or kind.__flags__ & _HEAP_TYPE)
+    ) and bool(kind in _TRANSPARENT or kind.__flags__ & HEAP_TYPE)
 
 
 def attributes(value: Any) -> dict[str, Any]:

@@ -34,7 +34,7 @@ from treefold._values.add import add
 from treefold._values.window import Window
 
 _COLLECTIONS = {tuple, list, dict, collections.Counter}
-_ONE_HOLDER = 2
+ONE_HOLDER = 2
 """What `getrefcount(container[key])` gives when only the container holds the value."""
 _DEEPEST = 32
 _ANY_WIDTH = 1 << 62
@@ -73,7 +73,7 @@ class Ownership:
         The contents of collections with more than `widest` entries are taken to be private.
         """
         kind = type(container[key])
-        alone = getrefcount(container[key]) == _ONE_HOLDER and not weakref.getweakrefcount(container[key])
+        alone = getrefcount(container[key]) == ONE_HOLDER and not weakref.getweakrefcount(container[key])
         if kind is np.ndarray and not container[key].dtype.hasobject:
             if not (alone and _owns_its_memory(container[key])):
                 container[key] = container[key].copy(order="K")
@@ -183,7 +183,7 @@ def _owns_its_memory(array: Any) -> bool:
         flags.owndata
         or (
             type(array.base) is np.ndarray
-            and getrefcount(array.base) == _ONE_HOLDER
+            and getrefcount(array.base) == ONE_HOLDER
             and not weakref.getweakrefcount(array.base)
             and array.base.flags.owndata
             and array.base.nbytes <= 2 * array.nbytes
@@ -195,8 +195,8 @@ def _is_fresh(window: Window) -> bool:
     """A quick proof that a Window of one box is private."""
     return (
         () in window._boxes
-        and getrefcount(window._boxes) == getrefcount(window._boxes[()]) == _ONE_HOLDER
-        and getrefcount(window._boxes[()][2]) == _ONE_HOLDER
+        and getrefcount(window._boxes) == getrefcount(window._boxes[()]) == ONE_HOLDER
+        and getrefcount(window._boxes[()][2]) == ONE_HOLDER
         and _owns_its_memory(window._boxes[()][2])
     )
 
@@ -222,7 +222,7 @@ def holds_only_private_parts(value: Any, widest: int = _ANY_WIDTH) -> bool:
         for index in range(len(parts)):
             if is_immutable(parts[index]):
                 continue
-            if getrefcount(parts[index]) > _ONE_HOLDER + 1 or weakref.getweakrefcount(parts[index]):
+            if getrefcount(parts[index]) > ONE_HOLDER + 1 or weakref.getweakrefcount(parts[index]):
                 return False
             pending.append(parts[index])
     return True

@@ -13,6 +13,7 @@ import numpy as np
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import InputChanged, NotSerializable
 from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger
+from treefold._fold.ownership import ONE_HOLDER
 from treefold._ship.arrays import LARGE_BYTES, Layout, any_overlap
 from treefold._ship.code import ItemPickler, Part, Shipment
 from treefold._ship.left_behind import Culprit, culprits, refusal
@@ -32,7 +33,6 @@ _ODD_PAGE_BYTES = 16 << 20
 _TYPICAL_OF_ITEMS = 9
 _PLACE_BYTES = 64
 _WORTH_SHARING_BYTES = 4096
-_HELD_BY_A_TABLE_ALONE = 2
 
 
 def shared_objects(items: Sequence[Any]) -> list[Any]:
@@ -132,7 +132,7 @@ class Pages:
         part, noted = Part(pickler.frames, Layout(pickler.arrays, self._regions)), pickler.noted
         del pickler
         if not scratch:  # what pickling made must not be kept, since it may be a copy of all that an item holds
-            self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > _HELD_BY_A_TABLE_ALONE}
+            self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > ONE_HOLDER}
         return part
 
     def _few_tiny_items(self) -> bytes | None:

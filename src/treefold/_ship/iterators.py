@@ -20,7 +20,7 @@ import numpy as np
 
 from treefold._errors import InputChanged
 from treefold._fold.objects import is_immutable
-from treefold._fold.ownership import holds_only_private_parts
+from treefold._fold.ownership import ONE_HOLDER, holds_only_private_parts
 from treefold._ship.arrays import LARGE_BYTES, extent_of, owner_of
 from treefold._ship.code import Shipment
 from treefold._ship.items import held_by_both
@@ -38,7 +38,6 @@ _EXACT_S = 0.5
 _SHARE_OF_TIME = 0.1
 _ALWAYS_CHECKED_ITEMS = 256
 _PROBES = 2048
-_ONE_HOLDER = 2
 
 
 def as_sequence(items: Iterable[Any], code: dict[str, Any]) -> Sequence[Any]:
@@ -194,7 +193,7 @@ class _Drawing:
             items.append(item)
             del item
             if not is_immutable(items[-1]) and not (
-                sys.getrefcount(items[-1]) == _ONE_HOLDER and holds_only_private_parts(items[-1])
+                sys.getrefcount(items[-1]) == ONE_HOLDER and holds_only_private_parts(items[-1])
             ):
                 self._save(items)
             if (now := time.monotonic()) >= check_at:

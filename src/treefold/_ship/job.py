@@ -117,7 +117,6 @@ class PackedJob:
         self._shipment, self._answers = shipment, Answers(shipment, len(parts))
         self._expected: dict[int, tuple[str, str]] = {}
         verify = min(options.verify, self.count)
-        self._verified = sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)})
 
         setup = getattr(options.setup, "__qualname__", options.setup is not None)  # nothing undoes what it has set
         self.environment = f"{options.threads}:{catalogue.edits()}:{setup}".encode()
@@ -137,7 +136,7 @@ class PackedJob:
             workers=workers,
             check_op=options.check_op,
             check_fn=options.scratch is not True,
-            verified=self._verified,
+            verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
         )
         self._manifest = manifest
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
@@ -161,12 +160,12 @@ class PackedJob:
         if self._initial is not NO_INITIAL:
             self._frozen_op, self._initials_ownership = freeze(self._op), Ownership(self._op)
             self._initial = self._initials_ownership.copy(self._initial)
-        if self._verified:
+        if self._manifest.verified:
             self._map_here()
 
     def _map_here(self) -> None:
         with default_float_state(), one_thread():
-            for index in self._verified:
+            for index in self._manifest.verified:
                 folder = Folder(self._fn, self._op, self._initial)
                 value = folder.fold([Ownership().copy(self._items[index])], index)
                 self._expected[index] = digest(value), reprlib.repr(value)

@@ -25,10 +25,10 @@ import cloudpickle
 import numpy as np
 from cloudpickle.cloudpickle import _dynamic_class_reduce, _make_skeleton_class
 
-from treefold._fold.objects import compares_by_identity, is_tensor
+from treefold._fold.objects import HEAP_TYPE, compares_by_identity, is_tensor
 from treefold._ship import hints
 from treefold._ship.bytecode import mentions
-from treefold._ship.packages import is_importable, is_library_module, is_user_module, top_of
+from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
 from treefold._values.arrays import Array, Index
 from treefold._values.garbage import no_collections
 
@@ -126,7 +126,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         raise NotImplementedError
 
     def reduce_class(self, kind: type) -> Any:
-        if is_importable(kind) or not kind.__flags__ & 1 << 9:  # Py_TPFLAGS_HEAPTYPE
+        if is_importable(kind) or not kind.__flags__ & HEAP_TYPE:
             return super().reducer_override(kind)
         return self.reduce_class_by_value(kind)
 
@@ -230,7 +230,7 @@ def by_name(module: str, qualname: str = "") -> Any:
 def is_library_function(function: Any) -> bool:
     """Whether a node has the same one under the same name."""
     home = function.__globals__.get("__name__")
-    is_patch = home == "__main__" or is_user_module(home)
+    is_patch = home == SCRIPT or is_user_module(home)
     return is_library_module(function.__module__) and not is_patch and is_importable(function)
 
 

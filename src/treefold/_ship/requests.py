@@ -116,6 +116,7 @@ class Answers:
         return self.parts(0), names
 
     def parts(self, token: int) -> int:
+        """`token` only makes the question a new one, so that a node does not repeat an earlier answer."""
         return self._first_later_part + len(self._later_parts)
 
     def changed(self, names: list[str], is_audited: bool, warning: str, note: bytes) -> None:

@@ -184,9 +184,9 @@ LIBRARIES = {
 _LIBRARY_VARIABLES = re.compile("|".join({library.variables for library in LIBRARIES.values()} | {"TZ$"}).encode())
 
 
-def capture_settings(names: Iterable[str] = LIBRARIES) -> Settings:
+def capture_settings() -> Settings:
     """For each library that this process has imported, since `fn` may use it through another."""
-    return {name: _pickle(LIBRARIES[name].get(sys.modules[name])) for name in names if _is_imported(name)}
+    return {name: _pickle(LIBRARIES[name].get(sys.modules[name])) for name in LIBRARIES if _is_imported(name)}
 
 
 def apply_settings(settings: Settings, names: Iterable[str]) -> None:

@@ -81,9 +81,9 @@ class Replayer:
         return not differences(*(self.run(_after(each, states)) or {} for each in ([second], [first, second])))
 
 
-def each_of(indices: Iterable[int], page: memoryview | None = None) -> Replay:
+def each_of(indices: Iterable[int]) -> Replay:
     def replay(job: LoadedJob) -> Summary:
-        summaries = ((index, summarize(job.fold((index, index + 1), page))) for index in indices)
+        summaries = ((index, summarize(job.fold((index, index + 1), None))) for index in indices)
         return {f"{index}:{path}": part for index, summary in summaries for path, part in summary.items()}
 
     return replay
