@@ -32,3 +32,7 @@ or the error would come and go with the schedule. We did not build them.
 **Memory, again.** A worker keeps its freed heap, so the pair's trial left one partial more for the rest of the job: 2,111 MB for a bound of 2,058,
 in six runs of eight. It now gives that back (1,911-2,004). Forty drivers on a 600 MB node also peaked at up to 614 MB, and at up to 613 before any trial existed.
 A new worker was budgeted 8 MiB and measures 12 to 14 MB. With 16 MiB, sixteen runs peaked at 471-555 MB.
+
+That was not all: 4 of 24 loaded runs still passed the bound, at up to 2,104 MB, and none did with the pair's trial off. While it runs, the
+trial holds two results at once. We guessed at an overlap with a result still being stored, and waiting for that changed nothing (5 of 40).
+The node now counts one more partial while the first four items are under way: 0 of 40, at most 2,012 MB.

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._core.node.folding import TRIED_PAIR_STOP
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_plain_sum, promote
 from treefold._fold.notes import add_note, note_place
@@ -46,7 +47,7 @@ class Folder:
         self._initial, self._check_op = initial, check_op
         self._op_in_place = functools.partial(combine_owned, self.op_name) if self.op_name else op
         self._leafwise = self.op_name == LEAFWISE_ADD
-        self._pair_stop = 4 if initial is NO_INITIAL else 2
+        self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
         self._promote = None
         is_a_sum = self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add
         if initial is not NO_INITIAL and (is_a_sum or any(op is each for each in _PRODUCTS)):

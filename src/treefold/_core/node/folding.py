@@ -18,6 +18,7 @@ PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
 STRIKES = 3
+TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`, which holds one more partial
 PARTIALS_IN_STEP = {"map": 1, "add": 2, "merge": 3}  # operands and result, in shared memory
 
 
@@ -280,7 +281,9 @@ class Folding:
     def _partials(self) -> int:
         """How many take up memory. Each worker keeps room for one, even while it is idle."""
         running = sum(PARTIALS_IN_STEP[step.kind] for step in self.running.values())
-        return self._slots + len(self._lonely) + 2 * len(self._merges) + running
+        spans = (*self._lonely, *(step.span for step in (*self.running.values(), *self._merges)))
+        for_the_trial = any(stop <= TRIED_PAIR_STOP for _, stop in spans)
+        return self._slots + len(self._lonely) + 2 * len(self._merges) + running + for_the_trial
 
     def _most_partials(self) -> int:
         if_small = min(self._spare_bytes, PRIVATE_PARTIAL_BYTES) // max(self._mapped_bytes, 1)
