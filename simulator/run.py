@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.job.coordinator import TICK_S, Fail, Reraise, Send, beat_s
+from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import Collect
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Round, Status
 from treefold._driver.run import DECIDE_S_PER_NODE, STALE_S
@@ -37,7 +38,7 @@ class Run:
         now = self._clock.now
         deadline = None if spec.timeout_s is None else now + spec.timeout_s
         self.coordinator = driver.world.coordinator_type(
-            admit, now, rebalance=spec.rebalance, deadline=deadline, link_rate=driver.link_rate
+            admit, now, Policy(spec.rebalance), deadline=deadline, link_rate=driver.link_rate
         )
         self._scope = Scope(driver)
         self._chunks: dict[int, int] = {}

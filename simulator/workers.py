@@ -132,7 +132,7 @@ class Workers:
     def _raised(self, worker: Worker) -> None:
         if self._may_reply(worker, self._raised):
             worker.task = None
-            self._scheduler.task_raised(worker.id, b"the user's exception", self._node.clock.now)
+            self._scheduler.task_raised(worker.id, None, b"the user's exception", False, self._node.clock.now)
             self._node.decide_soon()
 
     def _may_reply(self, worker: Worker, reply: Callable, *args) -> bool:
@@ -142,5 +142,5 @@ class Workers:
 
     def _exited(self, worker: Worker) -> None:
         del self.processes[worker.id]
-        self._scheduler.worker_exited(worker.id, "died", self._node.clock.now)
+        self._scheduler.worker_exited(worker.id, None, "died", self._node.clock.now)
         self._node.decide_soon()

@@ -25,6 +25,8 @@ def map_reduce(
     timeout: float | None = None,
     threads_per_worker: int = 1,
     rebalance: bool = True,
+    speculate: bool = False,
+    retries: int = 2,
     scratch: Scratch = False,
     setup: Callable[[], object] | None = None,
     verify: int = 0,
@@ -32,7 +34,7 @@ def map_reduce(
 ) -> Result:
     """`functools.reduce(op, map(fn, items))` in parallel, with the bits of `serial_map_reduce` on any cluster.
 
-    `fn` and `op` must give the same bits for the same arguments, and `fn` may run twice although it counts once.
+    `fn` and `op` must give the same bits for the same arguments, and `fn` may run again although it counts once.
 
     initial: the result is `op(initial, root)`, or `initial` itself if there are no items.
     cluster: a `Cluster` or its address. By default $TREEFOLD_CLUSTER, or else this machine's cores.
@@ -40,6 +42,8 @@ def map_reduce(
     timeout: seconds after which the call raises `JobTimeout`.
     threads_per_worker: the size of each worker's BLAS and OpenMP pools. It can change the bits of `fn`.
     rebalance: False keeps to one partial a node, even if that leaves cores idle.
+    speculate: True lets an item that is slow run on a second node at the same time.
+    retries: the attempts after the first at an item that crashes its worker, or raises `OSError` or `MemoryError`.
     scratch: the captured objects that `fn` may change with no check and no warning, or True for all.
     setup: a function that each worker calls before its first item, for a setting that does not travel.
     verify: how many items to map in this process too. A difference raises `EnvironmentMismatch`.
@@ -59,6 +63,8 @@ def map_reduce(
         timeout=timeout,
         threads_per_worker=threads_per_worker,
         rebalance=rebalance,
+        speculate=speculate,
+        retries=retries,
         scratch=scratch,
         setup=setup,
         verify=verify,

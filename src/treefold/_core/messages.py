@@ -146,8 +146,8 @@ class Broken(Struct, frozen=True, array_like=True):
 
 
 class Failure(Struct, frozen=True, array_like=True):
-    kind: Literal["raised", "crashed", "changed", "memory"]
-    """All but "memory" end the job. That one only takes this node out of it."""
+    kind: Literal["raised", "crashed", "changed", "memory", "broken"]
+    """The last two only take this node out of the job. The others end it."""
     text: str = ""
     exception: bytes = b""
 

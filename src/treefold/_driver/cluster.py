@@ -18,6 +18,7 @@ import msgspec
 
 from .. import _worker
 from .._core.job.coordinator import Coordinator, beat_s, refusal
+from .._core.job.policy import Policy
 from .._core.messages import Admit
 from .._errors import EnvironmentMismatch, JobTimeout, NotSerializable
 from .._fold.initial import NO_INITIAL, empty_result
@@ -113,6 +114,8 @@ class Cluster:
         timeout: float | None = None,
         threads_per_worker: int = 1,
         rebalance: bool = True,
+        speculate: bool = False,
+        retries: int = 2,
         scratch: Scratch = False,
         setup: Callable[[], object] | None = None,
         verify: int = 0,
@@ -120,11 +123,12 @@ class Cluster:
     ) -> Result:
         """`functools.reduce(op, map(fn, items))`, grouped by the fixed tree. See `treefold.map_reduce`."""
         options = Options(initial, scratch, setup, verify, check_op, threads_per_worker)
+        policy = Policy(rebalance, speculate, retries)
         with progress_sink(progress) as sink:
             updates = Updates() if sink else None
             job: Job[Callable[[], Result]] = Job()
             try:
-                self._start(job, fn, op, items, options, updates, timeout, rebalance, is_submitted=False)
+                self._start(job, fn, op, items, options, updates, timeout, policy, is_submitted=False)
                 while sink and updates and (update := updates.get()):
                     sink(update)
                 return job.result()()
@@ -142,6 +146,8 @@ class Cluster:
         timeout: float | None = None,
         threads_per_worker: int = 1,
         rebalance: bool = True,
+        speculate: bool = False,
+        retries: int = 2,
         scratch: Scratch = False,
         setup: Callable[[], object] | None = None,
         verify: int = 0,
@@ -149,10 +155,11 @@ class Cluster:
     ) -> Job[Result]:
         """Start a job on a snapshot of the inputs, and return its future."""
         options = Options(initial, scratch, setup, verify, check_op, threads_per_worker)
+        policy = Policy(rebalance, speculate, retries)
         job: Job[Result] = Job()
         updates = Updates() if progress is not False else None
         try:
-            self._start(job, fn, op, items, options, updates, timeout, rebalance, is_submitted=True)
+            self._start(job, fn, op, items, options, updates, timeout, policy, is_submitted=True)
         except BaseException:
             job.cancel()
             raise
@@ -204,7 +211,7 @@ class Cluster:
         options: Options,
         updates: Updates | None,
         timeout: float | None,
-        rebalance: bool,
+        policy: Policy,
         *,
         is_submitted: bool,
     ) -> None:
@@ -222,17 +229,17 @@ class Cluster:
         admit = _admit(packed, options.threads, links)
         packed.detach()
         self._last_reporter = lambda: reporter.result()()
-        self._launch(job, packed, admit, tally, updates, timeout, rebalance)
+        self._launch(job, packed, admit, tally, updates, timeout, policy)
 
     def _run_audit(
-        self, audited: Admit, called_at: float, timeout: float | None, of: Job[Any], audit: PackedJob
+        self, audited: Admit, called_at: float, timeout: float | None, retries: int, of: Job[Any], audit: PackedJob
     ) -> None:
         """Wait for it as for any job, since a result whose audit was cut short may be wrong."""
         sizes = [len(buffer) for buffer in audit.buffers]
         admit = msgspec.structs.replace(audited, job=secrets.token_hex(6), count=1, page_items=0, buffer_sizes=sizes)
         job: Job[Any] = Job()
         of.add_done_callback(lambda _: job.cancel())
-        self._launch(job, audit, admit, Tally(called_at), None, timeout, rebalance=False)
+        self._launch(job, audit, admit, Tally(called_at), None, timeout, Policy(rebalance=False, retries=retries))
         if isinstance(error := job.exception(), JobTimeout):
             raise JobTimeout(f"all {audited.count} items were reduced, but the check of fn's changes ran out of time")
         if error:
@@ -246,15 +253,13 @@ class Cluster:
         tally: Tally,
         updates: Updates | None,
         timeout: float | None,
-        rebalance: bool,
+        policy: Policy,
     ) -> None:
         session, blocks = self._session, cut_into_blocks(packed.buffers)
         deadline = None if timeout is None else tally.called_at + timeout
 
         def begin() -> None:
-            coordinator = Coordinator(
-                admit, time.monotonic(), rebalance=rebalance, deadline=deadline, link_rate=session.link_rate
-            )
+            coordinator = Coordinator(admit, time.monotonic(), policy, deadline=deadline, link_rate=session.link_rate)
             session.runs[admit.job] = Run(
                 job,
                 packed,
@@ -266,7 +271,7 @@ class Cluster:
                 session.pool,
                 flush_output=session.flush_output,
                 on_closed=session.run_closed,
-                run_audit=functools.partial(self._run_audit, admit, tally.called_at, timeout),
+                run_audit=functools.partial(self._run_audit, admit, tally.called_at, timeout, policy.retries),
             )
 
         def end(done: Any) -> None:

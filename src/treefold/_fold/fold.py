@@ -16,6 +16,7 @@ from treefold._fold.notes import add_note, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
 from treefold._fold.objects import ATOMS, is_larger
 from treefold._fold.ownership import Ownership
+from treefold._fold.position import NO_ITEM, new_position
 from treefold._libc import return_freed_memory
 from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned, elementwise_name
 from treefold._values.window import Window, densify
@@ -44,6 +45,7 @@ class Folder:
         self.ownership = Ownership(op)
         self.first_values: dict[int, Any] = {}
         """Copies for the trial of `op`, by index."""
+        self.position = new_position()
         self._initial, self._check_op = initial, check_op
         self._op_in_place = functools.partial(combine_owned, self.op_name) if self.op_name else op
         self._leafwise = self.op_name == LEAFWISE_ADD
@@ -55,7 +57,7 @@ class Folder:
 
     def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
         """The value of the span that begins at `start`. `items` is not empty."""
-        fn, tiny, ownership, widen = self.fn, SMALLEST, self.ownership, self._promote
+        fn, tiny, ownership, widen, position = self.fn, SMALLEST, self.ownership, self._promote, self.position
         watched_stop = max(max(observers or [-1]) + 1, TRIAL_ITEMS * self._check_op) - start
         # One finished subtree for each bit that is set in `done`, the longest first.
         stack: list[Any] = []
@@ -63,6 +65,7 @@ class Folder:
         rest = iter(items)
         reset_float_state()
         for item in rest:
+            position[0] = start + done + 1
             try:
                 stack.append(fn(item))
                 if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
@@ -76,6 +79,7 @@ class Folder:
             except BaseException as error:
                 note_place(error, f"fn on item {start + done}")
                 raise
+            position[0] = NO_ITEM
             if done < watched_stop and self._check_op and start + done < TRIAL_ITEMS:
                 self._keep_for_the_trial(start + done, stack[-1])
             done += 1
@@ -176,10 +180,10 @@ class Folder:
 
     def _fold_numbers(self, items: Iterator[Any], stack: list[Any], start: int, done: int) -> int:
         """The same steps a block at a time, for as long as `fn` returns numbers, which are small and never change."""
-        fn, numbers, tiny, widen = self.fn, _NUMBERS, SMALLEST, self._promote
+        fn, numbers, tiny, widen, position = self.fn, _NUMBERS, SMALLEST, self._promote, self.position
         while True:
             values: list[Any] = []
-            for item in itertools.islice(items, _BLOCK_ITEMS):
+            for position[0], item in enumerate(itertools.islice(items, _BLOCK_ITEMS), start + done + 1):
                 try:
                     value = fn(item)
                     if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
@@ -198,11 +202,13 @@ class Folder:
                 values.append(last.pop())
                 break
             else:
+                position[0] = NO_ITEM
                 if len(values) == _BLOCK_ITEMS and (total := self._merge_block(values)) is not None:
                     stack.append(total)
                     done += _BLOCK_ITEMS
                     self._merge_finished(stack, start, done, _BLOCK_ITEMS)
                     continue
+            position[0] = NO_ITEM
             while values:
                 stack.append(values.pop(0))
                 done += 1

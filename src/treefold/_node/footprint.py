@@ -1,5 +1,6 @@
-"""The memory that a process has to itself, from /proc. These reads take microseconds whatever its size."""
+"""What /proc says of a process: its own memory, and whether it is working. A read takes microseconds at any size."""
 
+import glob
 import re
 
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
@@ -16,6 +17,14 @@ def family_bytes(pid: int, inherited_bytes: int) -> int:
     own = own_bytes(pid)
     children = map(int, _read(f"/proc/{pid}/task/{pid}/children").split())
     return max(own - inherited_bytes, 0) + sum(family_bytes(child, own if _is_fork(child) else 0) for child in children)
+
+
+def activity(pid: int) -> int:
+    """A number that changes when it, or any process that it has started, uses the processor, reads or writes."""
+    ticks = _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()[11:15]
+    characters = _read(f"/proc/{pid}/io").split()[1:4:2]
+    children = (child for path in glob.glob(f"/proc/{pid}/task/*/children") for child in _read(path).split())
+    return sum(map(int, ticks + characters)) + sum(activity(int(child)) for child in children)
 
 
 def _is_fork(pid: int) -> bool:

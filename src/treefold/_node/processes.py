@@ -17,6 +17,8 @@ import msgspec
 from .._core.messages import JobId, Message
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
+from .._fold.position import POSITION_BYTES, item_at
+from .._libc import memfd_create
 from .._machine import THREAD_VARIABLES
 from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output
@@ -48,7 +50,11 @@ class WorkerProcess:
         self._socket, its_socket = socket.socketpair()
         self._socket.setblocking(False)
         (out, its_out), (error, its_error) = os.pipe(), os.pipe()
-        self.its_fds = [its_socket.detach(), its_out, its_error]
+        self._position = memfd_create("treefold-position")
+        os.ftruncate(self._position, POSITION_BYTES)
+        self.its_fds = [its_socket.detach(), its_out, its_error, os.dup(self._position)]
+        self.last_item: int | None = None
+        """The item that it was on when it exited."""
         self._pipes = {1: out, 2: error}
         self._unfinished_lines = {1: b"", 2: b""}
         self._received, self._unsent, self._tail = bytearray(), bytearray(), b""
@@ -64,6 +70,9 @@ class WorkerProcess:
             self._private_bytes = WORKER_BYTES + family_bytes(self.pid, self.inherited_bytes)
             self._measure_at = now + IDLE_MEASURE_S
         return self._private_bytes
+
+    def item(self) -> int | None:
+        return item_at(os.pread(self._position, POSITION_BYTES, 0))
 
     def send(self, message: Message) -> None:
         waiting = bool(self._unsent)
@@ -83,7 +92,8 @@ class WorkerProcess:
         for fd in (self._socket.detach(), *self._pipes.values()):
             self._loop.remove_reader(fd)
             os.close(fd)
-        self.storing, self.loaded = None, {}
+        self.storing, self.loaded, self.last_item = None, {}, self.item()
+        os.close(self._position)
         how = f"exited with status {code}" if code >= 0 else f"died of signal {-code} ({signal.strsignal(-code)})"
         if code == -signal.SIGKILL:
             how += ", as when the kernel runs out of memory"

@@ -13,6 +13,7 @@ from .._core.form import Form
 from .._core.messages import DriverId, Failure, JobId, NodeId, ToNode
 from .._core.node import commands as do
 from .._core.node.commands import Task, ValueId, WorkerId
+from .._core.node.crew import SAMPLE_S
 from .._core.node.scheduler import Scheduler
 from .._libc import return_freed_memory, share_one_heap
 from .._values.stripes import combine_in_place
@@ -24,6 +25,7 @@ from .arena import Segment
 from .block_store import Block, BlockStore
 from .broadcast import STARVED_S
 from .client import Client
+from .footprint import activity
 from .job_transfers import JobTransfers, no_disk
 from .processes import Nursery, WorkerProcess
 
@@ -47,7 +49,7 @@ class Runtime:
         self._values: dict[ValueId, Segment] = {}
         self._forms: dict[ValueId, Form] = {}
         self._due = False
-        self._trim_at = 0.0
+        self._trim_at = self._sample_at = 0.0
         self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)
 
     def close(self) -> None:
@@ -144,6 +146,11 @@ class Runtime:
         self._timer = self._loop.call_later(self._tick_s(), self._tick)
         for process in self._nursery.processes.values():
             self.scheduler.measured(process.id, process.private_bytes())
+        if self._loop.time() >= self._sample_at:
+            self._sample_at = self._loop.time() + SAMPLE_S
+            for process in self._nursery.processes.values():
+                if process.task and process.pid:
+                    self.scheduler.sampled(process.id, process.item(), activity(process.pid), time.monotonic())
         self._decide()
         for client in self.clients.values():
             client.pool.sweep()
@@ -268,7 +275,9 @@ class Runtime:
         if task is process.task:
             process.task = None
         if isinstance(message, Raised):
-            self.scheduler.task_raised(process.id, message.exception, time.monotonic())
+            self.scheduler.task_raised(
+                process.id, process.item(), message.exception, message.may_pass, time.monotonic()
+            )
         else:
             result = result or Segment(memoryview(message.inline or b""))
             self._task_done(task, process.id, result, message.form, message.seconds)
@@ -285,7 +294,7 @@ class Runtime:
                 process.send(Unload(job))
 
     def _worker_exited(self, process: WorkerProcess, how: str) -> None:
-        self.scheduler.worker_exited(process.id, how, time.monotonic())
+        self.scheduler.worker_exited(process.id, process.last_item, how, time.monotonic())
         self._decide_soon()
 
     def _add(self, task: Task, form: Form, left: Segment, right: Segment) -> None:

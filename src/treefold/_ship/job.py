@@ -56,7 +56,7 @@ class Options:
         if not isinstance(self.scratch, bool | list | tuple):
             raise TypeError(f"scratch must be True or a list, as in scratch=[work], not {type(self.scratch).__name__}")
         for name, value, least in (("verify", self.verify, 0), ("threads_per_worker", self.threads, 1)):
-            if not isinstance(value, int) or value < least:
+            if type(value) is not int or value < least:
                 raise ValueError(f"{name} must be a whole number of at least {least}, not {value!r}")
 
     def run_serially(self, fn: Callable[[Any], Any], op: Callable[[Any, Any], Any], items: Iterable[Any]) -> Any:

@@ -70,6 +70,8 @@ class Computed(Message):
 
 class Raised(Message):
     exception: bytes
+    may_pass: bool
+    """It is of a kind that the machine may have caused, so another attempt may succeed."""
 
 
 class Unloaded(Message):
@@ -87,7 +89,7 @@ FromWorker = Ask | Need | Computed | Raised | Unloaded | Log
 
 
 class Fork(Message):
-    """Comes with the worker's socket, its standard output and error, and the shared files."""
+    """Comes with the worker's socket, its standard output and error, its position, and the shared files."""
 
     worker: int
 

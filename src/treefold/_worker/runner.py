@@ -15,6 +15,7 @@ from treefold._errors import EnvironmentMismatch
 from treefold._fold.associativity import TRIAL_ITEMS
 from treefold._fold.compare import digest
 from treefold._fold.numerics import reset_float_state
+from treefold._fold.position import new_position
 from treefold._ship.exceptions import capture
 from treefold._ship.identity import Originals
 from treefold._ship.job import Manifest
@@ -52,10 +53,10 @@ def _merge(operands: list[Callable[[], memoryview]], span: Span, job: LoadedJob)
 
 
 class Runner:
-    def __init__(self, buffers: list[list[Extent]], ask: Ask) -> None:
+    def __init__(self, buffers: list[list[Extent]], ask: Ask, position: memoryview | None = None) -> None:
         """`buffers` says where each of the job's is."""
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
-        self._buffers, self._ask = buffers[1:], ask
+        self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
         self._guard: Guard | None = None
         self._jobs: list[LoadedJob] = []
         self._mappings: list[Mapping] = []
@@ -126,6 +127,7 @@ class Runner:
     def _load(self, check_op: bool = True) -> LoadedJob:
         self._jobs.append(job := LoadedJob(self._manifest, self._buffers, self._ask))
         job.start(check_op=check_op and self._manifest.check_op)
+        job.folder.position = self._position
         return job
 
     def _discard(self, job: LoadedJob) -> None:

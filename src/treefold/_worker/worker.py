@@ -20,6 +20,7 @@ import msgspec
 
 from .. import _worker
 from .._core.messages import JobId, Message
+from .._fold.position import NO_ITEM, POSITION_BYTES
 from .._libc import keep_freed_memory, prefault, return_freed_memory
 from .._report.output import apply_logging_levels, forward_logging
 from .._ship.packet import split
@@ -52,8 +53,10 @@ _DECODER: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 
 
 class Worker:
-    def __init__(self, node: socket.socket, shared_files: list[int], folder: str) -> None:
+    def __init__(self, node: socket.socket, position: int, shared_files: list[int], folder: str) -> None:
         self._node, self._files, self._folder = Connection(node.detach()), shared_files, folder
+        self._position = memoryview(mmap.mmap(position, POSITION_BYTES)).cast("q")
+        os.close(position)
         self._sending = threading.Lock()  # user code may log from any thread
         self._asking = threading.RLock()  # or use a global that has yet to come
         self._computing_in = 0
@@ -90,7 +93,7 @@ class Worker:
                     return_freed_memory()
 
     def _compute(self, task: Compute) -> None:
-        self._computing_in = os.getpid()
+        self._computing_in, self._position[0] = os.getpid(), NO_ITEM
         runner = self._runner(task.job)
         try:
             runner.load()
@@ -101,7 +104,7 @@ class Worker:
             else:
                 result = runner.fold(task.span, operands[0]() if operands else None)
         except BaseException as error:
-            self._reply(Raised(runner.capture(error)))
+            self._reply(Raised(runner.capture(error), isinstance(error, OSError | MemoryError)))
             return
         if result.form.nbytes <= INLINE_BYTES:
             inline = bytearray(result.form.nbytes)
@@ -157,7 +160,7 @@ class Worker:
             inputs = [
                 [(self._files[file], offset, nbytes) for file, offset, nbytes in buffer] for buffer in load.inputs
             ]
-            self._runners[job] = Runner(inputs, functools.partial(self._ask, job))
+            self._runners[job] = Runner(inputs, functools.partial(self._ask, job), self._position)
         return self._runners[job]
 
     def _read(self, operand: bytearray | Extent) -> memoryview:

@@ -84,7 +84,7 @@ class Zygote:
             os.nice(NICENESS)
             Path("/proc/self/oom_score_adj").write_text("1000")  # if the kernel must kill, let it spare the node
             if os.getppid() == parent:
-                Worker(socket.socket(fileno=fds[0]), fds[3:], f"{self._folder}/{worker}").run()
+                Worker(socket.socket(fileno=fds[0]), fds[3], fds[4:], f"{self._folder}/{worker}").run()
         except BaseException:
             traceback.print_exc()
         os._exit(1)

@@ -9,6 +9,7 @@ from ..messages import Admit, Broken, Failure, Names, NodeId, Orders, Status, To
 from ..node.ledger import least_bytes, usable_bytes
 from .assignment import Assignment
 from .member import MOST_PATIENCE_S, PATIENCE_S, Member
+from .policy import Policy
 from .reduction import Collect, Reduction
 from .relays import Relays
 
@@ -61,8 +62,8 @@ class Coordinator:
         self,
         admit: Admit,
         now: float,
+        policy: Policy,
         *,
-        rebalance: bool = True,
         deadline: float | None = None,
         link_rate: float = ASSUMED_LINK_RATE,
     ) -> None:
@@ -74,7 +75,7 @@ class Coordinator:
         self._commands: list[Command] = []
         self._names: list[Names] = []
         self._touched: set[NodeId] = set()
-        self._assignment = Assignment(admit, self.members, self._touched, rebalance)
+        self._assignment = Assignment(admit, self.members, self._touched, policy.rebalance)
         self._relays = Relays(admit, self.members, self._touched)
         self.reduction = Reduction(admit, self.members, self._touched)
         self._started = self._over = False
@@ -222,8 +223,9 @@ class Coordinator:
             return errors.NoNodesLeft(f"every node has refused connections for {REFUSED_S:.0f} s: {lost}")
         if left and all(member.sits_out for member in left):
             reasons = "; ".join(f"{member.address}: {member.sits_out}" for member in left[:3])
-            ran_out = any(member.state == "failed" for member in left)
-            return (errors.OutOfMemory if ran_out else errors.InputTooLarge)(f"no node can run the job. {reasons}")
+            kinds = {member.status.failure.kind for member in left if member.status and member.status.failure}
+            kind = errors.JobError if "broken" in kinds else errors.OutOfMemory if kinds else errors.InputTooLarge
+            return kind(f"no node can run the job. {reasons}")
         return None
 
     def _fail(self, command: Fail | Reraise) -> None:
@@ -231,7 +233,7 @@ class Coordinator:
         self._commands.append(command)
 
     def _node_failed(self, member: Member, failure: Failure) -> None:
-        if failure.kind == "memory":
+        if failure.kind in ("memory", "broken"):
             member.sits_out = failure.text
         elif failure.kind == "raised":
             self._fail(Reraise(failure.exception, member.address))

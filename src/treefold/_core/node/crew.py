@@ -8,6 +8,9 @@ from ..messages import DriverId
 from .commands import Command, EndWorker, Task, WorkerId
 from .tenant import Tenant
 
+SAMPLE_S = 1.0
+"""How often a busy worker is looked at for signs of work."""
+
 
 @dataclass(eq=False)
 class Worker:
@@ -27,6 +30,20 @@ class Worker:
     promised_bytes: int = 0
     """What its task was expected to reach when it began."""
     ending: bool = False
+    item: int | None = None
+    activity: int | None = None
+    sampled_at: float = 0.0
+    item_s: float = 0.0
+    """How long it has been on `item`, or in `op` if that is None."""
+    idle_s: float = 0.0
+    """For how much of that, lately, it has used no processor time and done no I/O."""
+
+    def sample(self, item: int | None, activity: int, now: float) -> None:
+        seconds = min(now - self.sampled_at, 2 * SAMPLE_S)  # a longer gap means that the node was paused
+        is_same = self.activity is not None and item == self.item
+        self.item_s = self.item_s + seconds if is_same else 0.0
+        self.idle_s = self.idle_s + seconds if is_same and activity == self.activity else 0.0
+        self.item, self.activity, self.sampled_at = item, activity, now
 
     @property
     def expected_bytes(self) -> int:
@@ -62,6 +79,7 @@ class Crew:
             worker = Worker(next(self._ids), tenant.driver, tenant.admit.environment, now)
         worker.task, worker.tenant, worker.since, worker.bytes_before_task = task, tenant, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes = worker.expected_bytes, 0
+        worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
         self.workers[worker.id] = self.busy[worker.id] = worker
         return worker
 

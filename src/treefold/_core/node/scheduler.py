@@ -113,6 +113,9 @@ class Scheduler:
         if worker.tenant:
             worker.tenant.worker_bytes = max(worker.tenant.worker_bytes, private_bytes - worker.bytes_before_task)
 
+    def sampled(self, worker_id: WorkerId, item: int | None, activity: int, now: float) -> None:
+        self.crew.workers[worker_id].sample(item, activity, now)
+
     def place_result(self, worker_id: WorkerId, nbytes: int) -> bool | None:
         """A worker has a result to store. Says whether that goes on disk, or None if it is not to be stored."""
         worker = self.crew.workers[worker_id]
@@ -163,7 +166,7 @@ class Scheduler:
         tenant.folding.finished(task, form, seconds)
         return True
 
-    def task_raised(self, worker_id: WorkerId, exception: bytes, now: float) -> None:
+    def task_raised(self, worker_id: WorkerId, item: int | None, exception: bytes, may_pass: bool, now: float) -> None:
         worker = self.crew.workers[worker_id]
         if worker.task and not worker.ending:
             job = worker.task.job
@@ -173,7 +176,7 @@ class Scheduler:
     def retire(self, worker_id: WorkerId) -> None:
         self.crew.end(self.crew.workers[worker_id])
 
-    def worker_exited(self, worker_id: WorkerId, how: str, now: float) -> None:
+    def worker_exited(self, worker_id: WorkerId, item: int | None, how: str, now: float) -> None:
         worker = self.crew.workers.pop(worker_id)
         tenant, task = worker.tenant, worker.task
         self.crew.rest(worker, now)
