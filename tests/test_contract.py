@@ -248,26 +248,63 @@ def test_submit_uses_its_inputs_as_they_were_at_the_call(cluster, tmp_path):
     assert job.result().tolist() == [2 * (40 + sum(range(40)))] * 3
 
 
-def test_an_input_that_another_thread_changes_gives_one_version_or_an_error(cluster):
-    model, stop = np.zeros(4_000_000), threading.Event()
+@contextlib.contextmanager
+def scribbling(model):
+    """Yields a function that changes the model, and then has another thread keep changing it."""
+    began, stop = threading.Event(), threading.Event()
 
     def scribble():
+        began.wait()
         while not stop.is_set():
             model[::1000] += 1
 
-    def fn(item):
-        return {hashlib.sha256(model).digest()}
+    def begin():
+        model[::1000] += 1
+        began.set()
 
     scribbler = threading.Thread(target=scribble)
     scribbler.start()
     try:
-        for _ in range(5):
-            with contextlib.suppress(treefold.InputChanged):
-                assert len(cluster.map_reduce(fn, operator.or_, range(8))) == 1
+        yield begin
     finally:
         stop.set()
+        began.set()
         scribbler.join()
+
+
+def test_submit_gives_one_version_of_an_input_that_another_thread_changes(cluster):
+    model = np.zeros(4_000_000)
+
+    def fn(item):
+        return {hashlib.sha256(model).hexdigest()}
+
+    with scribbling(model) as begin:
+        begin()
+        assert [len(cluster.submit(fn, operator.or_, range(8)).result()) for _ in range(5)] == [1] * 5
     assert cluster.map_reduce(fn, operator.or_, range(8)) == fn(0)
+
+
+@pytest.mark.parametrize("since", ["it was hashed", "every worker has it"])
+def test_a_blocking_call_never_uses_an_input_as_another_thread_changed_it(cluster, tmp_path, since):
+    gates, model = Gates(tmp_path), np.random.default_rng().random(12_000_000)
+    original = {hashlib.sha256(model).hexdigest()}
+
+    def fn(item):
+        gates.enter(item)
+        return {hashlib.sha256(model).hexdigest()}
+
+    def change(progress):  # the call reports only once it has hashed its inputs
+        if since == "it was hashed" or len(gates.arrived()) >= sum(WORKERS[:2]):
+            begin()
+            gates.open_all()
+
+    with scribbling(model) as begin:
+        try:
+            ending = cluster.map_reduce(fn, operator.or_, range(8), progress=change)
+        except treefold.InputChanged:
+            ending = "refused"
+    assert ending in ([original, "refused"] if since == "it was hashed" else [original])
+    assert cluster.map_reduce(fn, operator.or_, range(8)) == fn(0) != original
 
 
 def test_bytes_that_changed_after_they_were_hashed_do_not_enter_the_cache(tmp_path):
