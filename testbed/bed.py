@@ -16,6 +16,7 @@ Needs iproute2, util-linux and nftables, and either root or leave to make a user
 
 from __future__ import annotations
 
+import itertools
 import json
 import os
 import shutil
@@ -23,7 +24,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -35,8 +36,12 @@ BURST_SECONDS = 0.002  # what an idle link may send at once ...
 MIN_BURST_BYTES = 72 * 1024  # ... but at least one offloaded TCP segment with its headers
 QUEUE_SECONDS = 0.02  # what a link buffers before it drops ...
 MIN_QUEUE_BYTES = 256 * 1024  # ... but at least a few such segments
+SMALL_PACKET_BYTES = 1400  # what passes a black hole
 ROUTER_ADDRESS = "10.99.255.254"
 ROUTER_MAC = "02:00:00:01:00:00"
+
+Undo = Callable[[], None]
+"""Ends one fault of the network, and leaves the others."""
 
 
 class Unavailable(RuntimeError):
@@ -79,6 +84,7 @@ class Testbed:
         self._keeper: subprocess.Popen[str] | None = None
         self._holders: list[int] = []
         self._children: list[subprocess.Popen[Any]] = []
+        self._fault_numbers = itertools.count()
 
     def __enter__(self) -> Testbed:
         try:
@@ -150,19 +156,28 @@ class Testbed:
     def resume(self, i: int) -> None:
         keeper.signal_beside([self._holder(i)], signal.SIGCONT)
 
-    def cut(self, i: int, j: int) -> None:
+    def cut(self, i: int, j: int) -> Undo:
         """Silently drop everything between hosts i and j, both ways, until heal()."""
-        self._add_rules(f"{self._match(i, j)} drop", f"{self._match(j, i)} drop")
+        return self._add_rules(f"{self._match(i, j)} drop", f"{self._match(j, i)} drop")
 
-    def isolate(self, i: int) -> None:
+    def isolate(self, i: int) -> Undo:
         """Silently drop everything to and from host i until heal()."""
-        self._add_rules(f"{self._match(i, None)} drop", f"{self._match(None, i)} drop")
+        return self._add_rules(f"{self._match(i, None)} drop", f"{self._match(None, i)} drop")
 
-    def lose(self, source: int | None, target: int | None, rate: float = 1.0) -> None:
+    def lose(self, source: int | None, target: int | None, rate: float = 1.0) -> Undo:
         """Drop this share of the packets from `source` to `target` (None: any host) until heal()."""
-        self._add_rules(f"{self._match(source, target, rate)} drop")
+        return self._add_rules(f"{self._match(source, target, rate)} drop")
 
-    def corrupt(self, source: int | None, target: int | None, rate: float = 1.0, *, min_bytes: int = 128) -> None:
+    def black_hole(self, source: int | None, target: int | None) -> Undo:
+        """Drop the full-size packets from `source` to `target` (None: any host) until heal(), as a wrong MTU does."""
+        return self._add_rules(f"{self._match(source, target)} meta length > {SMALL_PACKET_BYTES} drop")
+
+    def reset(self, i: int) -> Undo:
+        """Answer each TCP packet to or from host i with a reset until heal(), as a firewall that lost its state."""
+        matches = self._match(i, None), self._match(None, i)
+        return self._add_rules(*(f"{match} tcp flags & rst == 0 reject with tcp reset" for match in matches))
+
+    def corrupt(self, source: int | None, target: int | None, rate: float = 1.0, *, min_bytes: int = 128) -> Undo:
         """Invert one payload byte in this share of the TCP packets from `source` to `target`
         (None: any host), unnoticed by TCP, until heal().
 
@@ -172,11 +187,11 @@ class Testbed:
             raise Unavailable("corrupting packets needs root: Linux forbids it in a user namespace")
         byte = "@th,800,8"  # past the longest TCP header, and inside a packet of 128 bytes
         packets = f"ip protocol tcp ip length >= {max(min_bytes, 128)} {self._match(source, target, rate)}"
-        self._add_rules(f"{packets} {byte} set {byte} ^ 0xff counter name corrupted")
+        return self._add_rules(f"{packets} {byte} set {byte} ^ 0xff counter name corrupted")
 
     def corrupted(self) -> int:
         """How many packets corrupt() has changed so far."""
-        self._add_rules()
+        self._change_faults()
         return self._counter("corrupted")["packets"]
 
     def count_from(self, source: int) -> None:
@@ -192,7 +207,7 @@ class Testbed:
         return self._counter(f"from{source}to{target}")["bytes"]
 
     def heal(self) -> None:
-        """Undo every cut(), isolate(), lose() and corrupt(). Rates stay as they are."""
+        """Undo every fault of the network. Rates stay as they are."""
         self._change_faults("flush chain ip faults forward")
 
     def set_rate(self, i: int, mbit: int | None) -> None:
@@ -283,8 +298,11 @@ class Testbed:
         listing = json.loads(self._in_router("nft", "--json", "list", "counter", "ip", "faults", name))
         return listing["nftables"][-1]["counter"]
 
-    def _add_rules(self, *rules: str) -> None:
-        self._change_faults(*(f"add rule ip faults forward {rule}" for rule in rules))
+    def _add_rules(self, *rules: str) -> Undo:
+        name = f"fault{next(self._fault_numbers)}"
+        added = (f"add rule ip faults {name} {rule}" for rule in rules)
+        self._change_faults(f"add chain ip faults {name}", *added, f"add rule ip faults forward jump {name}")
+        return lambda: self._change_faults(f"flush chain ip faults {name}")
 
     def _change_faults(self, *changes: str) -> None:
         # Made on first use, so that a healthy test bed's packets pass no filter.

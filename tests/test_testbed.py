@@ -14,6 +14,7 @@ import pytest
 
 from testbed import Testbed
 from testbed.driver import Driver, DriverExited, kept
+from testbed.sickness import repeat
 
 PORT = 9000
 REPOSITORY = Path(__file__).parent.parent
@@ -96,6 +97,45 @@ def test_loss_is_one_way(bed, hosts):
     bed.heal()
     hosts[0].run(send_datagram, bed.address(1), b"healed")
     assert hosts[1].run(next_datagram) == b"healed"
+
+
+def test_a_black_hole_swallows_only_large_packets_one_way(bed, hosts):
+    bed.black_hole(0, None)
+    assert hosts[0].run(send_zeros, bed.address(1), 1000) == hosts[1].run(send_zeros, bed.address(0), 10**6) == 0
+    with pytest.raises(TimeoutError):
+        hosts[0].run(send_zeros, bed.address(2), 10**6, timeout=0.5)
+
+
+def test_resets_refuse_connections_both_ways(bed, hosts):
+    bed.reset(0)
+    for source, target in [(0, 1), (1, 0)]:
+        with pytest.raises(ConnectionError):
+            hosts[source].run(send_zeros, bed.address(target))
+    assert hosts[1].run(send_zeros, bed.address(2)) == 0
+
+
+def test_one_fault_can_be_undone_alone(bed, hosts):
+    undo = bed.isolate(1)
+    bed.isolate(2)
+    undo()
+    assert hosts[0].run(send_zeros, bed.address(1)) == 0
+    with pytest.raises(TimeoutError):
+        hosts[0].run(send_zeros, bed.address(2), timeout=0.2)
+
+
+def test_a_repeated_fault_is_undone_as_often_as_it_strikes():
+    events, struck = [], threading.Semaphore(0)
+
+    def strike():
+        events.append("strike")
+        struck.release()
+        return lambda: events.append("undo")
+
+    stop = repeat(strike, 0.01, 0.01)
+    for _ in range(3):
+        struck.acquire()
+    stop()
+    assert events == ["strike", "undo"] * max(len(events) // 2, 3)
 
 
 def test_corrupted_bytes_pass_the_tcp_checksum(bed, hosts):
