@@ -27,6 +27,9 @@ def summarise_report(report: Any) -> dict[str, Any]:
         "reduction": report.reduction,
         "rounds": report.rounds,
         "nodes_ok": sum(node.outcome == "ok" for node in report.nodes),
+        "notes": [
+            (node.address, node.outcome, node.note) for node in report.nodes if node.note or node.outcome != "ok"
+        ],
         "partials_mean": sum(partials) / sum(map(bool, partials)),
         "partials_most": max(partials),
     }

@@ -10,19 +10,22 @@ import contextlib
 import importlib
 import itertools
 import math
+import random
 import statistics
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from benchmarks.faults import FAULTS, faulty_runs
+from benchmarks.faults import FAULTS, SICK, faulty_runs
 from benchmarks.figures import floor_seconds, overhead_line, positive, report_lines, save, spread
 from benchmarks.job import MB, Job
 from benchmarks.measure import Bench, Row
+from benchmarks.sick_job import SickJob
 from benchmarks.systems import Setup, fresh_site, on_treefold, require_installed
 from testbed import Unavailable
+from testbed.cluster import BedCluster
 
 PEERS = {name: importlib.import_module(f"benchmarks.systems.on_{name}") for name in ("mpi", "dask", "ray", "spark")}
-HEALTHY_RUNS = 3  # before faults, to compare with
+BASELINE_RUNS = 3  # before faults, to compare with
 SAVED_OPTIONS = ("mbit", "model_mb", "result_mb", "items", "seconds", "skewed", "model")
 
 
@@ -44,8 +47,14 @@ def parse_arguments() -> argparse.Namespace:
     option("--model", choices=["new", "unchanged", "edited"], default="new", help="from run to run; an edit is 1%%")
     option("--skewed", action="store_true", help="clustered, heavy-tailed item costs")
     option("--user-op", action="store_true", help="give treefold an op that it cannot stripe")
-    option("--fault", choices=FAULTS, help="hit a different node of treefold's in each run")
-    option("--when", choices=["random", "round"], default="random", help="the time of a kill or pause")
+    option("--fault", choices=[*FAULTS, "sick"], help="hit a different node in each run; sick: in each way in turn")
+    option(
+        "--when",
+        nargs="+",
+        choices=["random", "start", "map", "round"],
+        default=["random"],
+        help="when the fault begins",
+    )
     option("--memory", help="each treefold node's --memory (what the job needs, within this machine's)")
     variants = [f"{name}:{variant}" for name, peer in PEERS.items() for variant in peer.VARIANTS]
     option(
@@ -78,7 +87,8 @@ def fresh_setup(args: argparse.Namespace, variant: str) -> Iterator[Setup]:
     nodes, workers = args.layout
     with fresh_site(nodes + 1, args.mbit) as site:
         sizes = args.model_mb * MB, args.result_mb * MB
-        job = Job(*sizes, args.items, args.seconds, args.skewed, log=str(site.scratch / "maps"))
+        kind = SickJob if args.fault in ("sick", *SICK) else Job
+        job = kind(*sizes, args.items, args.seconds, args.skewed, log=str(site.scratch / "maps"))
         yield Setup(site, variant, nodes, workers, job)
 
 
@@ -103,9 +113,10 @@ def record(name: str, bench: Bench, args: argparse.Namespace, runs: Iterable[Row
             *(report_lines(row) if "phases_s" in row else []),
         ]
         if "fault" in row:
-            time = f" at {row['fault_at_s']:.2f} s" if "fault_at_s" in row else ""
-            lines.append(f"{row['fault']} of host {row['victim']}{time}: added {row['added_s']:.2f} s")
-            lines[-1] += f", {row['mapped_again']} items mapped again"
+            lines.append(
+                "{fault} of host {victim} at {fault_at_s:.2f} s: added {added_s:.2f} s, "
+                "{mapped_again} items mapped again, reported as {reported!r}".format(**row)
+            )
         print("\n    ".join(lines), flush=True)
         labels = {"system": name, "layout": "{}x{}".format(*args.layout)}
         options = {key: getattr(args, key) for key in SAVED_OPTIONS}
@@ -121,24 +132,41 @@ def run_peer(choice: str, args: argparse.Namespace) -> tuple[str, list[Row]]:
         return name, record(name, bench, args, healthy_runs(bench, args, args.runs))
 
 
+def run_faults(name: str, bench: Bench, nodes: BedCluster, args: argparse.Namespace, healthy_s: float) -> list[Row]:
+    """A sick node is compared with an absent one, and any other fault with none."""
+    draw, baseline, baseline_s = random.Random(0), "healthy", healthy_s
+
+    def series(fault: str, when: str, count: int) -> list[Row]:
+        runs = faulty_runs(bench, nodes, fault, when, baseline_s, draw)
+        return record(name, bench, args, itertools.islice(runs, count))
+
+    if isinstance(bench.setup.job, SickJob):
+        absent = series("absent", "start", BASELINE_RUNS)
+        baseline, baseline_s = "absent", statistics.median(row["wall_s"] for row in absent)
+    faults = SICK if args.fault == "sick" else [args.fault]
+    table = [series(fault, when, args.runs) for fault in faults for when in args.when]
+    print(f"Seconds added to {baseline} ({baseline_s:.2f} s), median (best to worst) of {args.runs}:")
+    for rows in table:
+        added, again = spread(row["added_s"] for row in rows), spread((row["mapped_again"] for row in rows), 0)
+        reported = " | ".join(dict.fromkeys(row["reported"] or "ok" for row in rows))
+        print(f"    {rows[0]['fault']}, {rows[0]['when']}: {added}; mapped again {again}; {reported}")
+    rows = [row for rows in table for row in rows]
+    print(f"worst added {max(row['added_s'] for row in rows):.2f} s")
+    return rows
+
+
 def run_treefold(args: argparse.Namespace) -> list[Row]:
     with fresh_setup(args, "user-op" if args.user_op else "add") as setup:
         nodes = on_treefold.start_nodes(setup, args.memory)
         bench, name = Bench(setup, nodes.driver), f"treefold:{setup.variant}"
-        rows = record(name, bench, args, healthy_runs(bench, args, HEALTHY_RUNS if args.fault else args.runs))
+        rows = record(name, bench, args, healthy_runs(bench, args, BASELINE_RUNS if args.fault else args.runs))
         if args.user_op:
             transfers = [
                 row["phases_s"]["reduce"] / floor_seconds(0, setup.job.result_bytes, args.mbit) for row in rows
             ]
             print(f"reduce: {spread(transfers)} transfers of a partial, for {(setup.nodes - 1).bit_length()} levels")
         if args.fault:
-            healthy_s = statistics.median(row["wall_s"] for row in rows)
-            runs = faulty_runs(bench, nodes, args.model, args.fault, args.when, healthy_s)
-            rows = record(name, bench, args, itertools.islice(runs, args.runs))
-            print(f"{args.fault}, median (best to worst) of {len(rows)}, against a healthy {healthy_s:.2f} s:")
-            print(f"    added {spread(row['added_s'] for row in rows)} s")
-            print(f"    {spread(row['wall_s'] / healthy_s for row in rows)} times the healthy time")
-            print(f"    {spread((row['mapped_again'] for row in rows), 0)} items mapped again")
+            rows = run_faults(name, bench, nodes, args, statistics.median(row["wall_s"] for row in rows))
         return rows
 
 
