@@ -4,8 +4,10 @@ from collections import Counter
 from typing import TYPE_CHECKING
 
 from treefold import _errors as errors
+from treefold._core.job.standing import Cause
 
 from .node import Node
+from .overlaps import GRACE_S
 from .run import Cancelled, Run, UserError
 from .values import Violation, reference
 
@@ -53,7 +55,25 @@ def _mapped_items_twice(run: Run) -> bool:
     """Racing a slow item does so on purpose."""
     members = run.coordinator.members.values()
     mapped = sum(member.status.work.items for member in members if member.status)
-    return mapped > run.spec.count and not any(member.spares for member in members)
+    return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
+
+
+def _has_run_out_of_tries(world: "World", run: Run) -> bool:
+    """Only if no healthy node is left, or if chance has struck one item as often as a bad item would be tried."""
+    mishaps, driver = world.mishaps[run.id], world.drivers[run.spec.driver]
+    one_offs = [mishap.span for mishap in mishaps if mishap.is_one_off or not run.spec.retries]
+    if any(sum(start <= item < stop for start, stop in one_offs) > run.spec.retries for item, _ in one_offs):
+        return True
+    struck = {mishap.node for mishap in mishaps}
+    return bool(mishaps) and not any(
+        node.alive
+        and node not in struck
+        and not node.machine.sickness
+        and node.spec.memory >= run.spec.enough_memory
+        and world.contacts.are_steady(node.id, driver.id, GRACE_S)
+        and node.id in run.coordinator.members
+        for node in (link.node for link in driver.links.values())
+    )
 
 
 def _is_justified(world: "World", run: Run, error: Exception) -> bool:
@@ -67,8 +87,12 @@ def _is_justified(world: "World", run: Run, error: Exception) -> bool:
         case errors.JobTimeout():
             return spec.timeout_s is not None and world.clock.now >= spec.starts_at + spec.timeout_s
         case errors.WorkerCrashed():
-            return bad_item == "crashes" or world.crashes[run.id] >= 3
+            return bad_item == "crashes" or _has_run_out_of_tries(world, run)
+        case OSError():
+            return bad_item == "errs" or _has_run_out_of_tries(world, run)
         case errors.InputTooLarge() | errors.OutOfMemory():
-            left = [world.hosts[member.id] for member in run.coordinator.members.values() if not member.gone]
+            left = [
+                world.hosts[member.id] for member in run.coordinator.members.values() if Cause.GONE not in member.causes
+            ]
             return all(node.spec.memory < spec.enough_memory for node in left)
     return False

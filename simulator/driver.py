@@ -25,6 +25,7 @@ _DECODER = msgspec.msgpack.Decoder(Status)
 class Link:
     node: Node
     control: Control | None = None
+    opened_at: float = 0.0
     heard_at: float = 0.0
     silent: bool = False
     wants_redial: bool = False
@@ -86,7 +87,11 @@ class Driver(Host):
     def _dial(self, machine: Machine) -> Steps:
         """True if the machine accepts or refuses in time."""
         for _ in range(round(DIAL_S / POLL_S)):
-            if not self.network.blocks(self.machine, machine) and not (machine.host and machine.host.paused):
+            if (
+                not self.network.blocks(self.machine, machine)
+                and not machine.loses_large_out
+                and not (machine.host and machine.host.paused)
+            ):
                 return True
             yield POLL_S
         return False
@@ -94,6 +99,7 @@ class Driver(Host):
     def _adopt(self, link: Link) -> None:
         def heard(status: Status) -> None:
             link.heard_at, link.silent = self.clock.now, False
+            self.world.contacts.note(link.node.id, self.id)
             if run := self.runs.get(status.job):
                 run.heard(link.node.id, status)
 
@@ -101,12 +107,11 @@ class Driver(Host):
             if link.control is control:
                 link.control = None
                 link.redial()
-                for run in self.runs.values():
-                    run.disconnected(link, gone=False)
 
         earlier, ours, theirs = link.control, Control(self, _DECODER, heard, closed), link.node.accept(self.id)
         ours.other, theirs.other = theirs, ours
-        link.control, link.heard_at, link.wants_redial = ours, self.clock.now, False
+        link.control, link.wants_redial = ours, False
+        link.opened_at = link.heard_at = self.clock.now
         if earlier:
             earlier.abort()
         link.send(Ping(list(self.runs)))
@@ -119,4 +124,4 @@ class Driver(Host):
         if control:
             control.abort()
         for run in self.runs.values():
-            run.disconnected(link, gone=True)
+            run.gone(link)

@@ -38,6 +38,7 @@ def heal(world: "World", machines: list[Machine]) -> None:
     for machine in machines:
         world.boot(machine)
         machine.link_slowdown = machine.cpu_slowdown = 1.0
+        machine.sickness, machine.loses_large_in, machine.loses_large_out = "", False, False
         machine.host.resume()
         machine.host.workers.doomed.clear()
         machine.host.workers.release_hung()
@@ -59,10 +60,20 @@ def _strike_node(world: "World", kind: str, machine: Machine) -> Mend:
         case "hang_map" | "hang_merge":
             node.workers.hanging += [kind.removeprefix("hang_")] * random.choice([1, 1, node.spec.workers])
             return node.workers.release_hung
-        case "crash_merge" if machine is world.machines[0]:
-            # A third would rightly take the node out of the job, and it is the one that has to survive.
-            if world.crashes.total() + len(node.workers.doomed) < 2:
-                node.workers.doomed.append("merge")
+        case "unkillable":
+            node.workers.hanging.append("map")
+            node.workers.are_hung_unkillable = True
+            return node.workers.release_hung
+        case "crash_always" | "raise_always":
+            machine.sickness = "crashes" if kind == "crash_always" else "errs"
+            return lambda: setattr(machine, "sickness", "")
+        case "gray_in" | "gray_out":
+            setattr(machine, setting := kind.replace("gray", "loses_large"), True)
+            return lambda: setattr(machine, setting, False)
+        case "flap":
+            return _repeat(world, lambda: _cut(world, "isolate", frozenset([machine])), 0.3, 3)
+        case "restart_loop":
+            return _repeat(world, lambda: machine.host and _strike_node(world, "kill", machine), 0.05, 6)
         case "crash_map" | "crash_merge":
             node.workers.doomed += [kind.removeprefix("crash_")] * random.choice([1, 1, 2, 3])
         case "break_control":
@@ -76,7 +87,11 @@ def _strike_node(world: "World", kind: str, machine: Machine) -> Mend:
 def _strike_driver(world: "World", kind: str, driver: Driver, job: str) -> Mend:
     if not driver.alive:
         return None
-    if kind == "pause_driver":
+    if kind == "pause_and_reset_driver":
+        driver.machine.resets += 1
+        for control in list(driver.controls):
+            control.abort()
+    if kind.startswith("pause"):
         return _pause(driver)
     if kind != "cancel":
         driver.machine.powered = kind == "kill_driver"
@@ -85,6 +100,20 @@ def _strike_driver(world: "World", kind: str, driver: Driver, job: str) -> Mend:
     elif run := driver.runs.get(job):
         driver.after(0, run.end, Cancelled())
     return None
+
+
+def _repeat(world: "World", strike_once: Callable[[], Mend], least_s: float, most_s: float) -> Mend:
+    """Strikes and mends in turn, until it is mended itself or the faults stop."""
+    down_s, up_s = world.random.uniform(least_s, most_s / 2), world.random.uniform(least_s, most_s)
+    stopped = []
+
+    def again() -> None:
+        if not (stopped or world.healed) and (mend := strike_once()):
+            world.clock.after(down_s, mend)
+            world.clock.after(down_s + up_s, again)
+
+    again()
+    return lambda: stopped.append(True)
 
 
 def _pause(host: Host) -> Mend:

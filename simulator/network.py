@@ -11,6 +11,7 @@ from treefold._core.messages import Message
 from .clock import Clock, Process, Signal, Steps
 
 POLL_S = 0.25
+LARGE_BYTES = 1400
 FIRST_RETRY_S, LAST_RETRY_S = 0.2, 30.0  # TCP's, on a connection that loses everything
 
 
@@ -21,6 +22,11 @@ class Machine:
     powered: bool = True
     link_slowdown: float = 1.0
     cpu_slowdown: float = 1.0
+    sickness: str = ""
+    """If every task there fails: "crashes" or "errs"."""
+    loses_large_in: bool = False
+    loses_large_out: bool = False
+    """Full-size packets vanish, and small ones pass."""
     resets: int = 0
     """How often its bulk connections have been broken."""
     sending_until: float = 0.0
@@ -111,7 +117,12 @@ class Control:
             if self._open:
                 host.clock.after(retry_s, self._flush, min(2 * retry_s, LAST_RETRY_S))
             return
-        unsent, self._unsent = self._unsent, []
+        passing = len(self._unsent)
+        if host.machine.loses_large_out or other._host.machine.loses_large_in:
+            passing = next((at for at, data in enumerate(self._unsent) if len(data or b"") > LARGE_BYTES), passing)
+        unsent, self._unsent = self._unsent[:passing], self._unsent[passing:]
+        if self._unsent and self._open:
+            host.clock.after(retry_s, self._flush, min(2 * retry_s, LAST_RETRY_S))
         if not other._open:
             host.run(self._receive, None)
         for data in unsent:
@@ -161,7 +172,8 @@ class Route:
     def _answers(self) -> bool:
         resets = self._hops[0][0].machine.resets
         for near, far in self._hops:
-            if far.paused or self._network.blocks(near.machine, far.machine):
+            is_gray = far.machine.loses_large_out or near.machine.loses_large_in
+            if far.paused or is_gray or self._network.blocks(near.machine, far.machine):
                 return False
             if not far.alive:
                 raise ConnectionRefusedError if self._resets is None else ConnectionResetError

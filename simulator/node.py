@@ -11,6 +11,7 @@ from treefold._core.form import Form
 from treefold._core.messages import DriverId, JobId, NodeId, ToNode
 from treefold._core.node import commands as do
 from treefold._core.node.commands import Task, ValueId, WorkerId
+from treefold._core.node.crew import SAMPLE_S
 from treefold._core.node.ledger import DAEMON_BYTES
 from treefold._core.node.scheduler import Scheduler
 
@@ -57,12 +58,13 @@ class Node(Host):
         self.model_received: dict[DriverId, Counter[JobId]] = defaultdict(Counter)
         self.blocks_changed, self.pieces_changed = Signal(), Signal()
         self._due = False
-        self._tick_at = float("inf")
+        self._tick_at, self._sample_at = float("inf"), 0.0
         self.decide_soon()
 
     def accept(self, driver: DriverId) -> Control:
         def heard(message: ToNode) -> None:
             self.world.trace(self.id, "hears", message)
+            self.world.contacts.note(driver, self.id)
             if driver in self.clients:
                 self.scheduler.heard(driver, message, self.clock.now)
                 self.decide_soon()
@@ -123,6 +125,9 @@ class Node(Host):
     def _tick(self, due: float) -> None:
         if due == self._tick_at:
             self._tick_at = float("inf")
+            if self.clock.now >= self._sample_at:
+                self._sample_at = self.clock.now + SAMPLE_S
+                self.workers.sample()
             self._decide()
 
     def _carry_out(self, command: do.Command) -> None:

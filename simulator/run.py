@@ -7,6 +7,7 @@ from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.job.coordinator import TICK_S, Fail, Reraise, Send, beat_s
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import Collect
+from treefold._core.job.standing import Cause
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Round, Status
 from treefold._driver.run import DECIDE_S_PER_NODE, STALE_S
 
@@ -14,6 +15,7 @@ from .clock import Scope, Steps
 from .network import Route
 from .stripes import pull_stripes
 from .transfers import await_piece
+from .workers import MAY_PASS
 
 if TYPE_CHECKING:
     from .driver import Driver, Link
@@ -38,7 +40,11 @@ class Run:
         now = self._clock.now
         deadline = None if spec.timeout_s is None else now + spec.timeout_s
         self.coordinator = driver.world.coordinator_type(
-            admit, now, Policy(spec.rebalance), deadline=deadline, link_rate=driver.link_rate
+            admit,
+            now,
+            Policy(spec.rebalance, spec.speculate, spec.retries),
+            deadline=deadline,
+            link_rate=driver.link_rate,
         )
         self._scope = Scope(driver)
         self._chunks: dict[int, int] = {}
@@ -57,9 +63,9 @@ class Run:
         self.coordinator.node_connected(*facts, self._clock.now, silent=silent)
         self._decide_soon()
 
-    def disconnected(self, link: "Link", *, gone: bool) -> None:
-        self._world.trace(self.id, "has lost" if gone else "is disconnected from", link.node.id)
-        self.coordinator.node_disconnected(link.node.id, self._clock.now, gone=gone)
+    def gone(self, link: "Link") -> None:
+        self._world.trace(self.id, "has lost", link.node.id)
+        self.coordinator.node_gone(link.node.id, self._clock.now)
         self._decide_soon()
 
     def heard(self, node: NodeId, status: Status) -> None:
@@ -106,7 +112,7 @@ class Run:
             return
         self._due = float("inf")
         self._decide_in(TICK_S)
-        self.coordinator.reduction.collected(*self._prefix)
+        self.coordinator.reduction.collected(*self._prefix, self._clock.now)
         for command in self.coordinator.decide(self._clock.now):
             match command:
                 case Send(node, message):
@@ -118,15 +124,15 @@ class Run:
                     self._collect(part, form.signature)
                 case Fail(error):
                     self.end(error)
-                case Reraise():
-                    self.end(UserError())
+                case Reraise(exception):
+                    self.end(OSError() if exception == MAY_PASS else UserError())
         self._redial_the_silent()
 
     def _redial_the_silent(self) -> None:
         for member in self.coordinator.members.values():
-            if member.suspected and (link := self._driver.links.get(member.id)):
+            if Cause.SILENT in member.causes and (link := self._driver.links.get(member.id)):
                 link.silent |= link.heard_at <= member.heard_at
-                if self._clock.now - max(link.heard_at, member.heard_at) > STALE_S:
+                if self._clock.now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > STALE_S:
                     link.redial()
 
     def _collect(self, part: Round, signature: bytes) -> None:
@@ -154,7 +160,7 @@ class Run:
             if not self._flows_left and part.chunk_bytes and len(self._chunks) * part.chunk_bytes < nbytes:
                 raise ConnectionError("the round ended with chunks missing")
         except OSError:
-            self.coordinator.reduction.collection_broke(part.id, self._clock.now)
+            self.coordinator.collection_broke(part.id, flow.peer.id, self._clock.now)
             return
         if not self._flows_left:
             self._driver.after(0, self.end, set(self._chunks.values()))

@@ -10,9 +10,11 @@ from treefold._core.node.ledger import DAEMON_BYTES, HEADROOM, WORKER_BYTES
 
 KB, MB = 1 << 10, 1 << 20
 TASK_FAULTS = ("hang_map", "hang_merge", "crash_map", "crash_merge")
-NODE_FAULTS = ("kill", "power_off", "pause", "slow_node", "slow_link", *TASK_FAULTS)
+SICKNESSES = ("crash_always", "raise_always", "gray_in", "gray_out", "flap", "restart_loop")
+NODE_FAULTS = ("kill", "power_off", "pause", "slow_node", "slow_link", "unkillable", *TASK_FAULTS, *SICKNESSES)
 NETWORK_FAULTS = ("partition", "isolate", "reach_only_driver", "cut_pair", "break_control", "break_transfers")
-DRIVER_FAULTS = ("pause_driver", "kill_driver", "power_off_driver", "cancel")
+DRIVER_FAULTS = ("pause_driver", "pause_and_reset_driver", "kill_driver", "power_off_driver", "cancel")
+BAD_ITEMS = ("raises", "errs", "crashes")
 Phase = Literal["start", "map", "round"]
 
 
@@ -39,12 +41,15 @@ class JobSpec:
     merge_s: float = 1e-4
     threads: int = 1
     rebalance: bool = True
+    speculate: bool = False
+    retries: int = 2
     driver: int = 0
     starts_at: float = 0.05
     model: int = 0
     """Jobs with the same number and sizes share their inputs."""
     timeout_s: float | None = None
-    bad_item: tuple[Literal["raises", "crashes"], int] | None = None
+    bad_item: tuple[Literal["raises", "errs", "crashes"], int] | None = None
+    """To err is to raise an exception that the machine might have caused."""
 
     @property
     def item_bytes(self) -> int:
@@ -153,7 +158,9 @@ def _draw_job(random: Random, workers: list[int], number: int) -> JobSpec:
         rebalance=random.random() < 0.7,
         model=number,
         timeout_s=_between(random, 0.1, 10) if random.random() < 0.03 else None,
-        bad_item=(random.choice(["raises", "crashes"]), random.randrange(count)) if random.random() < 0.05 else None,
+        bad_item=(random.choice(BAD_ITEMS), random.randrange(count)) if random.random() < 0.06 else None,
+        speculate=random.random() < 0.25,
+        retries=random.choice([2] * 16 + [0, 1, 1, 4]),
     )
 
 
@@ -171,7 +178,7 @@ def _draw_nodes(random: Random, workers: list[int], enough: int, healthy: bool) 
 
 def _draw_faults(random: Random, size: int, jobs: int) -> list[Fault]:
     """Each seed has a mix of its own, because some bugs need one kind of fault many times over."""
-    kinds = random.sample([*NODE_FAULTS, *NETWORK_FAULTS, "pause_driver"], random.randint(1, 6))
+    kinds = random.sample([*NODE_FAULTS, *NETWORK_FAULTS, *DRIVER_FAULTS[:2]], random.randint(1, 6))
     kinds += random.sample(DRIVER_FAULTS, random.random() < 0.15)
     return [
         Fault(

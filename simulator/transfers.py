@@ -100,7 +100,8 @@ class Transfers:
                 route.source.serve(self.id)
                 yield from self._fetch(route, command.value, command.page, self.spec.page_bytes)
                 return
-            except OSError:
+            except OSError as error:
+                self.broke(Peer(DRIVER), 0, unreachable=isinstance(error, TimeoutError))
                 yield 0.1
 
     def _fetch(self, route: Route, value: ValueId, bits: int, nbytes: int) -> Steps:

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 from treefold._core.messages import JobId
 from treefold._core.node.commands import Task, WorkerId
 from treefold._core.node.ledger import WORKER_BYTES
+from treefold._core.tree import Span
 from treefold._worker.protocol import INLINE_BYTES
 
 from .scenario import JobSpec
@@ -16,14 +17,27 @@ if TYPE_CHECKING:
     from .node import Node
 
 LOAD_S, STORE_S, EXIT_S = 0.005, 0.004, 0.003
+MAY_PASS = b"an OSError"
 
 
-@dataclass
+@dataclass(frozen=True)
+class Mishap:
+    """A fault made a sound task fail."""
+
+    node: "Node"
+    span: Span
+    is_one_off: bool
+
+
+@dataclass(eq=False)
 class Worker:
     id: WorkerId
     task: Task | None = None
     loaded: dict[JobId, JobSpec] = field(default_factory=dict)
     killed: bool = False
+    is_hung: bool = False
+    item: int | None = None
+    activity: int = 0
     storing: bool = False
     """It is copying its last result in the background, and says nothing of its next task before that is done."""
 
@@ -35,13 +49,17 @@ class Workers:
         self.doomed: list[str] = []
         """The next task of each of these kinds crashes."""
         self.hanging: list[str] = []
+        self.are_hung_unkillable = False
+        self.hangs = 0
         self._hung: list[tuple] = []
+        self._unkilled: list[Worker] = []
 
     def run(self, task: Task, worker_id: WorkerId) -> None:
         node, worker = self._node, self.processes.setdefault(worker_id, Worker(worker_id))
         if worker.task or worker.killed:
             raise Violation(f"{node.id} gave {task} to a worker that is not free")
-        worker.task, spec = task, node.world.specs[task.job]
+        worker.task, worker.item, spec = task, None, node.world.specs[task.job]
+        node.world.overlaps.began(node, worker, task)
         operands = [node.values[operand] for operand in task.operands]
         if task.job in worker.loaded:
             self._compute(worker, spec, operands)
@@ -51,8 +69,18 @@ class Workers:
     def kill(self, worker_id: WorkerId) -> None:
         if (worker := self.processes.get(worker_id)) and not worker.killed:
             worker.killed = True
+            self._node.world.overlaps.ended(worker)
             self._node.memory.set(("worker", worker_id), 0)
-            self._node.after(EXIT_S, self._exited, worker)
+            if worker.is_hung and self.are_hung_unkillable:
+                self._unkilled.append(worker)
+            else:
+                self._node.after(EXIT_S, self._exited, worker)
+
+    def sample(self) -> None:
+        for worker in self.processes.values():
+            if worker.task:
+                worker.activity += not worker.is_hung
+                self._scheduler.sampled(worker.id, worker.item, worker.activity, self._node.clock.now)
 
     def unload_ended_jobs(self, worker: Worker) -> None:
         if not (worker.task or worker.storing) and worker.loaded.keys() - self._node.jobs.keys():
@@ -61,6 +89,9 @@ class Workers:
 
     def release_hung(self) -> None:
         self.hanging.clear()
+        self.are_hung_unkillable = False
+        while self._unkilled:
+            self._node.after(0, self._exited, self._unkilled.pop())
         while self._hung:
             self._node.after(0, self._compute, *self._hung.pop())
 
@@ -82,21 +113,29 @@ class Workers:
     def _compute(self, worker: Worker, spec: JobSpec, operands: list[int]) -> None:
         node, task = self._node, worker.task
         (start, stop), is_map = task.span, task.kind == "map"
-        if task.kind in self.hanging:
+        if worker.killed:
+            return
+        worker.is_hung, worker.item = task.kind in self.hanging, start if is_map else None
+        if worker.is_hung:
             self.hanging.remove(task.kind)
+            self.hangs += 1
             self._hung.append((worker, spec, operands))
             return
         seconds = spec.elapsed_s[stop] - spec.elapsed_s[start] if is_map else spec.merge_s
         seconds *= node.machine.cpu_slowdown
         bad = spec.bad_item[0] if is_map and spec.bad_item and start <= spec.bad_item[1] < stop else None
-        if task.kind in self.doomed:
-            self.doomed.remove(task.kind)
-            node.world.crashes[task.job] += 1
-            bad = "crashes"
+        if node.machine.sickness or task.kind in self.doomed:
+            if not node.machine.sickness:
+                self.doomed.remove(task.kind)
+            bad = node.machine.sickness or "crashes"
+            worker.item = start if is_map and node.world.random.random() < 0.8 else None
+            node.world.mishaps[task.job].append(Mishap(node, task.span, is_one_off=not node.machine.sickness))
+        elif bad:
+            worker.item = spec.bad_item[1]
         if bad == "crashes":
             node.after(seconds / 2, self.kill, worker.id)
-        elif bad == "raises":
-            node.after(seconds / 2, self._raised, worker)
+        elif bad:
+            node.after(seconds / 2, self._raised, worker, MAY_PASS if bad == "errs" else b"the user's exception")
         elif not is_map:
             node.after(seconds, self._computed, worker, spec, op(*operands), seconds)
         elif spec.page_items and not operands[0] == start // spec.page_items == (stop - 1) // spec.page_items:
@@ -110,6 +149,7 @@ class Workers:
         node, task = self._node, worker.task
         if not self._may_reply(worker, self._computed, spec, bits, seconds):
             return
+        node.world.overlaps.ended(worker)
         self._measure(worker)
         node.decide_soon()
         if spec.partial_bytes > INLINE_BYTES:
@@ -129,10 +169,11 @@ class Workers:
             self._node.task_done(task, worker.id, bits, seconds)
             self.unload_ended_jobs(worker)
 
-    def _raised(self, worker: Worker) -> None:
-        if self._may_reply(worker, self._raised):
-            worker.task = None
-            self._scheduler.task_raised(worker.id, None, b"the user's exception", False, self._node.clock.now)
+    def _raised(self, worker: Worker, exception: bytes) -> None:
+        if self._may_reply(worker, self._raised, exception):
+            self._node.world.overlaps.ended(worker)
+            worker.task, passing = None, "OSError" * (exception == MAY_PASS)
+            self._scheduler.task_raised(worker.id, worker.item, exception, passing, self._node.clock.now)
             self._node.decide_soon()
 
     def _may_reply(self, worker: Worker, reply: Callable, *args) -> bool:
@@ -142,5 +183,5 @@ class Workers:
 
     def _exited(self, worker: Worker) -> None:
         del self.processes[worker.id]
-        self._scheduler.worker_exited(worker.id, None, "died", self._node.clock.now)
+        self._scheduler.worker_exited(worker.id, worker.item, "died", self._node.clock.now)
         self._node.decide_soon()

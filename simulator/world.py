@@ -1,10 +1,11 @@
 """Plays a scenario from start to end, and raises `Violation` if a promise is broken."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from random import Random
 
 from treefold._core.job.coordinator import Coordinator
+from treefold._core.job.stalls import BUSY_S
 from treefold._core.messages import JobId
 from treefold._core.node.scheduler import FORGET_S
 
@@ -14,12 +15,15 @@ from .clock import Clock
 from .driver import Driver
 from .network import LAST_RETRY_S, POLL_S, Host, Machine, Network
 from .node import Node
+from .overlaps import Contacts, Overlaps
 from .run import Run
 from .scenario import Fault, Phase, Scenario
 from .values import Violation
+from .workers import Mishap
 
 LONGEST_S = 900.0
 """After the healing. One node could do any drawn scenario's work several times over in this long."""
+MOST_DOUBLINGS = 5
 TIDY_S = 3 * LAST_RETRY_S
 
 
@@ -39,10 +43,11 @@ class World:
         }
         self.hosts: dict[str, Host] = {driver.id: driver for driver in self.drivers.values()}
         """Every node and driver that there has been."""
-        self.crashes: Counter[JobId] = Counter()
+        self.mishaps: dict[JobId, list[Mishap]] = defaultdict(list)
+        self.contacts, self.overlaps = Contacts(self.clock), Overlaps(self)
         self.ended: dict[JobId, Run | None] = {}
         self._phases: set[Phase] = set()
-        self._healed = False
+        self.healed = False
 
     def play(self) -> None:
         self.run_jobs()
@@ -55,9 +60,12 @@ class World:
             self.drivers[spec.driver].after(spec.starts_at, Run, self.drivers[spec.driver], job)
         self.clock.after(self.scenario.jobs[0].starts_at - 0.002, self.reached, "start")
         self.clock.run(self.scenario.heal_at, until=self._all_ended)
-        self._healed = True
+        self.healed = True
         faults.heal(self, self.machines[:1])
         self.clock.run(LONGEST_S, until=self._all_ended)
+        # A task that hangs before any has finished is allowed ten minutes, and twice that on each further node.
+        for doublings in range(self._hung_tasks()):
+            self.clock.run(BUSY_S * 2**doublings, until=self._all_ended)
         if not self._all_ended():
             raise Violation(f"hang: {sorted(self.specs.keys() - self.ended.keys())} did not end")
 
@@ -101,8 +109,14 @@ class World:
             driver.learn_of(machine)
 
     def _strike(self, fault: Fault) -> None:
-        if not self._healed:
+        if not self.healed:
             faults.strike(self, fault)
+
+    def _hung_tasks(self) -> int:
+        """Nothing if none hangs now, and otherwise how many ever have."""
+        workers = [machine.host.workers for machine in self.machines if machine.host]
+        hangs_now = any(worker.is_hung and not worker.killed for each in workers for worker in each.processes.values())
+        return hangs_now * min(sum(each.hangs for each in workers), MOST_DOUBLINGS)
 
     def _all_ended(self) -> bool:
         return len(self.ended) == len(self.specs)

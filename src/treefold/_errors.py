@@ -42,11 +42,15 @@ class OutOfMemory(JobError):
 
 
 class WorkerCrashed(JobError):
-    """One item or one merge killed three workers."""
+    """One item or one merge kept killing its worker."""
 
 
 class NoNodesLeft(JobError):
     """Every node has refused connections for a minute."""
+
+
+class NoProgress(JobError):
+    """The nodes answer, but the job's data cannot get through to or from them."""
 
 
 class JobTimeout(JobError, TimeoutError):

@@ -3,6 +3,7 @@
 from treefold._core.form import Form
 from treefold._core.job.member import Member
 from treefold._core.job.reduction import Reduction
+from treefold._core.job.roster import Roster
 from treefold._core.messages import Admit
 
 FORM = Form(400 << 20, b"alike", 400 << 20)
@@ -12,7 +13,9 @@ def cluster(nodes):
     members = {
         f"n{i:03}": Member(f"n{i:03}", f"host{i}", 1, 0.0, 0.0, 1.5, pieces={(i, i + 1): FORM}) for i in range(nodes)
     }
-    reduction = Reduction(Admit("job", nodes, [1], 0, 0, 0, b""), members, set())
+    roster = Roster()
+    roster.members |= members
+    reduction = Reduction(Admit("job", nodes, [1], 0, 0, 0, b""), roster)
     reduction.held_items = nodes
     return members, reduction
 

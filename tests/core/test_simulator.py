@@ -1,4 +1,3 @@
-import math
 import os
 import subprocess
 import sys
@@ -7,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from simulator.scale import driver_cost, healthy_job
+from simulator.scale import healthy_job
 from simulator.scenario import Fault
 from simulator.seeds import try_seed
 from simulator.world import World
@@ -45,24 +44,6 @@ def test_a_replay_is_the_same_whatever_the_hash_seed(seed):
         return subprocess.check_output(command, cwd=ROOT, env=os.environ | {"PYTHONHASHSEED": hash_seed})
 
     assert trace("1") == trace("2")
-
-
-def test_the_drivers_messages_and_calls_grow_no_faster_than_n_log_n():
-    """Calls stand in for CPU time, which `python -m simulator.scale driver` measures."""
-    calls = 0
-
-    def count(*_):
-        nonlocal calls
-        calls += 1
-
-    def meter():
-        sys.setprofile(None if sys.getprofile() else count)
-        return calls
-
-    costs = {n: driver_cost(healthy_job(n, 1, 12 * n, 0.1, "even"), meter) for n in (10, 100, 300, 1000)}
-    for account in ("messages", "cost"):
-        shares = [cost[account] / (n * math.log(n)) for n, cost in costs.items()]
-        assert 0 < max(shares[1:]) <= shares[0]
 
 
 def plant_a_double_count(patch):

@@ -25,7 +25,7 @@ def test_large_items_cross_the_drivers_link_once():
 
 def test_a_long_item_that_was_raced_in_vain_splits_no_piece():
     costs = [0, 5, 9, *(9 + 0.1 * item for item in range(1, 7))]
-    _, coordinator = play(healthy_job(2, 1, 8, 0.1, "even"), elapsed_s=costs, rebalance=False)
+    _, coordinator = play(healthy_job(2, 1, 8, 0.1, "even"), elapsed_s=costs, rebalance=False, speculate=True)
     assert sum(mapped(coordinator)) > 8
     assert list(coordinator.reduction.holders) == [(0, 4), (4, 8)]
 

@@ -42,7 +42,7 @@ def test_an_item_that_crashes_on_one_node_only_is_no_error(stage):
     [(True, [0.5] * 8 + [0.02] * 8), (False, [0.02] * 15 + [5])],
     ids=["stolen back", "raced"],
 )
-def test_an_items_last_try_does_not_return_to_the_node_where_it_crashed(tmp_path, rebalance, seconds):
+def test_an_item_does_not_return_to_the_node_where_it_crashed(tmp_path, rebalance, seconds):
     def crash_on_the_first_node(item):
         if item == 15:
             first, zygote = tmp_path / "first", str(os.getppid())
@@ -54,8 +54,9 @@ def test_an_items_last_try_does_not_return_to_the_node_where_it_crashed(tmp_path
         return item
 
     with treefold.Cluster.local(nodes=2, workers=1) as cluster:
-        assert cluster.map_reduce(crash_on_the_first_node, treefold.add, range(16), rebalance=rebalance) == 120
-        assert sorted(node.worker_crashes for node in cluster.last_report.nodes) == [0, 2]
+        options = {"rebalance": rebalance, "speculate": not rebalance}
+        assert cluster.map_reduce(crash_on_the_first_node, treefold.add, range(16), **options) == 120
+        assert sorted(node.worker_crashes for node in cluster.last_report.nodes) == [0, 1]
 
 
 @pytest.mark.parametrize(("start", "stop"), [(4, 6), (0, 16), (0, 32), (0, 64)])

@@ -84,7 +84,7 @@ def test_an_item_that_hangs_on_one_node_is_run_on_another(stage, after, rebalanc
             trace.note_work("hung", item)
             signal.pause()
 
-    stage.start(TracedJob(item_s=0.05), before_item=hang_on_the_seed, rebalance=rebalance)
+    stage.start(TracedJob(item_s=0.05), before_item=hang_on_the_seed, rebalance=rebalance, speculate=True)
     report = stage.finish()
     _, items, pids = zip(*stage.trace.read("hung"), strict=True)
     assert set(items) <= {item for host, item, _ in stage.trace.read("finished") if host != SEED}
@@ -114,7 +114,8 @@ def test_a_worker_lost_halfway_through_a_merge_in_place_leaves_no_mark(stage, wh
         left += right
         return left
 
-    stage.start(TracedJob(partial_bytes=MB, whole=True, items=16, item_s=0.06), op=blend_in_place, rebalance=False)
+    job = TracedJob(partial_bytes=MB, whole=True, items=16, item_s=0.06)
+    stage.start(job, op=blend_in_place, rebalance=False, speculate=True)
     report = stage.finish()
     assert trace.has("lost")
     if mishap == signal.SIGKILL:

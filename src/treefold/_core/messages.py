@@ -17,6 +17,8 @@ DriverId = str
 JobId = str
 
 DRIVER: NodeId = ""
+STOP_S = 10.0
+"""A worker that outlives its kill by this long is given up for lost."""
 
 
 class Message(Struct, array_like=True, tag=True):
@@ -79,14 +81,40 @@ class Round(Struct, array_like=True):
     outbound: list[Flow] = field(default_factory=list)
 
 
+class Probe(Struct, frozen=True, array_like=True):
+    """Map an item that is known to be sound and drop its value, unless a task numbered above `after` has succeeded."""
+
+    item: Span
+    after: int
+
+
+class Rulings(Struct, array_like=True):
+    """What a node is to do about attempts that have failed or stalled."""
+
+    acknowledged: int = 0
+    """The serial of its last failure that these take into account. Until then it leaves that work alone."""
+    retried: list[Span] = field(default_factory=list)
+    """Items that go before its others."""
+    alone: list[Span] = field(default_factory=list)
+    """Last tries after crashes, which must not be the victims of other tasks."""
+    only_retried: bool = False
+    held: list[Span] = field(default_factory=list)
+    """Merges that must not run for now."""
+    probe: Probe | None = None
+
+
 class Orders(Message):
     job: JobId
     serial: int
     wanted: list[Span]
+    """It stops any task that maps other items."""
+    offered: list[Span]
+    """Wanted items that another node may get. It begins no more of them."""
     sources: tuple[Peer, Peer] | None
-    last_try: list[Span]
-    """Items that have killed two workers, here or elsewhere."""
+    rulings: Rulings
     round: Round | None
+    ballast: bytes = b""
+    """To be sent back, which shows that full-size packets pass both ways."""
 
 
 class End(Message):
@@ -134,6 +162,35 @@ class Work(Struct, array_like=True):
     partial_bytes: int = 0
     crashes: int = 0
     peak_memory: int = 0
+    merges: int = 0
+    last_mapped: int = 0
+    """The highest number of a map task that has succeeded. A node numbers its tasks as they begin."""
+
+
+class Running(Struct, frozen=True, array_like=True):
+    span: Span
+    age_s: float
+    is_map: bool
+    task: int = 0
+    """0 if it is not in a worker's hands."""
+    item: int | None = None
+    item_s: float = 0.0
+    """How long it has been on `item`, or in `op` if that is None."""
+    idle_s: float = 0.0
+    """For how much of that, lately, it has used no processor time and done no I/O."""
+    stopping_s: float = 0.0
+
+
+class FailedAttempt(Struct, frozen=True, array_like=True):
+    serial: int
+    """Above the numbers of the tasks that had begun when it failed, and below all others."""
+    task: int
+    span: Span
+    work: Literal["item", "merge", "probe", "span"]
+    """A "span" failed outside `fn`, and is mapped in halves until one merge is to blame."""
+    kind: Literal["crashed", "raised", "stalled"]
+    text: str
+    exception: bytes = b""
 
 
 class Broken(Struct, frozen=True, array_like=True):
@@ -146,7 +203,7 @@ class Broken(Struct, frozen=True, array_like=True):
 
 
 class Failure(Struct, frozen=True, array_like=True):
-    kind: Literal["raised", "crashed", "changed", "memory", "broken"]
+    kind: Literal["raised", "changed", "memory", "broken"]
     """The last two only take this node out of the job. The others end it."""
     text: str = ""
     exception: bytes = b""
@@ -160,21 +217,23 @@ class Status(Message):
     state: Literal["asked", "waiting", "fetching", "ready", "failed", "ended"]
     pieces: list[tuple[Span, Form]]
     unstarted: list[Span]
-    running: list[tuple[Span, float]]
-    """With the seconds for which each has run."""
+    mapping: list[Span]
+    """The items of tasks that have begun and not ended."""
+    done: list[Span]
+    """The items that it has mapped, whether or not they are in a piece yet."""
+    running: list[Running]
     item_s: float
     """What an item has lately cost, or 0 if there is no telling yet."""
     quiet_s: float
     """How long the node has had work and finished none."""
-    crashing: list[Span]
-    """Items that have killed two workers, and wait for the driver's word."""
+    failed: list[FailedAttempt]
+    """Those that the driver has yet to acknowledge."""
     broken: list[Broken]
     failure: Failure | None
     traffic: Traffic
     work: Work
     awaits_items: bool = False
-    begun_unwanted: list[Span] = field(default_factory=list)
-    """The items that it had begun by the time its orders took them away."""
+    ballast: bytes = b""
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

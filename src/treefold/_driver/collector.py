@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 
 from .._core.form import Form
-from .._core.messages import Flow, JobId, Round
+from .._core.messages import Flow, JobId, NodeId, Round
 from .._wire.channel import Channel
 from .._wire.pool import Pool, Scope, in_background
 from .._wire.protocol import Chunk, PullPiece, PullStripes
@@ -19,7 +19,11 @@ UNPACED_FLOWS = 8
 
 class Collector:
     def __init__(
-        self, job: JobId, pool: Pool, on_root: Callable[[memoryview], None], on_broken: Callable[[int], None]
+        self,
+        job: JobId,
+        pool: Pool,
+        on_root: Callable[[memoryview], None],
+        on_broken: Callable[[int, NodeId | None], None],
     ) -> None:
         self._job, self._pool, self._on_root, self._on_broken = job, pool, on_root, on_broken
         self._scope = Scope()
@@ -51,7 +55,7 @@ class Collector:
             scope.check()
             root = self._collect_stripes(part, form, scope) if part.chunk_bytes else self._collect_whole(part, scope)
         except OSError:
-            self._on_broken(part.id)
+            self._on_broken(part.id, None if part.chunk_bytes else part.inbound[0].peer.id)
             return
         self._on_root(root)
 
@@ -101,4 +105,4 @@ class Collector:
             request = PullStripes(self._job, part.id, flow.span, flow.phases)
             pull_stripes(self._pool, flow.peer, request, part.patience_s, scope, read, turns)
         except OSError:
-            self._on_broken(part.id)
+            self._on_broken(part.id, flow.peer.id)

@@ -35,6 +35,7 @@ class Link:
     dialled: str
     facts: Welcome
     control: Control | None = None
+    opened_at: float = 0.0
     heard_at: float = 0.0
     silent: bool = False
     """A job has given up waiting for it, and nothing has come since."""
@@ -171,7 +172,8 @@ class Links:
 
     async def _adopt(self, link: Link, connection: Connection) -> None:
         def opened() -> None:
-            earlier, link.control, link.heard_at = link.control, control, self._loop.time()
+            earlier, link.control = link.control, control
+            link.opened_at = link.heard_at = self._loop.time()
             link.wants_redial.clear()
             if earlier:
                 earlier.abort()

@@ -4,10 +4,10 @@ from dataclasses import dataclass
 from itertools import pairwise
 from statistics import median_low
 
-from .._core import ranges
 from .._core.job.coordinator import Coordinator
 from .._core.job.member import Member
-from .._core.messages import NodeId, Traffic, Work
+from .._core.job.standing import TERMS, Cause
+from .._core.messages import NodeId, Traffic
 from .._report.model import Activity, NodeReport, Phase, Progress, Report
 
 PHASES = ("prepare", "broadcast", "map", "reduce")
@@ -25,6 +25,7 @@ class Tally:
     partials_received: int = 0
     relayed: int = 0
     result_bytes: int = 0
+    error: str = ""
 
 
 def phase(coordinator: Coordinator) -> Phase:
@@ -38,8 +39,7 @@ def phase(coordinator: Coordinator) -> Phase:
 def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool = False) -> Progress:
     members, count = coordinator.members.values(), coordinator.admit.count
     live = [member for member in members if member.live]
-    to_do = ranges.union(*(member.unstarted for member in live), *([s for s, _ in m.running] for m in live))
-    items_done = count if done or coordinator.reduction.is_tiled else count - ranges.size(to_do) if live else 0
+    items_done = count if done or coordinator.reduction.is_tiled else coordinator.items_done()
     mapping_s = now - min((member.ready_at for member in members if member.ready_at), default=now)
     return Progress(
         phase="done" if done else phase(coordinator),
@@ -48,7 +48,7 @@ def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool =
         elapsed_s=now - tally.called_at,
         remaining_s=mapping_s * (count - items_done) / items_done if items_done else None,
         nodes=len(live),
-        nodes_lost=sum(member.suspected for member in members),
+        nodes_lost=sum(member.outcome == "lost" for member in members),
         waiting_for=coordinator.waiting_for(),
     )
 
@@ -79,26 +79,26 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         reduction_reason=reason,
         rounds=coordinator.reduction.rounds,
         nodes=tuple(_node_report(coordinator, member, tally, processors[member.id]) for member in members),
+        error=tally.error,
     )
 
 
 def _node_report(coordinator: Coordinator, member: Member, tally: Tally, processor: str) -> NodeReport:
-    traffic, work = (member.status.traffic, member.status.work) if member.status else (Traffic(), Work())
-    notes = {
-        member.sits_out: member.sits_out,
-        "it stopped or restarted": member.gone,
-        "it went silent": member.suspected,
-        "its link was slow": member.role == "slow",
-        "it was silent for a while": any(doing == "silent" for _, doing in member.timeline),
-        "it waited for memory": member.waited,
-        "it could not reach some other nodes": any(coordinator.members[node].live for node in member.cut_from),
-    }
+    traffic, work = member.status.traffic if member.status else Traffic(), member.work
+    notes = [
+        member.reason,
+        coordinator.attempts.note(member),
+        "its link was slow" * (member.role == "slow"),
+        "it kept going silent" * member.is_flapping,
+        *(TERMS[cause].note_once_over for cause in Cause if cause in member.past_causes),
+        "it could not reach some other nodes" * any(coordinator.members[node].live for node in member.cut_from),
+    ]
     return NodeReport(
         address=member.address,
         workers=member.slots,
         processor=processor,
-        outcome="sat out" if member.sits_out else "lost" if member.suspected else "ok",
-        note=next((note for note, applies in notes.items() if applies), ""),
+        outcome=member.outcome,
+        note=next(filter(None, notes), ""),
         model_bytes_received=traffic.model_received,
         model_bytes_sent=traffic.model_sent,
         model_bytes_cached=traffic.model_cached,

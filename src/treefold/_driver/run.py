@@ -5,6 +5,7 @@ import contextlib
 import functools
 import queue
 import time
+import traceback
 from collections.abc import Callable
 from concurrent.futures import InvalidStateError
 from typing import Any
@@ -12,6 +13,7 @@ from typing import Any
 from .._core.blocks import chunk_offsets
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
 from .._core.job.reduction import Collect
+from .._core.job.standing import Cause
 from .._core.messages import End, Names, NodeId, Status
 from .._machine import core_versions, is_same_build
 from .._report.model import Progress
@@ -95,8 +97,8 @@ class Run:
             self._decide_soon()
 
     def disconnected(self, link: Link, *, gone: bool) -> None:
-        if not self.ended:
-            self.coordinator.node_disconnected(link.facts.node, time.monotonic(), gone=gone)
+        if gone and not self.ended:
+            self.coordinator.node_gone(link.facts.node, time.monotonic())
             self._decide_soon()
 
     def named(self, names: Names) -> None:
@@ -141,6 +143,7 @@ class Run:
         self.end()
         self._timer.cancel()
         self._on_closed(self)
+        self.tally.error = _error_of(self.job)
         self.tally.partials_received = self._collector.received_bytes
         reporter = functools.partial(reporting.report, self.coordinator, self.tally, self._processors)
         self.job._reporter.set_result(functools.cache(reporter))
@@ -198,9 +201,11 @@ class Run:
             self._run_audit(self.job, audit)
         return packed.deliver(root)
 
-    def _collection_broke(self, round_id: int) -> None:
+    def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
-            self._loop.call_soon_threadsafe(self.coordinator.reduction.collection_broke, round_id, time.monotonic())
+            self._loop.call_soon_threadsafe(
+                lambda: self.coordinator.collection_broke(round_id, source, time.monotonic())
+            )
 
     def _decide_soon(self) -> None:
         due = self._loop.time() + DECIDE_S_PER_NODE * max(len(self.coordinator.members) - 20, 0)
@@ -220,7 +225,7 @@ class Run:
                 self._updates.put(reporting.progress(self.coordinator, self.tally, now))
 
     def _command(self, now: float) -> None:
-        self.coordinator.reduction.collected(*self._collector.prefix())
+        self.coordinator.reduction.collected(*self._collector.prefix(), now)
         for command in self.coordinator.decide(now):
             match command:
                 case Send(node, message):
@@ -237,10 +242,17 @@ class Run:
     def _redial_the_silent(self, now: float) -> None:
         """After a partition, a new connection works long before TCP retries on the old one."""
         for member in self.coordinator.members.values():
-            if member.suspected and (link := self._links.by_node.get(member.id)):
+            if Cause.SILENT in member.causes and (link := self._links.by_node.get(member.id)):
                 link.silent |= link.heard_at <= member.heard_at
-                if now - link.heard_at > STALE_S:  # by the link's clock, since each job may be shorter than that
+                # The link has a clock of its own, since each job may be shorter than the wait.
+                if now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > STALE_S:
                     link.wants_redial.set()
+
+
+def _error_of(job: Job[Any]) -> str:
+    if not job.done() or job.cancelled():
+        return "it was cancelled"
+    return traceback.format_exception_only(error)[0].strip().partition("\n")[0] if (error := job.exception()) else ""
 
 
 def _raise(error: BaseException) -> None:

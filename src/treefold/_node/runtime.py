@@ -275,9 +275,7 @@ class Runtime:
         if task is process.task:
             process.task = None
         if isinstance(message, Raised):
-            self.scheduler.task_raised(
-                process.id, process.item(), message.exception, message.may_pass, time.monotonic()
-            )
+            self.scheduler.task_raised(process.id, process.item(), message.exception, message.passing, time.monotonic())
         else:
             result = result or Segment(memoryview(message.inline or b""))
             self._task_done(task, process.id, result, message.form, message.seconds)

@@ -70,6 +70,8 @@ class Report:
     reduction_reason: str
     rounds: int
     nodes: tuple[NodeReport, ...]
+    error: str = ""
+    """Why the job gave no result, or "" if it gave one."""
 
     def __str__(self) -> str:
         from treefold._report.summary import summarize  # it imports this module

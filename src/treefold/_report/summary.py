@@ -30,6 +30,8 @@ def summarize(report: Report) -> Summary:
         f"{count(report.items, 'item')} in {duration(report.wall_s)} on {count(len(working_nodes(report)), 'node')} "
         f"({count(worker_count(report), 'worker')}){': ' if shares else ''}{', '.join(shares)}."
     )
+    if report.error:
+        headline = f"The job of {count(report.items, 'item')} failed after {duration(report.wall_s)}: {report.error}"
     details = {
         "prepare": ["pickling and hashing"],
         "broadcast": _broadcast(report),
@@ -37,7 +39,7 @@ def summarize(report: Report) -> Summary:
         "reduce": _reduce(report),
     }
     phases = [(phase, duration(report.phases_s[phase]), "; ".join(parts)) for phase, parts in details.items()]
-    return Summary(headline, phases, _notes(report), diagnosis.advice)
+    return Summary(headline, phases, _notes(report), "see the error." if report.error else diagnosis.advice)
 
 
 def _broadcast(report: Report) -> list[str]:

@@ -7,7 +7,7 @@ from msgspec import field
 from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.tree import Span
 
-VERSION = 2
+VERSION = 3
 
 
 class Hello(Message):

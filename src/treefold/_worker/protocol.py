@@ -70,8 +70,8 @@ class Computed(Message):
 
 class Raised(Message):
     exception: bytes
-    may_pass: bool
-    """It is of a kind that the machine may have caused, so another attempt may succeed."""
+    passing: str
+    """Its type and text, if it is of a kind that the machine may have caused. Otherwise it is empty."""
 
 
 class Unloaded(Message):

@@ -104,7 +104,8 @@ class Worker:
             else:
                 result = runner.fold(task.span, operands[0]() if operands else None)
         except BaseException as error:
-            self._reply(Raised(runner.capture(error), isinstance(error, OSError | MemoryError)))
+            passing = traceback.format_exception_only(error)[0] if isinstance(error, OSError | MemoryError) else ""
+            self._reply(Raised(runner.capture(error), passing.strip()[:200].encode(errors="replace").decode()))
             return
         if result.form.nbytes <= INLINE_BYTES:
             inline = bytearray(result.form.nbytes)

@@ -5,17 +5,22 @@ from dataclasses import dataclass
 from ... import _errors as errors
 from ..._sizes import format_size
 from .. import ranges
-from ..messages import Admit, Broken, Failure, Names, NodeId, Orders, Status, ToNode
+from ..messages import DRIVER, Admit, Broken, Failure, Names, NodeId, Status, ToNode
 from ..node.ledger import least_bytes, usable_bytes
 from .assignment import Assignment
-from .member import MOST_PATIENCE_S, PATIENCE_S, Member
+from .attempts import Attempt, Attempts
+from .health import Health
+from .member import PATIENCE_S, Member
 from .policy import Policy
 from .reduction import Collect, Reduction
 from .relays import Relays
+from .roster import Roster
+from .speculation import SpeculativeAssignment
+from .standing import Cause
 
 TICK_S = 0.05
-"""`decide` is due at least this often. A much longer gap means that the driver itself was paused."""
-PAUSE_S = 0.5
+"""`decide` is due at least this often."""
+MOST_FRUITLESS_ROUNDS = 2  # after which a connection that is only ever reset counts as cut
 REFUSED_S = 60.0
 ASSUMED_LINK_RATE = 125e6
 
@@ -68,20 +73,20 @@ class Coordinator:
         link_rate: float = ASSUMED_LINK_RATE,
     ) -> None:
         self.admit = admit
-        self.members: dict[NodeId, Member] = {}
         self.link_rate = link_rate
         self._deadline = deadline
-        self._decided_at = self._somebody_at = now
+        self._somebody_at = now
         self._commands: list[Command] = []
         self._names: list[Names] = []
-        self._touched: set[NodeId] = set()
-        self._assignment = Assignment(admit, self.members, self._touched, policy.rebalance)
-        self._relays = Relays(admit, self.members, self._touched)
-        self.reduction = Reduction(admit, self.members, self._touched)
-        self._started = self._over = False
-        self._membership_changed = self._pieces_changed = False
-        self._live: list[Member] = []
-        self._crash: errors.WorkerCrashed | None = None
+        self._roster = roster = Roster()
+        self.members = roster.members
+        self._health = Health(roster, admit.beat_s, now)
+        self.attempts = Attempts(admit.count, policy.retries, roster)
+        assignment_type = SpeculativeAssignment if policy.speculate else Assignment
+        self._assignment = assignment_type(admit, roster, self.attempts, policy.rebalance)
+        self._relays = Relays(admit, roster)
+        self.reduction = Reduction(admit, roster)
+        self._started = self._over = self._pieces_changed = False
 
     # Events
 
@@ -97,58 +102,65 @@ class Coordinator:
         unfit: str = "",
     ) -> None:
         """A first or a renewed connection. `silent`: the last job gave up on hearing from it."""
+        self._health.wake(now)
         if node not in self.members:
             slots = max(workers // self.admit.threads, 1)
             patience_s = max(PATIENCE_S, 5 * self.admit.beat_s)
-            self.members[node] = member = Member(node, address, slots, now, now, patience_s, suspected=silent)
-            member.sits_out = unfit or str(refusal(self.admit, [memory]) or "")
-            member.role = "late" if self._started or silent else "relay"
-            self._membership_changed = True
+            self._roster.add(member := Member(node, address, slots, now, now, patience_s, is_newcomer=self._started))
+            member.role = "late" if self._started else "relay"
+            if unfit := unfit or str(refusal(self.admit, [memory]) or ""):
+                self._roster.mark(member, Cause.UNFIT, now, unfit)
+            self._health.joined(member, now)
         member = self.members[node]
-        if member.gone:
-            member.gone, member.suspected = False, True
-        if not member.sits_out:
+        if (silent and not member.serial) or Cause.GONE in member.causes:
+            self._roster.mark(member, Cause.SILENT, now)
+            self._roster.clear(member, Cause.GONE, now)
+        if Cause.UNFIT not in member.causes:
             self._commands += [Send(node, self.admit), *(Send(node, names) for names in self._names)]
-            self._touched.add(node)
+            self._roster.touched.add(node)
 
-    def node_disconnected(self, node: NodeId, now: float, *, gone: bool) -> None:
-        """Its connection broke. `gone`: its address refuses connections, or another node answers there."""
+    def node_gone(self, node: NodeId, now: float) -> None:
+        """Its address refuses connections, or another node answers there. A broken connection alone proves nothing."""
         if member := self.members.get(node):
-            member.gone |= gone
-            self._suspect(member, now)
+            self._health.gone(member, now)
 
     def named(self, names: Names) -> None:
         self._names.append(names)
-        self._commands += [Send(member.id, names) for member in self.members.values() if not member.sits_out]
+        self._commands += [Send(member.id, names) for member in self.members.values() if _is_addressed(member)]
 
     def heard(self, node: NodeId, status: Status, now: float) -> None:
+        self._health.wake(now)
         member = self.members[node]
-        was_live, was_suspected = member.live, member.suspected
+        earlier, was_silent = member.status, not member.answers
         member.update(status, now)
         if self._over:
             return
-        if (pieces := dict(status.pieces)).keys() != member.pieces.keys():
-            self._membership_changed |= not member.pieces.keys() <= pieces.keys()
-            self.reduction.held_items += ranges.size(pieces) - ranges.size(member.pieces)
-            member.pieces, self._pieces_changed = pieces, True
-        if status.failure and not member.sits_out:
-            self._node_failed(member, status.failure)
-        if was_suspected:
-            self._welcome_back(member)
+        self._note_pieces(member, earlier, status, now)
+        if status.failure and Cause.FAILED not in member.causes:
+            self._node_failed(member, status.failure, now)
+        if status.state == "waiting":
+            self._roster.mark(member, Cause.WAITING, now)
         else:
+            self._roster.clear(member, Cause.WAITING, now)
+        self._health.heard(member, status, now)
+        self.attempts.heard(member, status)
+        if not was_silent:
             self._relays.observe(member, status)
         for broken in status.broken:
             if broken.serial > member.broken_serial:
                 member.broken_serial = broken.serial
-                self._transfer_broke(member, broken, now, excused=was_suspected)
-        for item in status.crashing:
-            self._assignment.move_crashing_item(member, item, now)
-        if member.live != was_live:
-            self._membership_changed = True
-            if not member.live:
-                self._relays.demote(member)
-                self._assignment.take(member, member.wanted)
+                self.reduction.collection_broke(broken.round or -1, now)
+                if not was_silent:
+                    self._transfer_broke(member, broken, now)
         member.note_activity(now)
+
+    def collection_broke(self, round_id: int, source: NodeId | None, now: float) -> None:
+        """The driver's own part in a round has failed, in a flow from `source` if that is known."""
+        self._health.wake(now)
+        self.reduction.collection_broke(round_id, now)
+        if source and round_id == self.reduction.rounds and not self._over:
+            self._health.challenge(self.members[source], now)
+            self._health.dead_end(self.members[source], "fetching the result from it", self.reduction.progress_at, now)
 
     def end(self, now: float) -> None:
         """The job is over, however that came about."""
@@ -159,70 +171,76 @@ class Coordinator:
     # Decisions
 
     def decide(self, now: float) -> list[Command]:
+        roster = self._roster
         if not self._over:
-            self._suspect_the_silent(now)
-            if self._membership_changed:
-                self._live = [member for member in self.members.values() if member.live]
-            if error := self._hopeless(now):
+            self._health.wake(now)
+            self._health.check(now, is_reducing=self.reduction.is_tiled)
+            roster.recall_if_needed(now)
+            self.attempts.decide(now)
+            if self.attempts.fatal:
+                self._blame(self.attempts.fatal)
+            elif error := self._health.error or self._hopeless(now):
                 self._fail(Fail(error))
-            elif self._live:
+            elif roster.live:
                 self._started = True
-                self._plan(self._live, now)
-        for node in sorted(self._touched):
+                self._plan(roster.live, now)
+        for node in sorted(roster.touched):
             member = self.members[node]
-            if not (self._over or member.gone or member.sits_out):
-                member.serial += 1
-                last_try = list(self._assignment.last_try)
-                orders = Orders(self.admit.job, member.serial, member.wanted, member.sources, last_try, member.round)
-                self._commands.append(Send(node, orders))
+            if not self._over and _is_addressed(member):
+                self._commands.append(Send(node, member.orders(self.admit.job, now)))
                 member.note_activity(now)
-        self._touched.clear()
+        roster.touched.clear()
         commands, self._commands = self._commands, []
         return commands
 
     def waiting_for(self) -> str:
         """Why nothing is happening, or "" if something is."""
-        members = self.members.values()
-        if any(member.live for member in members):
+        if any(not member.is_ailing for member in self._roster.live):
             return ""
-        if any(member.state == "waiting" and not member.suspected for member in members):
+        if any(member.cause is Cause.WAITING for member in self.members.values()):
             return "memory that other jobs are using"
-        return "a node to answer"
+        return (
+            "a node to answer"
+            if any(not member.answers for member in self.members.values()) or not self.members
+            else ""
+        )
+
+    def items_done(self) -> int:
+        return ranges.size(ranges.union(*(member.done for member in self._roster.live)))
 
     def _plan(self, live: list[Member], now: float) -> None:
-        self._relays.outdated |= self._membership_changed
-        self._relays.plan(live)
+        roster = self._roster
+        self._relays.plan(live, changed=roster.changed)
         self.link_rate = self._relays.link_rate or self.link_rate
-        self._assignment.finish_steals(now)
-        if self._membership_changed:
+        self._assignment.settle_offers()
+        if roster.changed or roster.has_loose_items:
             self._assignment.cover_orphans(live, now)
-        changed = self._membership_changed or self._pieces_changed
+        changed = roster.changed or self._pieces_changed
+        if not changed and self.reduction.stands_still(now):
+            self.collection_broke(self.reduction.rounds, next(iter(self.reduction.holders.values())), now)
+            return
+        roster.changed = self._pieces_changed = False
         if collect := self.reduction.plan(live, now, changed=changed):
             self._commands.append(collect)
         if changed:
             self._assignment.drop_finished_elsewhere(live, now)
         if not self.reduction.is_tiled:
             self._assignment.help_the_late(live, self.link_rate, now)
-        self._membership_changed = self._pieces_changed = False
 
     def _hopeless(self, now: float) -> errors.JobError | None:
         if self._deadline is not None and now >= self._deadline:
-            done = sum(member.status.work.items for member in self.members.values() if member.status)
             waiting = f", waiting for {self.waiting_for()}" if self.waiting_for() else ""
-            return errors.JobTimeout(f"the job timed out with {done} of {self.admit.count} items mapped{waiting}")
-        if self._live:
-            self._somebody_at = now
-            return None
-        if self._crash:
-            return self._crash
-        left = [member for member in self.members.values() if not member.gone]
+            mapped = f"{self.items_done()} of {self.admit.count} items mapped"
+            return errors.JobTimeout(f"the job timed out with {mapped}{waiting}")
+        awake_now = now - self._health.paused_s
+        left = self._roster.live or [member for member in self.members.values() if Cause.GONE not in member.causes]
         if left:
-            self._somebody_at = now
-        elif now - self._somebody_at >= REFUSED_S:
+            self._somebody_at = awake_now
+        elif awake_now - self._somebody_at >= REFUSED_S:
             lost = ", ".join(sorted({member.address for member in self.members.values()})[:10])
             return errors.NoNodesLeft(f"every node has refused connections for {REFUSED_S:.0f} s: {lost}")
-        if left and all(member.sits_out for member in left):
-            reasons = "; ".join(f"{member.address}: {member.sits_out}" for member in left[:3])
+        if left and all(member.cause in (Cause.UNFIT, Cause.FAILED) for member in left):
+            reasons = "; ".join(f"{member.address}: {member.reason}" for member in left[:3])
             kinds = {member.status.failure.kind for member in left if member.status and member.status.failure}
             kind = errors.JobError if "broken" in kinds else errors.OutOfMemory if kinds else errors.InputTooLarge
             return kind(f"no node can run the job. {reasons}")
@@ -232,52 +250,51 @@ class Coordinator:
         self._over = True
         self._commands.append(command)
 
-    def _node_failed(self, member: Member, failure: Failure) -> None:
-        if failure.kind in ("memory", "broken"):
-            member.sits_out = failure.text
-        elif failure.kind == "raised":
+    def _blame(self, attempt: Attempt) -> None:
+        if attempt.failure.kind == "raised":
+            self._fail(Reraise(attempt.failure.exception, attempt.member.address))
+        else:
+            self._fail(Fail(errors.WorkerCrashed(f"on node {attempt.member.address}, {attempt}")))
+
+    def _node_failed(self, member: Member, failure: Failure, now: float) -> None:
+        if failure.kind == "raised":
             self._fail(Reraise(failure.exception, member.address))
         elif failure.kind == "changed":
             self._fail(Fail(errors.InputChanged(f"on node {member.address}, {failure.text}")))
         else:
-            # The node may be at fault. An item has had its last try on another by now, but a merge has not.
-            is_final = self._crash or self._assignment.last_try
-            self._crash = errors.WorkerCrashed(f"on node {member.address}, {failure.text}")
-            if is_final:
-                self._fail(Fail(self._crash))
-            else:
-                member.sits_out = failure.text
+            self._roster.mark(member, Cause.FAILED, now, failure.text)
 
-    # Suspicion
+    def _note_pieces(self, member: Member, earlier: Status | None, status: Status, now: float) -> None:
+        if (pieces := dict(status.pieces)).keys() != member.pieces.keys():
+            if not member.pieces.keys() <= pieces.keys():  # it has forgotten the job, and its part in the round too
+                self._roster.changed = True
+                self.reduction.collection_broke(member.round.id if member.round else -1, now)
+            self.reduction.held_items += ranges.size(pieces) - ranges.size(member.pieces)
+            member.pieces, self._pieces_changed = pieces, True
+            self.reduction.advanced(now)
+        if member.round and (status.running or status.failed or not earlier or earlier.traffic != status.traffic):
+            self.reduction.moved(now)
 
-    def _suspect_the_silent(self, now: float) -> None:
-        gap_s, self._decided_at = now - self._decided_at, now
-        if gap_s > PAUSE_S:
-            self._somebody_at += gap_s
-        for member in self.members.values():
-            if gap_s > PAUSE_S:
-                member.heard_at = min(member.heard_at + gap_s, now)
-            if now - member.heard_at > member.patience_s and not (member.suspected or member.sits_out):
-                member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
-                self._suspect(member, now)
-
-    def _suspect(self, member: Member, now: float) -> None:
-        member.suspected = self._membership_changed = True
-        self._relays.demote(member)
-        member.note_activity(now)
-
-    def _welcome_back(self, member: Member) -> None:
-        for other in member.cut_from:  # its silence explains why they could not reach it
-            self.members[other].cut_from.discard(member.id)
-        member.cut_from.clear()
-        if member.live:
-            self._assignment.withdraw_spares(member)
-
-    def _transfer_broke(self, member: Member, broken: Broken, now: float, *, excused: bool) -> None:
-        if broken.round:
-            self.reduction.collection_broke(broken.round, now)
+    def _transfer_broke(self, member: Member, broken: Broken, now: float) -> None:
+        is_current = broken.round == self.reduction.rounds
+        is_repeated = is_current and self.reduction.fruitless_rounds >= MOST_FRUITLESS_ROUNDS
         other = self.members.get(broken.peer)
-        if other and broken.unreachable and not excused and not other.suspected:
-            member.cut_from.add(other.id)
-            other.cut_from.add(member.id)
-            self._relays.outdated = True
+        if not (broken.unreachable or is_repeated) or (other and not other.answers):
+            return
+        self._health.challenge(member, now)
+        if other is None:
+            if broken.peer == DRIVER:
+                self._health.dead_end(member, "sending it the job's inputs", 0.0, now)
+            return
+        self._health.challenge(other, now)
+        member.cut_from.add(other.id)
+        other.cut_from.add(member.id)
+        self._relays.outdated = True
+        inbound = member.round.inbound if member.round and is_current else []
+        if any(flow.peer.id == other.id and flow.peer.via_driver for flow in inbound):
+            likelier = max(other, member, key=lambda each: len(each.cut_from))
+            self._health.dead_end(likelier, "passing partials through the driver", self.reduction.progress_at, now)
+
+
+def _is_addressed(member: Member) -> bool:
+    return not member.causes.keys() & {Cause.UNFIT, Cause.GONE}

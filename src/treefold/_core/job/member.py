@@ -5,19 +5,21 @@ from typing import Literal
 
 from .. import ranges
 from ..form import Form
-from ..messages import NodeId, Peer, Round, Status
+from ..messages import JobId, NodeId, Orders, Peer, Round, Rulings, Running, Status, Work
 from ..ranges import Ranges
 from ..tree import Span, length
 from .layout import Load, count_spans
+from .standing import TERMS, Cause
 
 PATIENCE_S = 1.5
 """How long a node or a transfer may be silent. It doubles after a false alarm."""
 MOST_PATIENCE_S = 30.0
+BALLAST = bytes(16 << 10)  # more than a jumbo frame
 
 Doing = Literal["broadcast", "map", "redo", "reduce", "silent"] | None
 
 
-@dataclass
+@dataclass(eq=False)
 class Member:
     id: NodeId
     address: str
@@ -25,14 +27,16 @@ class Member:
     joined_at: float
     heard_at: float
     patience_s: float
-    suspected: bool = False
-    gone: bool = False
-    sits_out: str = ""
+    causes: dict[Cause, str] = field(default_factory=dict)
+    """Its standing, with the details for the report. Only the roster changes it."""
+    past_causes: set[Cause] = field(default_factory=set)
+    is_newcomer: bool = False
+    is_ailing: bool = False
+    """Its attempts keep failing, and it is not yet known whether the fault is its own."""
+    is_flapping: bool = False
     role: Literal["relay", "late", "slow"] = "relay"
     crawl_rate: float = 0.0
     """Bytes a second, if its role is "slow"."""
-    waited: bool = False
-    """For memory that other jobs were using."""
     status: Status | None = None
     pieces: dict[Span, Form] = field(default_factory=dict)
     broken_serial: int = 0
@@ -40,11 +44,17 @@ class Member:
 
     serial: int = 0
     wanted: Ranges = field(default_factory=list)
+    offered: Ranges = field(default_factory=list)
     unstarted: Ranges = field(default_factory=list)
+    """Without those that are offered."""
     spares: list[Span] = field(default_factory=list)
     """Spans that it was given although another node had them first."""
     sources: tuple[Peer, Peer] | None = None
+    rulings: Rulings = field(default_factory=Rulings)
     round: Round | None = None
+    owes_ballast: bool = False
+    in_force: list[tuple[Orders, float]] = field(default_factory=list)
+    """The last orders that it has acknowledged and all since, each with when it was sent."""
 
     ready_at: float | None = None
     progress_clock: float = 0.0
@@ -58,13 +68,62 @@ class Member:
         return self.status.state if self.status else "asked"
 
     @property
-    def live(self) -> bool:
-        """Whether the job can count on it for now."""
-        return not (self.suspected or self.gone or self.sits_out) and self.state != "waiting"
+    def work(self) -> Work:
+        return self.status.work if self.status else Work()
 
     @property
-    def running(self) -> list[tuple[Span, float]]:
+    def live(self) -> bool:
+        """Whether the job can count on it for now."""
+        return not self.causes
+
+    @property
+    def answers(self) -> bool:
+        return all(TERMS[cause].answers for cause in self.causes)
+
+    @property
+    def cause(self) -> Cause | None:
+        return min(self.causes, key=lambda cause: cause.value, default=None)
+
+    @property
+    def outcome(self) -> Literal["ok", "lost", "sat out"]:
+        return TERMS[self.cause].outcome if self.cause else "ok"
+
+    @property
+    def reason(self) -> str:
+        return TERMS[self.cause].note.format(self.causes[self.cause]) if self.cause else ""
+
+    @property
+    def is_doubted(self) -> bool:
+        """It keeps the items that it has, but gets more only if no other node can."""
+        return self.is_ailing or self.is_flapping
+
+    @property
+    def acknowledged(self) -> int:
+        return self.status.serial if self.status else 0
+
+    @property
+    def quiet_since(self) -> float:
+        """A node that reports but takes no orders is as good as silent."""
+        for orders, sent_at in self.in_force:
+            if orders.serial > self.acknowledged:
+                return min(self.heard_at, sent_at)
+        return self.heard_at
+
+    @property
+    def running(self) -> list[Running]:
         return self.status.running if self.status else []
+
+    @property
+    def done(self) -> Ranges:
+        return self.status.done if self.status else []
+
+    @property
+    def mapping(self) -> Ranges:
+        return self.status.mapping if self.status else []
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self.unstarted or self.mapping)
 
     @property
     def has_free_slot(self) -> bool:
@@ -72,7 +131,7 @@ class Member:
 
     @property
     def longest_running_s(self) -> float:
-        return max((age_s for _, age_s in self.running), default=0.0)
+        return max((task.age_s for task in self.running), default=0.0)
 
     @property
     def longest_task_s(self) -> float:
@@ -84,18 +143,46 @@ class Member:
         return ranges.subtract(self.wanted, ranges.union(self.pieces))
 
     @property
+    def outstanding(self) -> Ranges:
+        """What it has yet to map."""
+        return ranges.subtract(self.wanted, self.done)
+
+    @property
+    def may_be_mapping(self) -> Ranges:
+        """Now or before it next hears from the driver."""
+        wanted = ranges.union(self.wanted, *(orders.wanted for orders, _ in self.in_force))
+        rulings = (self.rulings, *(orders.rulings for orders, _ in self.in_force))
+        probes = (each.probe.item for each in rulings if each.probe)
+        return ranges.union(ranges.subtract(wanted, self.done), self.mapping, probes)
+
+    @property
     def stalled_s(self) -> float:
         return self.status.clock - self.progress_clock if self.status else 0.0
 
+    def is_hindered(self, overdue_s: float) -> bool:
+        return self.stalled_s >= overdue_s or self.longest_running_s >= overdue_s
+
+    def is_blocked(self, overdue_s: float) -> bool:
+        """It has had work for so long and runs none of it, as when other jobs have all its cores or memory."""
+        return self.stalled_s >= overdue_s and not any(ranges.contains(self.wanted, task.span) for task in self.running)
+
+    def orders(self, job: JobId, now: float) -> Orders:
+        self.serial += 1
+        ballast = BALLAST * self.owes_ballast
+        orders = Orders(job, self.serial, self.wanted, self.offered, self.sources, self.rulings, self.round, ballast)
+        self.in_force.append((orders, now))
+        return orders
+
     def update(self, status: Status, now: float) -> None:
-        earlier, self.status, self.heard_at, self.suspected = self.status, status, now, False
+        earlier, self.status, self.heard_at = self.status, status, now
         if not earlier or earlier.state != "ready" or earlier.work.busy_s != status.work.busy_s:
             self.progress_clock, self.steals_from = status.clock, 0.0
         elif not self.unfinished:
             self.progress_clock = status.clock
-        self.waited |= status.state == "waiting"
+        while self.in_force and self.in_force[0][0].serial < status.serial:
+            del self.in_force[0]
         if status.serial == self.serial:
-            self.unstarted = status.unstarted
+            self.unstarted = ranges.subtract(ranges.intersect(status.unstarted, self.wanted), self.offered)
         if status.state == "ready" and self.ready_at is None:
             self.ready_at = now
 
@@ -105,27 +192,9 @@ class Member:
         self.unstarted = ranges.union(self.unstarted, fresh)
 
     def take(self, items: Ranges) -> None:
-        self.wanted = ranges.subtract(self.wanted, items)
-        self.unstarted = ranges.subtract(self.unstarted, items)
-
-    def outstanding(self, overdue_s: float) -> Ranges:
-        """What it has yet to compute. To take away what only awaits a merge would split its piece for nothing."""
-        if self._is_stuck(overdue_s):
-            return self.unfinished
-        return ranges.intersect(ranges.union(self.unstarted, (span for span, _ in self.running)), self.unfinished)
-
-    def overdue(self, overdue_s: float) -> list[tuple[Span, float]]:
-        """Items that others had better try too, and how long they have been waiting."""
-        if self._is_stuck(overdue_s):
-            return [(items, self.stalled_s) for items in self.unfinished]
-        return [(span, s) for span, s in self.running if s >= overdue_s and ranges.contains(self.wanted, span)]
-
-    def is_hindered(self, overdue_s: float) -> bool:
-        return self.stalled_s >= overdue_s or self.longest_running_s >= overdue_s
-
-    def _is_stuck(self, overdue_s: float) -> bool:
-        """Not if its task may be merely long, or a healthy job would end with more partials."""
-        return self.stalled_s >= overdue_s and not any(ranges.contains(self.wanted, span) for span, _ in self.running)
+        self.wanted, self.offered, self.unstarted = (
+            ranges.subtract(each, items) for each in (self.wanted, self.offered, self.unstarted)
+        )
 
     def load(self, count: int, model_bytes: int, usual_item_s: float, now: float) -> Load:
         status, ready = self.status, self.state == "ready"
@@ -137,20 +206,23 @@ class Member:
             free_in_s = waited_s * missing / received if received else waited_s
         elif status.running:
             # A task that has outrun its estimate is likely to go on for a while yet.
-            left_s = sum(max(length(span) * item_s - age_s, age_s / 4) for span, age_s in status.running)
+            left_s = sum(max(length(task.span) * item_s - task.age_s, task.age_s / 4) for task in status.running)
             free_in_s = left_s / self.slots if len(status.running) >= self.slots or self.unstarted else 0
         else:
             free_in_s = status.quiet_s
-        pieces = sum(count_spans(items, count) for items in self.wanted)
+        wanted = ranges.subtract(self.wanted, self.offered) if self.offered else self.wanted
+        pieces = sum(count_spans(items, count) for items in wanted)
         # Until it has finished a task, there is no telling when a node whose workers are all busy will be free.
         can_take = ready and now >= self.steals_from and (self.has_free_slot or self.longest_task_s > 0)
-        return Load(self.id, self.slots, self.unstarted, item_s, free_in_s, pieces, can_take, self.wanted)
+        return Load(
+            self.id, self.slots, self.unstarted, item_s, free_in_s, pieces, can_take and not self.is_doubted, wanted
+        )
 
     def note_activity(self, now: float) -> None:
         doing: Doing = None
-        if self.suspected or self.gone:
+        if self.outcome == "lost":
             doing = "silent"
-        elif self.sits_out or self.state in ("waiting", "ended"):
+        elif self.causes or self.state == "ended":
             doing = None
         elif self.state != "ready":
             doing = "broadcast"
@@ -158,6 +230,6 @@ class Member:
             doing = "reduce"
         elif self.running:
             spares = ranges.union(self.spares)
-            doing = "redo" if all(ranges.contains(spares, span) for span, _ in self.running) else "map"
+            doing = "redo" if all(ranges.contains(spares, task.span) for task in self.running) else "map"
         if not self.timeline or self.timeline[-1][1] != doing:
             self.timeline.append((now, doing))

@@ -7,11 +7,13 @@ from ..messages import DRIVER, Admit, NodeId, Peer, Round
 from ..tree import Span, tile
 from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
 from .member import MOST_PATIENCE_S, PATIENCE_S, Member
+from .roster import Roster
 from .rounds import plan_round, stripe_bytes, stripe_period, why_whole
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
 MOST_RELAYED_ON_TRUST = 96  # flows
 PROOF_OF_CUTS_S = 20.0
+STILL_S = 10.0  # beyond a flow's patience, since nodes that wait for each other keep their connections alive
 
 
 @dataclass(frozen=True)
@@ -23,8 +25,8 @@ class Collect:
 
 
 class Reduction:
-    def __init__(self, admit: Admit, members: dict[NodeId, Member], touched: set[NodeId]) -> None:
-        self._count, self._members, self._touched = admit.count, members, touched
+    def __init__(self, admit: Admit, roster: Roster) -> None:
+        self._count, self._members, self._touched = admit.count, roster.members, roster.touched
         self.rounds = 0
         self.reducing_since: float | None = None
         self.holders: dict[Span, NodeId] = {}
@@ -39,10 +41,26 @@ class Reduction:
         # On a large cluster a round opens thousands of connections at once. Heartbeats find a dead node sooner.
         self._flow_patience_s = max(PATIENCE_S, 15 * admit.beat_s - 1)
         self._collected = (b"", 0)
+        self.progress_at = self._moved_at = 0.0
+        """When more of the root, or a new piece, last came of it."""
+        self.fruitless_rounds = 0
 
-    def collected(self, signature: bytes, chunks: int) -> None:
+    def collected(self, signature: bytes, chunks: int, now: float) -> None:
         """The driver has the root's first `chunks` chunks. They are the same whichever pieces made them."""
+        if chunks and (signature, chunks) != self._collected:
+            self.advanced(now)
         self._collected = (signature, chunks)
+
+    def advanced(self, now: float) -> None:
+        self.progress_at, self._moved_at, self.fruitless_rounds = now, now, 0
+
+    def moved(self, now: float) -> None:
+        """A node has moved bytes of the round, or is at a merge."""
+        self._moved_at = now
+
+    def stands_still(self, now: float) -> bool:
+        is_still = self.is_tiled and self._round_broken_at is None
+        return is_still and now - self._moved_at > STILL_S + self._flow_patience_s
 
     def collection_broke(self, round_id: int, now: float) -> None:
         if round_id == self.rounds and self._round_broken_at is None:
@@ -86,13 +104,14 @@ class Reduction:
             span in self._members[node].pieces for span, node in self.holders.items()
         )
         if broken and intact:
+            self.fruitless_rounds += 1
             self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
         if broken or merges_move or not intact or not self.holders:
             return self._start_round({span: held[span] for span in tiling}, live, now)
         return None
 
     def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> Collect:
-        self.holders, self._round_broken_at = holders, None
+        self.holders, self._round_broken_at, self._moved_at = holders, None, now
         self.reducing_since = now if self.reducing_since is None else self.reducing_since
         forms = [self._members[node].pieces[span] for span, node in holders.items()]
         form, self.why_whole = forms[0], why_whole(forms)

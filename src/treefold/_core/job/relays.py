@@ -4,12 +4,12 @@ from ..blocks import all_block_sizes, chunk_offsets
 from ..messages import DRIVER, Admit, NodeId, Peer, Status
 from .fanout import LinkWatch, choose_sources
 from .member import Member
+from .roster import Roster
 
 
 class Relays:
-    def __init__(self, admit: Admit, members: dict[NodeId, Member], touched: set[NodeId]) -> None:
-        self._members = members
-        self._touched = touched
+    def __init__(self, admit: Admit, roster: Roster) -> None:
+        self._members, self._touched = roster.members, roster.touched
         self._watch = LinkWatch(chunk_offsets(max(all_block_sizes(admit.buffer_sizes))).step)
         self.outdated = False
 
@@ -22,13 +22,12 @@ class Relays:
         if member.sources and status.state == "fetching":
             self._watch.observe(member.id, status, (member.sources[0].id, member.sources[1].id))
 
-    def demote(self, member: Member) -> None:
-        """It has fallen behind, so as a relay it would hold up nodes that are ahead."""
-        self._watch.forget(member.id)
-        if member.role == "relay":
-            member.role = "late"
-
-    def plan(self, live: list[Member]) -> None:
+    def plan(self, live: list[Member], *, changed: bool) -> None:
+        if changed:
+            self.outdated = True
+            for member in self._members.values():
+                if not member.live:
+                    self._watch.forget(member.id)
         if any(member.state != "ready" for member in live):
             self._find_slow_links(live)
             if self.outdated:

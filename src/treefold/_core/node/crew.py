@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from itertools import count
 
-from ..messages import DriverId
+from ..messages import DriverId, Running
 from .commands import Command, EndWorker, Task, WorkerId
 from .tenant import Tenant
 
@@ -34,16 +34,20 @@ class Worker:
     activity: int | None = None
     sampled_at: float = 0.0
     item_s: float = 0.0
-    """How long it has been on `item`, or in `op` if that is None."""
     idle_s: float = 0.0
-    """For how much of that, lately, it has used no processor time and done no I/O."""
+    stopping_s: float = 0.0
 
     def sample(self, item: int | None, activity: int, now: float) -> None:
         seconds = min(now - self.sampled_at, 2 * SAMPLE_S)  # a longer gap means that the node was paused
         is_same = self.activity is not None and item == self.item
         self.item_s = self.item_s + seconds if is_same else 0.0
         self.idle_s = self.idle_s + seconds if is_same and activity == self.activity else 0.0
+        self.stopping_s += seconds * self.ending
         self.item, self.activity, self.sampled_at = item, activity, now
+
+    def running(self, task: Task, now: float) -> Running:
+        facts = (self.item, self.item_s, self.idle_s, self.stopping_s)
+        return Running(task.span, now - self.since, task.kind == "map", task.id, *facts)
 
     @property
     def expected_bytes(self) -> int:

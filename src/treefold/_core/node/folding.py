@@ -5,9 +5,10 @@ from typing import Literal
 
 from .. import ranges
 from ..form import Form
-from ..messages import Admit, Orders, Round, Work
+from ..messages import Admit, FailedAttempt, Orders, Round, Work
 from ..ranges import Ranges
-from ..tree import Span, children, first_span, floor_power_of_two, length, parent
+from ..tree import Span, children, floor_power_of_two, length, parent
+from .backlog import Backlog
 from .commands import Command, FetchPage, FetchPiece, Publish, SetRound, Task, ValueId
 from .ledger import Ledger, least_bytes
 
@@ -17,7 +18,6 @@ LONG_PAGE_TASK_S = 0.25  # several times what it takes to unpickle such a page
 PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
-STRIKES = 3
 TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`, which holds one more partial
 PARTIALS_IN_STEP = {"map": 1, "add": 2, "merge": 3}  # operands and result, in shared memory
 
@@ -36,6 +36,7 @@ class Step:
     span: Span
     operands: tuple[Partial, ...] = ()
     for_round: bool = False
+    is_probe: bool = False
 
 
 class Folding:
@@ -45,14 +46,10 @@ class Folding:
         self._spare_bytes = max(usable - least_bytes(admit), 0) // 4
         self.work = Work()
         self.item_s = 0.0
-        self.unstarted: Ranges = []
-        self.begun_unwanted: Ranges = []
-        self.withdrawals = 0
-        """How often its orders have taken items away."""
+        self.backlog = Backlog(admit.count)
         self.pieces: dict[Span, Partial] = {}
         self.running: dict[ValueId, Step] = {}
         self.round: Round | None = None
-        self._wanted: Ranges = []
         self._mergeable: Ranges = []
         self._lonely: dict[Span, Partial] = {}  # waiting for their siblings
         self._merges: list[Step] = []
@@ -61,16 +58,12 @@ class Folding:
         self._fetching: dict[ValueId, int | Span] = {}
         self._mapped_bytes = 0
         self._longest_span = 0
-        self._strikes: dict[Span, int] = {}
-        self._last_try: list[Span] = []
+        self._probe: Span | None = None
 
     # Events
 
     def obey(self, orders: Orders) -> None:
-        self.withdrawals += bool(ranges.subtract(self._wanted, orders.wanted))
-        self._wanted, self._last_try = orders.wanted, orders.last_try
-        for item in orders.last_try:
-            self._strikes[item] = STRIKES - 1
+        self.backlog.obey(orders)
         if orders.round != self.round:
             self._set_round(orders.round)
         self._rethink()
@@ -94,6 +87,13 @@ class Folding:
         self.work.partial_bytes = max(self.work.partial_bytes, form.nbytes)
         if step.kind == "map":
             self._measure(step.span, form, seconds)
+            self.work.last_mapped = max(self.work.last_mapped, task.id)
+        self.work.merges += step.kind == "merge"
+        if step.is_probe:
+            self._ledger.discard(task.id)
+            self.backlog.changes += 1
+            self._rethink()
+            return
         if step.for_round:
             self._ledger.discard(*(self._fetched.pop(s).value for s in children(step.span) if s in self._fetched))
             self._publish(step.span, Partial(task.id, form))
@@ -104,41 +104,50 @@ class Folding:
         self._ledger.discard(*(operand.value for operand in step.operands))
         self._settle(step.span, Partial(task.id, form))
 
-    def interrupted(self, task: Task, *, crashed: bool) -> bool:
-        """Workers never write to operands, so the task can simply run again. False if it has crashed too often."""
+    def interrupted(self, task: Task, failure: FailedAttempt | None = None) -> None:
+        """Workers never write to operands, so the task can simply run again."""
         step = self.running.pop(task.id)
         self._ledger.discard(task.id)
         if step.kind == "merge" and not step.for_round:
             self._merges.append(step)
-        # A span that crashed is never mapped in one go again, which narrows the blame to one item or one merge.
-        blamed = crashed and (step.kind == "merge" or length(step.span) == 1)
-        self._strikes[step.span] = self._strikes.get(step.span, 0) + blamed
-        self.work.crashes += crashed
+        self.backlog.interrupted(step.span if step.kind == "map" else None, failure)
         self._rethink()
-        return self._strikes[step.span] < STRIKES
+
+    def failed(
+        self, task: Task, item: int | None, kind: Literal["crashed", "raised"], text: str, exception: bytes = b""
+    ) -> None:
+        """`item` is the one that `fn` was on, if any."""
+        step = self.running[task.id]
+        is_known = step.kind == "map" and item is not None and step.span[0] <= item < step.span[1]
+        span = (item, item + 1) if is_known and item is not None else step.span
+        work: Literal["item", "merge", "probe", "span"] = "item" if length(span) == 1 else "span"
+        if step.is_probe or step.kind != "map":
+            work = "probe" if step.is_probe else "merge"
+        self.work.crashes += kind == "crashed"
+        self.interrupted(task, FailedAttempt(self._ledger.new_id(), task.id, span, work, kind, text, exception))
 
     # What to do next
 
     def next_merge(self) -> Step | None:
-        merge = self._merges[-1] if self._merges else self._next_round_merge()
+        free = (step for step in reversed(self._merges) if not self.backlog.holds_back(step.span))
+        merge = next(free, None) or self._next_round_merge()
         merging = any(step.kind == "merge" for step in self.running.values())
         if merge and merge.kind == "merge" and merging and self._partials() + 2 > self._most_partials():
             return None
         return merge if merge and (merge.kind == "add" or self._may_start(merge.span)) else None
 
     def next_map(self) -> Step | None:
-        if not self.unstarted or (self.running and self._partials() + 3 > self._most_partials()):
+        if not self.backlog.queue or (self.running and self._partials() + 3 > self._most_partials()):
             return None
-        span = first_span(*self.unstarted[0], self._count, self._span_limit())
-        while length(span) > 1 and any(span[0] <= start and stop <= span[1] for start, stop in self._strikes):
-            span = children(span)[0]
-        return Step("map", span) if self._may_start(span) and not self.awaits_items() else None
+        span = self.backlog.next_span(self._span_limit())
+        is_probe = span == self._probe and not ranges.contains(self.backlog.unstarted, span)
+        return Step("map", span, is_probe=is_probe) if self._may_start(span) and not self.awaits_items() else None
 
     def awaits_items(self) -> bool:
         """Whether the page of the next item has yet to come."""
-        if not self._admit.page_items or not self.unstarted:
+        if not self._admit.page_items or not self.backlog.queue:
             return False
-        page = self._pages.get(self.unstarted[0][0] // self._admit.page_items)
+        page = self._pages.get(self.backlog.queue[0][0] // self._admit.page_items)
         return page is None or page in self._fetching
 
     def output_bytes(self, step: Step) -> int:
@@ -149,11 +158,11 @@ class Folding:
     def start(self, step: Step) -> Task:
         operands = tuple(operand.value for operand in step.operands)
         if step.kind == "map":
-            self.unstarted = ranges.subtract(self.unstarted, [step.span])
+            self.backlog.begin(step.span)
             if self._admit.page_items:
                 operands = (self._pages[step.span[0] // self._admit.page_items],)
         elif not step.for_round:
-            self._merges.pop()
+            del self._merges[next(at for at in reversed(range(len(self._merges))) if self._merges[at] is step)]
         value = self._ledger.reserve(self._admit.job, self.output_bytes(step))
         self.running[value] = step
         return Task(value, self._admit.job, step.kind, step.span, operands)
@@ -166,7 +175,7 @@ class Folding:
         room = min(self._spare_bytes, max(PAGES_AHEAD_BYTES, self._slots * self._admit.page_bytes))
         most = min(max(room // max(self._admit.page_bytes, 1), 1), 2 * self._slots)
         ahead: dict[int, None] = {}
-        for start, stop in self.unstarted:
+        for start, stop in self.backlog.queue:
             ahead.update(dict.fromkeys(range(start // per_page, (stop - 1) // per_page + 1)[: most - len(ahead)]))
         in_use = {step.span[0] // per_page for step in self.running.values() if step.kind == "map"}
         for page, value in list(self._pages.items()):
@@ -178,16 +187,19 @@ class Folding:
                 self._fetching[value] = page
                 self._commands.append(FetchPage(self._admit.job, page, value))
 
-    def crashing(self) -> list[Span]:
-        """Items whose last try the driver has yet to place."""
-        return [
-            span
-            for span, strikes in self._strikes.items()
-            if strikes == STRIKES - 1 and length(span) == 1 and span not in self._last_try
-        ]
+    def done(self) -> Ranges:
+        merges = (step.span for step in (*self.running.values(), *self._merges) if step.kind != "map")
+        return ranges.union(self.pieces, self._lonely, merges)
 
     def is_unwanted(self, task: Task) -> bool:
-        return task.kind == "map" and not ranges.intersect([task.span], self._wanted)
+        step, backlog = self.running[task.id], self.backlog
+        if step.is_probe:
+            return not backlog.rulings.probe or backlog.rulings.probe.item != step.span
+        if step.kind == "map":
+            return not ranges.contains(backlog.wanted, step.span)
+        return step.span in backlog.rulings.held or not (
+            step.for_round or ranges.intersect([step.span], backlog.wanted)
+        )
 
     def resting_values(self) -> list[ValueId]:
         """The partials and pages that no task is using."""
@@ -200,14 +212,16 @@ class Folding:
     # Internals
 
     def _rethink(self) -> None:
-        self._mergeable = ranges.subtract(self._wanted, ranges.union(self.pieces))
-        lonely, self._lonely = self._lonely, {}
-        for span, partial in lonely.items():
+        self._mergeable = ranges.subtract(self.backlog.wanted, ranges.union(self.pieces))
+        waiting, self._lonely, merges, self._merges = list(self._lonely.items()), {}, self._merges, []
+        waiting[:0] = [pair for step in merges for pair in zip(children(step.span), step.operands, strict=True)]
+        for span, partial in waiting:
             self._settle(span, partial)
         under_way = [step.span for step in (*self.running.values(), *self._merges) if not step.for_round]
-        begun = ranges.union(self.pieces, self._lonely, under_way)
-        self.unstarted = ranges.subtract(self._wanted, ranges.union(begun, self.crashing()))
-        self.begun_unwanted = ranges.subtract(begun, self._wanted)
+        probe = self.backlog.rulings.probe
+        is_due = probe and probe.after >= self.work.last_mapped and probe.item not in under_way
+        self._probe = probe.item if probe and is_due else None
+        self.backlog.refill(ranges.union(self.pieces, self._lonely, under_way), self._probe)
 
     def _settle(self, span: Span, partial: Partial) -> None:
         above = parent(span, self._count)
@@ -247,14 +261,13 @@ class Folding:
             return None
         for span in self.round.merges:
             left, right = (self.pieces.get(child) or self._fetched.get(child) for child in children(span))
-            if left and right and span not in self.pieces:
+            if left and right and span not in self.pieces and not self.backlog.holds_back(span):
                 return Step("merge", span, (left, right), for_round=True)
         return None
 
     def _may_start(self, span: Span) -> bool:
-        """A last try runs alone, so that it cannot be the victim of another task."""
         in_workers = [step.span for step in self.running.values() if step.kind != "add"]
-        return not in_workers or all(self._strikes.get(other, 0) < STRIKES - 1 for other in (span, *in_workers))
+        return not in_workers or not any(item == span or item in in_workers for item in self.backlog.rulings.alone)
 
     def _measure(self, span: Span, form: Form, seconds: float) -> None:
         item_s = max(seconds / length(span), 1e-9)
@@ -271,7 +284,7 @@ class Folding:
         # Folding 2**k items holds k + 1 partials, and one more while the result is stored.
         private_bytes = min(PRIVATE_PARTIAL_BYTES, self._spare_bytes // self._slots)
         levels = min(max(private_bytes // max(self._mapped_bytes, 1) - 3, 0), 40)
-        share = ranges.size(self.unstarted) / (2 * self._slots)
+        share = ranges.size(self.backlog.unstarted) / (2 * self._slots)
         task_s, per_page = TASK_S, self._admit.page_items
         if per_page >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page has to unpickle all of it
             task_s, share = LONG_PAGE_TASK_S, max(share, min(per_page, LONG_PAGE_TASK_S / 2 / self.item_s))

@@ -87,8 +87,11 @@ class Ledger:
 
     # Values
 
+    def new_id(self) -> int:
+        return next(self._ids)
+
     def reserve(self, job: JobId, nbytes: int) -> ValueId:
-        value = next(self._ids)
+        value = self.new_id()
         self._values[value] = _Value(job, nbytes)
         self.value_bytes += nbytes
         return value

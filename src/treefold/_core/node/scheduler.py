@@ -16,6 +16,7 @@ from ..messages import (
     NodeId,
     Orders,
     Ping,
+    Running,
     Status,
     ToNode,
 )
@@ -30,7 +31,7 @@ from .tenant import Tenant
 
 RECONNECT_S = 2.0  # a connection may have been closed by corruption, and not by the driver's death
 MOST_OVERLAP_BYTES = 64 << 20
-UNWANTED_S = 1.0
+SLOW_STORE_S = 1.0
 SILENT_S = 10.0
 FORGET_S = 86400.0
 
@@ -166,12 +167,17 @@ class Scheduler:
         tenant.folding.finished(task, form, seconds)
         return True
 
-    def task_raised(self, worker_id: WorkerId, item: int | None, exception: bytes, may_pass: bool, now: float) -> None:
+    def task_raised(self, worker_id: WorkerId, item: int | None, exception: bytes, passing: str, now: float) -> None:
+        """`passing` sums the exception up if another attempt may be spared it, and is otherwise empty."""
         worker = self.crew.workers[worker_id]
-        if worker.task and not worker.ending:
-            job = worker.task.job
+        tenant, task = worker.tenant, worker.task
+        if tenant and task and not worker.ending:
             self.crew.rest(worker, now)
-            self.job_failed(job, Failure("raised", exception=exception))
+            if passing:
+                self.crew.end(worker)
+                tenant.folding.failed(task, item, "raised", f"raised {passing}", exception)
+            else:
+                self.job_failed(task.job, Failure("raised", exception=exception))
 
     def retire(self, worker_id: WorkerId) -> None:
         self.crew.end(self.crew.workers[worker_id])
@@ -182,18 +188,20 @@ class Scheduler:
         self.crew.rest(worker, now)
         if worker.storing and worker.storing[0].admitted:
             if task:  # which is the likelier cause
-                worker.storing[0].folding.interrupted(worker.storing[1], crashed=False)
+                worker.storing[0].folding.interrupted(worker.storing[1])
             else:
                 tenant, task, _ = worker.storing
-        if tenant and task and tenant.admitted and not tenant.folding.interrupted(task, crashed=not worker.ending):
-            self.job_failed(task.job, Failure("crashed", f"{task.describe()} killed a third worker, which {how}"))
+        if tenant and task and tenant.admitted:
+            if worker.ending:
+                tenant.folding.interrupted(task)
+            else:
+                tenant.folding.failed(task, item, "crashed", f"killed its worker, which {how}")
 
     # Decisions
 
     def decide(self, now: float) -> list[Command]:
         for driver in [driver for driver, at in self._forget_at.items() if at <= now]:
             self._forget(driver)
-        self._stop_unwanted(now)
         if hopeless := self.room.stop_overflow():
             self.job_failed(hopeless[0].admit.job, Failure("memory", hopeless[1]))
         silent = [tenant for tenant in self.tenants.values() if now - self._heard_at[tenant.driver] > SILENT_S]
@@ -205,20 +213,14 @@ class Scheduler:
         for tenant in self.tenants.values():
             if tenant.admitted:
                 tenant.folding.stream_items()
-            if not (tenant.folding.running or tenant.folding.unstarted or tenant.blocked_merge()):
+            backlog = tenant.folding.backlog
+            if not (tenant.folding.running or backlog.unstarted or backlog.queue or tenant.blocked_merge()):
                 tenant.progress_at = now
             if now - tenant.reported_at >= tenant.admit.beat_s or tenant.news() != tenant.reported:
                 self._report(tenant, now)
         commands = self._commands[:]
         self._commands.clear()
         return commands
-
-    def _stop_unwanted(self, now: float) -> None:
-        """Items that were done elsewhere may hang here, and would keep a core and memory from the job's merges."""
-        for worker in self.crew.busy.values():
-            overdue = now - worker.since > UNWANTED_S
-            if overdue and worker.task and worker.tenant and worker.tenant.folding.is_unwanted(worker.task):
-                self.crew.end(worker)
 
     # A job's life here
 
@@ -259,6 +261,9 @@ class Scheduler:
     def _obey(self, tenant: Tenant) -> None:
         if orders := tenant.orders:
             tenant.folding.obey(orders)
+            for worker in self.crew.working_for(tenant):
+                if worker.task and tenant.folding.is_unwanted(worker.task):
+                    self.crew.end(worker)
             if orders.sources and tenant.state == "fetching":
                 self._commands.append(FetchBlocks(orders.job, orders.sources))
 
@@ -296,10 +301,10 @@ class Scheduler:
         self._commands.append(Report(tenant.driver, self.status(tenant, now)))
 
     def status(self, tenant: Tenant, now: float) -> Status:
-        running = [(worker.task.span, now - worker.since) for worker in self.crew.working_for(tenant) if worker.task]
+        running = [worker.running(worker.task, now) for worker in self.crew.working_for(tenant) if worker.task]
         for owner, task, since in (worker.storing for worker in self.crew.workers.values() if worker.storing):
-            if owner is tenant and now - since > UNWANTED_S:  # the worker's next task is holding the GIL
-                running.append((task.span, now - since))
+            if owner is tenant and now - since > SLOW_STORE_S:  # the worker's next task is holding the GIL
+                running.append(Running(task.span, now - since, task.kind == "map"))
         if blocked := tenant.blocked_merge():  # to the driver it is as good as hung
-            running.append((blocked, now - tenant.progress_at))
+            running.append(Running(blocked, now - tenant.progress_at, is_map=False))
         return tenant.status(running, now)

@@ -3,9 +3,11 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
+from .. import ranges
 from ..blocks import DIGEST_BYTES, BlockKey
-from ..messages import Admit, Broken, DriverId, Failure, Names, Orders, Status, Traffic
+from ..messages import STOP_S, Admit, Broken, DriverId, Failure, Names, Orders, Running, Status, Traffic
 from ..tree import Span, length
+from .backlog import MOST_UNACKNOWLEDGED
 from .folding import Folding
 from .ledger import least_bytes
 
@@ -63,32 +65,40 @@ class Tenant:
         return (
             self.state,
             len(folding.pieces),
-            bool(folding.unstarted),
+            bool(folding.backlog.unstarted),
             self.broken[-1:],
-            folding.work.crashes,
-            folding.withdrawals,
+            folding.backlog.changes,
+            self.orders and self.orders.ballast,
             self.state == "ready" and not folding.running,
         )
 
-    def status(self, running: list[tuple[Span, float]], now: float) -> Status:
-        folding = self.folding
+    def status(self, running: list[Running], now: float) -> Status:
+        folding, backlog = self.folding, self.folding.backlog
         # Items that are still running cost at least what they have taken so far.
-        so_far_s = sum(age_s / length(span) for span, age_s in running) / len(running) if running else 0.0
+        so_far_s = sum(task.age_s / length(task.span) for task in running) / len(running) if running else 0.0
+        mapping = ranges.union(
+            (step.span for step in folding.running.values() if step.kind == "map"),
+            (task.span for task in running if task.is_map),
+        )
         return Status(
             job=self.admit.job,
             serial=self.orders.serial if self.orders else 0,
             clock=now,
             state=self.state,
             pieces=[(span, piece.form) for span, piece in folding.pieces.items()],
-            unstarted=folding.unstarted,
+            unstarted=backlog.unstarted,
+            mapping=ranges.subtract(mapping, ranges.union(task.span for task in running if task.stopping_s >= STOP_S)),
+            done=folding.done() if self.admitted else [],
             running=running,
             item_s=max(folding.item_s, so_far_s),
-            quiet_s=now - self.progress_at if self.state == "ready" and (running or folding.unstarted) else 0.0,
-            crashing=folding.crashing(),
+            quiet_s=now - self.progress_at
+            if self.state == "ready" and (running or backlog.unstarted or backlog.queue)
+            else 0.0,
+            failed=backlog.failed[:MOST_UNACKNOWLEDGED],
             broken=list(self.broken),
             failure=self.failure,
             traffic=self.traffic,
             work=folding.work,
             awaits_items=folding.awaits_items(),
-            begun_unwanted=folding.begun_unwanted,
+            ballast=self.orders.ballast if self.orders else b"",
         )

@@ -1,0 +1,145 @@
+"""Judges nodes by their connections: whether they answer, stay up, and move data."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from ..._errors import NoProgress
+from ..messages import STOP_S, NodeId, Status
+from .member import MOST_PATIENCE_S, PATIENCE_S, Member
+from .roster import Roster
+from .standing import Cause
+
+PAUSE_S = 0.5
+"""A longer gap between events means that the driver itself was paused."""
+LAPSE_S = 1.0
+FLAP_S = 10.0
+"""A node flaps if two lapses in its reports are this close."""
+PROBATION_S = 60.0
+NO_DATA_S, NO_PROGRESS_S = 8.0, 120.0
+
+
+@dataclass
+class _Record:
+    lapses: list[float] = field(default_factory=list)
+    """When it was last heard before each of its last two."""
+    holds_up_since: float | None = None
+    challenged_at: float = float("-inf")
+    stuck_since: float | None = None
+    """When a transfer failed that had no other way to go, if none has moved since."""
+    progress: object = None
+
+
+class Health:
+    def __init__(self, roster: Roster, beat_s: float, now: float) -> None:
+        self._roster = roster
+        self._lapse_s = max(LAPSE_S, 4 * beat_s)
+        self._records: dict[NodeId, _Record] = defaultdict(_Record)
+        self._losses: dict[str, list[float]] = defaultdict(list)
+        self._watched: dict[Member, None] = {}  # those with a state that time alone can change
+        self._awake_at, self._excused_until = now, now
+        self.paused_s = 0.0
+        self.error: NoProgress | None = None
+
+    # Events
+
+    def wake(self, now: float) -> None:
+        """Call before each event. Nobody is blamed for what the driver slept through."""
+        gap_s, self._awake_at = now - self._awake_at, now
+        if gap_s > PAUSE_S:
+            self.paused_s += gap_s
+            self._excused_until = now + PATIENCE_S
+            for member in self._roster.members.values():
+                member.heard_at = min(member.heard_at + gap_s, now)
+                member.in_force = [(orders, min(at + gap_s, now)) for orders, at in member.in_force]
+
+    def joined(self, member: Member, now: float) -> None:
+        if sum(now - at < PROBATION_S for at in self._losses.get(member.address, ())) >= 2:
+            self._roster.mark(member, Cause.RESTARTING, now)
+            self._watched[member] = None
+
+    def gone(self, member: Member, now: float) -> None:
+        if Cause.GONE not in member.causes:
+            self._losses[member.address].append(now)
+            self._roster.mark(member, Cause.GONE, now)
+
+    def heard(self, member: Member, status: Status, now: float) -> None:
+        roster, record = self._roster, self._records[member.id]
+        if status.ballast and member.owes_ballast:
+            member.owes_ballast = False
+            roster.touched.add(member.id)
+        if Cause.SILENT in member.causes and now - member.quiet_since < PATIENCE_S:
+            for other in member.cut_from:  # its silence explains why they could not reach it
+                roster.members[other].cut_from.discard(member.id)
+            member.cut_from.clear()
+            record.stuck_since = None
+            roster.clear(member, Cause.SILENT, now)
+        if (progress := (status.traffic.model_received, status.work.items, status.state)) != record.progress:
+            record.progress, record.stuck_since = progress, None
+        if not any(task.stopping_s >= STOP_S for task in status.running):
+            roster.clear(member, Cause.UNSTOPPABLE, now)
+        elif roster.can_spare(member):
+            roster.mark(member, Cause.UNSTOPPABLE, now)
+
+    def challenge(self, member: Member, now: float) -> None:
+        """A transfer of its has timed out. If its link loses large packets, ballast will silence it altogether."""
+        record, is_reporting = self._records[member.id], now - member.heard_at < self._lapse_s
+        is_due = member.live and is_reporting and now - record.challenged_at > FLAP_S and now >= self._excused_until
+        # One node is always spared, in case the bad link is the driver's.
+        if is_due and any(other is not member and not other.owes_ballast for other in self._roster.live):
+            member.owes_ballast, record.challenged_at = True, now
+            self._roster.touched.add(member.id)
+
+    def dead_end(self, member: Member, what: str, progress_at: float, now: float) -> None:
+        """A transfer of its has failed that has no other way to go."""
+        record = self._records[member.id]
+        if not member.live or now < self._excused_until:
+            return
+        if record.stuck_since is None or record.stuck_since < progress_at:
+            record.stuck_since = now
+        if now - record.stuck_since >= NO_DATA_S and self._roster.can_spare(member):
+            record.stuck_since = None
+            self._roster.mark(member, Cause.NO_DATA, now)
+        elif now - record.stuck_since >= NO_PROGRESS_S:
+            self.error = NoProgress(
+                f"node {member.address} answers, but {what} has kept failing for {NO_PROGRESS_S:.0f} s, and no other"
+                " node is left. A link that loses large packets, as with a wrong MTU, has this effect"
+            )
+
+    # Decisions
+
+    def check(self, now: float, *, is_reducing: bool) -> None:
+        members = self._roster.members.values()
+        quiet = [member for member in members if now - member.quiet_since > self._lapse_s and member.answers]
+        for member in quiet:
+            lapses = self._records[member.id].lapses
+            # A lapse that most nodes share is the driver's, or its link's.
+            is_its_own = 2 * len(quiet) <= len(self._roster.live) + (not member.live)
+            if is_its_own and member.status and now - member.heard_at > self._lapse_s and member.heard_at not in lapses:
+                lapses[:] = [*lapses[-1:], member.heard_at]
+                self._watched[member] = None
+            if now - member.quiet_since > member.patience_s:
+                member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
+                detail = " when it was sent large packets, though small ones had passed" * member.owes_ballast
+                self._roster.mark(member, Cause.SILENT, now, detail)
+        for member in list(self._watched):
+            self._watch(member, is_reducing, now)
+
+    def _watch(self, member: Member, is_reducing: bool, now: float) -> None:
+        roster, record = self._roster, self._records[member.id]
+        lapses = record.lapses
+        member.is_flapping = len(lapses) == 2 and lapses[1] - lapses[0] < FLAP_S and now - lapses[1] < FLAP_S
+        if not (member.is_flapping and (member.state != "ready" or (is_reducing and member.round))):
+            record.holds_up_since = None
+        elif record.holds_up_since is None:
+            record.holds_up_since = now
+        # It is borne with for as long as it would take to do its work again.
+        elif now - record.holds_up_since + PATIENCE_S >= self._redo_s(member) and roster.can_spare(member):
+            roster.mark(member, Cause.FLAPPING, now)
+        if now - max([member.joined_at, *lapses]) > PROBATION_S:
+            del self._watched[member]
+            roster.clear(member, Cause.FLAPPING, now)
+            roster.clear(member, Cause.RESTARTING, now)
+
+    def _redo_s(self, member: Member) -> float:
+        slots = sum(other.slots for other in self._roster.live if other is not member)
+        return max(member.work.busy_s / max(slots, 1), member.work.longest_item_s)

@@ -1,0 +1,73 @@
+"""A job's nodes. Every change to a node's standing goes through here."""
+
+from ..messages import NodeId
+from ..ranges import Ranges
+from ..tree import Span
+from .member import Member
+from .standing import TERMS, Cause
+
+
+class Roster:
+    def __init__(self) -> None:
+        self.members: dict[NodeId, Member] = {}
+        self.touched: set[NodeId] = set()
+        """Those whose orders have changed."""
+        self.returned: list[Member] = []
+        """Those that are back from silence, and may have items in common with others."""
+        self.changed = False
+        """Since the last plan, the live nodes have changed or one has lost pieces."""
+        self.has_loose_items = False
+        """Some may be in no live node's hands."""
+        self._live: list[Member] | None = None
+
+    @property
+    def live(self) -> list[Member]:
+        if self._live is None:
+            self._live = [member for member in self.members.values() if member.live]
+        return self._live
+
+    def add(self, member: Member) -> None:
+        self.members[member.id] = member
+        self.changed, self._live = True, None
+
+    def mark(self, member: Member, cause: Cause, now: float, detail: str = "") -> None:
+        if cause in member.causes:
+            return
+        member.causes[cause] = detail
+        member.past_causes.add(cause)
+        if member.role == "relay":  # it falls behind, so as a relay it would hold up nodes that are ahead
+            member.role = "late"
+        if TERMS[cause].answers:
+            self.take(member, member.wanted)
+        self.changed, self._live = True, None
+        member.note_activity(now)
+
+    def clear(self, member: Member, cause: Cause, now: float) -> None:
+        if member.causes.pop(cause, None) is None:
+            return
+        if member.live:
+            self.returned.append(member)
+        self.changed, self._live = True, None
+        member.note_activity(now)
+
+    def can_spare(self, member: Member) -> bool:
+        return any(other is not member and not other.is_doubted for other in self.live)
+
+    def recall_if_needed(self, now: float) -> None:
+        """The last node never sits out."""
+        if any(not member.is_ailing for member in self.live):
+            return
+        aside = [m for m in self.members.values() if m.causes and all(TERMS[c].recallable for c in m.causes)]
+        for member in [member for member in aside if not member.is_ailing] or ([] if self.live else aside):
+            for cause in list(member.causes):
+                self.clear(member, cause, now)
+
+    def give(self, member: Member, span: Span) -> None:
+        member.give(span)
+        self.touched.add(member.id)
+
+    def take(self, member: Member, items: Ranges, *, has_other_holder: bool = False) -> None:
+        if items:
+            member.take(items)
+            self.touched.add(member.id)
+            self.has_loose_items |= not has_other_holder

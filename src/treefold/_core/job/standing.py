@@ -1,0 +1,45 @@
+"""Why a job may not count on a node, and what follows from each reason. A node with none is live."""
+
+from enum import Enum, auto
+from typing import Literal, NamedTuple
+
+
+class Cause(Enum):
+    """Of several, the first is the one that the report gives."""
+
+    UNFIT = auto()
+    FAILED = auto()
+    SICK = auto()
+    MERGES_FAIL = auto()
+    GONE = auto()
+    NO_DATA = auto()
+    FLAPPING = auto()
+    RESTARTING = auto()
+    UNSTOPPABLE = auto()
+    SILENT = auto()
+    WAITING = auto()
+
+
+class Terms(NamedTuple):
+    outcome: Literal["ok", "lost", "sat out"]
+    answers: bool
+    """If so, its items are taken away, and go to others once it has stopped them. If not, others begin at once."""
+    recallable: bool
+    """It is only set aside for better nodes, and gets work again when none is left."""
+    note: str
+    note_once_over: str = ""
+
+
+TERMS = {
+    Cause.UNFIT: Terms("sat out", False, False, "{}"),
+    Cause.FAILED: Terms("sat out", True, False, "{}"),
+    Cause.SICK: Terms("sat out", True, True, "items that succeed elsewhere fail there: {}"),
+    Cause.MERGES_FAIL: Terms("sat out", True, True, "{}"),
+    Cause.GONE: Terms("lost", False, False, "it stopped or restarted"),
+    Cause.NO_DATA: Terms("lost", True, True, "it answered, but moved no data", "it moved no data for a while"),
+    Cause.FLAPPING: Terms("lost", True, True, "it kept going silent", "it kept going silent for a while"),
+    Cause.RESTARTING: Terms("lost", True, True, "it kept restarting", "it had kept restarting"),
+    Cause.UNSTOPPABLE: Terms("lost", True, True, "a worker could not be stopped", "a worker was slow to stop"),
+    Cause.SILENT: Terms("lost", False, False, "it went silent{}", "it was silent for a while"),
+    Cause.WAITING: Terms("ok", True, False, "it waited for memory", "it waited for memory"),
+}

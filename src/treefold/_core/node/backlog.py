@@ -1,0 +1,61 @@
+"""Which of its items a node maps next, and what it leaves alone because an attempt has failed."""
+
+from .. import ranges
+from ..messages import FailedAttempt, Orders, Rulings
+from ..ranges import Ranges
+from ..tree import Span, children, first_span, length
+
+MOST_UNACKNOWLEDGED = 8  # failures, beyond which a node that fails quickly waits for its driver
+
+
+class Backlog:
+    def __init__(self, count: int) -> None:
+        self._count = count
+        self.wanted: Ranges = []
+        self.rulings = Rulings()
+        self.unstarted: Ranges = []
+        self.queue: Ranges = []
+        """What may start now, in order."""
+        self.failed: list[FailedAttempt] = []
+        self.changes = 0
+        """How often something has happened that the driver may be waiting to hear."""
+        self._offered: Ranges = []
+        self._interrupted: set[Span] = set()
+
+    def obey(self, orders: Orders) -> None:
+        self.changes += bool(ranges.subtract(self.wanted, orders.wanted) or orders.offered or orders.rulings.held)
+        self.wanted, self._offered, self.rulings = orders.wanted, orders.offered, orders.rulings
+        self.failed = [attempt for attempt in self.failed if attempt.serial > self.rulings.acknowledged]
+
+    def interrupted(self, span: Span | None, failure: FailedAttempt | None) -> None:
+        """A map of `span` is never done in one go again, which narrows the cause to one item or one merge."""
+        self.changes += 1
+        if span and length(span) > 1:
+            self._interrupted.add(span)
+        if failure:
+            self.failed.append(failure)
+
+    def refill(self, begun: Ranges, probe: Span | None) -> None:
+        parked = (attempt.span for attempt in self.failed if attempt.work != "merge")
+        self.unstarted = ranges.subtract(self.wanted, ranges.union(begun, parked))
+        free = ranges.subtract(self.unstarted, self._offered)
+        retried = ranges.intersect(ranges.union(self.rulings.retried), free)
+        self.queue = retried + ([] if self.rulings.only_retried else ranges.subtract(free, retried))
+        if probe and not (self.queue or self.failed):
+            self.queue = [probe]
+        if len(self.failed) >= MOST_UNACKNOWLEDGED:
+            self.queue = []
+
+    def next_span(self, most_items: int) -> Span:
+        start, stop = self.queue[0]
+        span = first_span(start, stop, self._count, 1 if (start, start + 1) in self.rulings.retried else most_items)
+        while any(span[0] <= start and stop <= span[1] for start, stop in self._interrupted):
+            span = children(span)[0]
+        return span
+
+    def begin(self, span: Span) -> None:
+        self.unstarted = ranges.subtract(self.unstarted, [span])
+        self.queue = ranges.subtract(self.queue[:1], [span]) + self.queue[1:]
+
+    def holds_back(self, merge: Span) -> bool:
+        return merge in self.rulings.held or any(attempt.span == merge for attempt in self.failed)
