@@ -102,6 +102,13 @@ def test_chunks_that_no_window_touches_are_not_rendered():
     assert sum(stripes.read(i) is not None for i in range(126)) == 2
 
 
+def test_a_huge_shape_is_cut_without_an_object_for_each_chunk():
+    stripes = Stripes(store(Window(np.ones((2, 2)), (0, 0), (2**24, 2**24)), "np.add")[1], 1 << 20)
+    assert len(stripes.bounds) == 2**31 + 1
+    assert stripes.bounds[2**31][1] - stripes.bounds[1][0] == 2**51
+    assert stripes.read(2**31) is None
+
+
 def test_nothing_is_unpickled(monkeypatch):
     left, right = (store(Pair(1.0, np.ones(3)), "treefold.add")[1] for _ in range(2))
     with monkeypatch.context() as patch:

@@ -1,5 +1,6 @@
 """Plain arrays, Windows and containers of them, stored as raw numbers that a node can combine."""
 
+import sys
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from math import prod
@@ -9,6 +10,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._core.form import Form
+from treefold._errors import OutOfMemory
 from treefold._values.arrays import Array, array_over, is_plain, memory_order, usable_array_over, write_array
 from treefold._values.boxes import index_boxes, paint
 from treefold._values.containers import ATOMS, build, summed_kind, take_apart
@@ -30,6 +32,8 @@ from treefold._values.window import Window, window_of
 
 MAX_PARTS = 10_000
 """A node walks the leaves in Python, and workers do that better."""
+MOST_HEADER_BYTES = 4 << 20
+"""A header travels as one chunk, and so in one frame."""
 
 _STANDARD_CONTAINERS = (tuple, list, dict, OrderedDict, Counter)
 _CLASS_BYTES = 32 * 1024
@@ -63,6 +67,10 @@ class FlatValue:
         self._places = places_of(self._layout)
         sparse = any(leaf.sparse for leaf in self._layout.arrays)
         dense = places_of(dense_layout(self._layout)) if sparse else self._places
+        if dense.scalars.stop > MOST_HEADER_BYTES:
+            raise NotFlat("a partial result's keys and classes take more than 4 MiB")
+        if dense.nbytes > sys.maxsize:  # which no message could even state
+            raise OutOfMemory("a Window's shape is larger than any array can be")
         self.form = Form(self._places.nbytes, blake3(dense.prefix + description).digest(16), dense.nbytes, sparse)
 
     def write_into(self, out: memoryview) -> None:

@@ -1,6 +1,7 @@
 """Combining stored partials chunk by chunk. This runs in the node, so it unpickles nothing and calls no user code."""
 
 import operator
+from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from functools import lru_cache
 from math import prod
@@ -40,6 +41,57 @@ class _Run(NamedTuple):
         return np.frombuffer(chunk, self.dtype, self.length, self.offset)
 
 
+class _Bounds:
+    """Each chunk's start and stop in the dense form. Only padding lies between chunks.
+
+    Small arrays share a chunk. A large one is cut by arithmetic, since a Window's shape may be of any size.
+    """
+
+    def __init__(self, layout: Layout, chunk_bytes: int) -> None:
+        places = places_of(layout)
+        self._header_bytes, self._starts = places.scalars.stop, places.arrays
+        self._groups: list[tuple[list[_Run], range]] = []
+        """Whole arrays, and where the chunks of the first begin. With several arrays there is one chunk."""
+        self._first_chunks = [1]
+        for number, (leaf, start) in enumerate(zip(layout.arrays, places.arrays, strict=True)):
+            dtype, size = np.dtype(leaf.code), prod(leaf.shape)
+            if not size:
+                continue
+            if self._groups:
+                runs = self._groups[-1][0]
+                offset = start - self._starts[runs[0].array]
+                if offset + leaf.nbytes <= chunk_bytes:
+                    runs.append(_Run(number, 0, size, dtype, offset))
+                    continue
+            step = max(1, chunk_bytes // dtype.itemsize // CUT_ELEMENTS) * CUT_ELEMENTS
+            firsts = range(0, max(1, size - CUT_ELEMENTS + 1), step)
+            self._groups.append(([_Run(number, 0, size, dtype, 0)], firsts))
+            self._first_chunks.append(self._first_chunks[-1] + len(firsts))
+
+    def __len__(self) -> int:
+        return self._first_chunks[-1]
+
+    def __getitem__(self, i: int) -> tuple[int, int]:
+        if not (runs := self.runs(i)):
+            return 0, self._header_bytes
+        start = self._starts[runs[0].array] + runs[0].first * runs[0].dtype.itemsize
+        return start, start + runs[-1].offset + runs[-1].length * runs[-1].dtype.itemsize
+
+    def runs(self, i: int) -> list[_Run]:
+        if i == 0:
+            return []
+        group = bisect_right(self._first_chunks, i) - 1
+        runs, firsts = self._groups[group]
+        if len(firsts) == 1:
+            return runs
+        first = firsts[i - self._first_chunks[group]]
+        length = runs[0].length - first if first == firsts[-1] else firsts.step
+        return [_Run(runs[0].array, first, length, runs[0].dtype, 0)]
+
+
+_cut = lru_cache(maxsize=16)(_Bounds)
+
+
 class Stripes:
     """The dense form of a stored partial that has a signature, in chunks. Chunk 0 is the header. Thread-safe."""
 
@@ -51,9 +103,7 @@ class Stripes:
         self._ufunc = ELEMENTWISE[layout.op_name].ufunc
         dense = dense_layout(layout)
         self._dense_places = places_of(dense)
-        bounds, self._runs = _cut(dense, chunk_bytes)
-        self.bounds = list(bounds)
-        """Each chunk's start and stop in the dense form. Only padding lies between chunks."""
+        self.bounds = _cut(dense, chunk_bytes)
         self._sparse = {
             number: SparseArray(partial[self._places.arrays[number] :], leaf)
             for number, leaf in enumerate(layout.arrays)
@@ -68,7 +118,7 @@ class Stripes:
         if i == 0:
             rest = self._partial[len(self._places.prefix) : self._places.scalars.stop]
             return memoryview(bytearray(self._dense_places.prefix) + rest)
-        runs = self._runs[i]
+        runs = self.bounds.runs(i)
         if len(runs) == 1 and runs[0].array not in self._sparse:
             return self._stored(runs[0])
         if not any(
@@ -96,7 +146,7 @@ class Stripes:
             if i == 0:
                 assert left is not None and right is not None, "a header is never all zeros"
                 self._combine_headers(left, right, out)
-            for run in self._runs[i]:
+            for run in self.bounds.runs(i):
                 # Zeros are really added: the other operand may come from a dense array, and -0.0 + 0.0 is +0.0.
                 first = _zeros(run.length, run.dtype) if left is None else run.over(left)
                 second = _zeros(run.length, run.dtype) if right is None else run.over(right)
@@ -138,26 +188,3 @@ def combine_in_place(left: memoryview, right: memoryview, each: Callable[..., It
 @lru_cache(maxsize=4)
 def _zeros(length: int, dtype: np.dtype[Any]) -> Array:
     return np.zeros(length, dtype)
-
-
-@lru_cache(maxsize=16)
-def _cut(layout: Layout, chunk_bytes: int) -> tuple[list[tuple[int, int]], list[list[_Run]]]:
-    """Each chunk's bounds and runs. A large array is cut, and small ones share a chunk."""
-    places = places_of(layout)
-    bounds = [(0, places.scalars.stop)]
-    runs: list[list[_Run]] = [[]]
-    for number, (leaf, array_start) in enumerate(zip(layout.arrays, places.arrays, strict=True)):
-        dtype, size = np.dtype(leaf.code), prod(leaf.shape)
-        if not size:
-            continue
-        step = max(1, chunk_bytes // dtype.itemsize // CUT_ELEMENTS) * CUT_ELEMENTS
-        firsts = range(0, max(1, size - CUT_ELEMENTS + 1), step)
-        for first, last in zip(firsts, [*firsts[1:], size], strict=True):
-            start, stop = array_start + first * dtype.itemsize, array_start + last * dtype.itemsize
-            if len(bounds) > 1 and stop - bounds[-1][0] <= chunk_bytes:
-                bounds[-1] = bounds[-1][0], stop
-            else:
-                bounds.append((start, stop))
-                runs.append([])
-            runs[-1].append(_Run(number, first, last - first, dtype, start - bounds[-1][0]))
-    return bounds, runs
