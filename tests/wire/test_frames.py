@@ -10,6 +10,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from treefold import NotSerializable
 from treefold._wire.channel import Channel
 from treefold._wire.frames import MOST_BODY_BYTES, MOST_MESSAGE_BYTES, BadFrame, Cipher, MessageReader
 from treefold._wire.handshake import Connection
@@ -99,6 +100,14 @@ def test_an_oversized_frame_is_refused_on_its_header_alone(sizes):
     assert parse(header(*sizes)) == ([], True)
     with pytest.raises(BadFrame, match="over the limit"):
         receive(header(*sizes), bytearray())
+
+
+def test_an_oversized_frame_is_not_sealed_and_the_next_one_still_opens():
+    cipher = Cipher(KEY)
+    for message, body in (bytes(MOST_MESSAGE_BYTES + 1), None), (b"", memoryview(bytes(MOST_BODY_BYTES + 1))):
+        with pytest.raises(NotSerializable, match="over the limit"):
+            cipher.seal(message, body)
+    assert parse(cipher.seal(b"next")) == ([b"next"], False)
 
 
 def receive(data, out):

@@ -11,7 +11,7 @@ import time
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable
-from concurrent.futures import wait
+from concurrent.futures import InvalidStateError, wait
 from typing import Any, NoReturn, Self, TypeVar
 
 import msgspec
@@ -19,7 +19,7 @@ import msgspec
 from .. import _worker
 from .._core.job.coordinator import Coordinator, beat_s, refusal
 from .._core.job.policy import Policy
-from .._core.messages import Admit
+from .._core.messages import Admit, Names
 from .._errors import EnvironmentMismatch, JobTimeout, NotSerializable
 from .._fold.initial import NO_INITIAL, empty_result
 from .._launch.key import find_key
@@ -28,13 +28,14 @@ from .._machine import raise_descriptor_limit
 from .._report.model import Progress, Report
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
+from .._ship.copies import Copies
 from .._ship.job import Options, PackedJob, warn
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
 from .._wire.pool import in_background
 from .job import Job
 from .links import Link
-from .naming import cut_into_blocks, name_blocks
+from .naming import name_blocks
 from .reporting import Tally, empty_report
 from .run import Run, mismatches
 from .session import Session
@@ -74,6 +75,7 @@ class Cluster:
         self.address = ",".join(seeds)
         self._pid = os.getpid()
         self._jobs: set[Job[Any]] = set()
+        self._copies = Copies()
         self._last_reporter: Callable[[], Report] | None = None
         self._loop = asyncio.new_event_loop()
         self._resources = contextlib.ExitStack()
@@ -160,11 +162,11 @@ class Cluster:
         updates = Updates() if progress is not False else None
         try:
             self._start(job, fn, op, items, options, updates, timeout, policy, is_submitted=True)
+            if updates:
+                in_background(_show_progress, job, progress, updates)
         except BaseException:
             job.cancel()
             raise
-        if updates:
-            in_background(_show_progress, job, progress, updates)
         return job
 
     @property
@@ -227,15 +229,15 @@ class Cluster:
         if not packed.count:
             return _finish_here(job, empty_result(options.initial), updates, is_submitted)
         admit = _admit(packed, options.threads, links)
-        packed.detach()
+        packed.detach(self._copies)
         self._last_reporter = lambda: reporter.result()()
-        self._launch(job, packed, admit, tally, updates, timeout, policy)
+        self._launch(job, packed, admit, tally, updates, timeout, policy, is_submitted)
 
     def _run_audit(
         self, audited: Admit, called_at: float, timeout: float | None, retries: int, of: Job[Any], audit: PackedJob
     ) -> None:
         """Wait for it as for any job, since a result whose audit was cut short may be wrong."""
-        sizes = [len(buffer) for buffer in audit.buffers]
+        sizes = audit.buffer_sizes
         admit = msgspec.structs.replace(audited, job=secrets.token_hex(6), count=1, page_items=0, buffer_sizes=sizes)
         job: Job[Any] = Job()
         of.add_done_callback(lambda _: job.cancel())
@@ -254,13 +256,14 @@ class Cluster:
         updates: Updates | None,
         timeout: float | None,
         policy: Policy,
+        is_submitted: bool = False,
     ) -> None:
-        session, blocks = self._session, cut_into_blocks(packed.buffers)
+        session, blocks = self._session, packed.blocks
         deadline = None if timeout is None else tally.called_at + timeout
 
-        def begin() -> None:
+        def make_run() -> Run:
             coordinator = Coordinator(admit, time.monotonic(), policy, deadline=deadline, link_rate=session.link_rate)
-            session.runs[admit.job] = Run(
+            return Run(
                 job,
                 packed,
                 blocks,
@@ -280,9 +283,10 @@ class Cluster:
                 self._loop.call_soon_threadsafe(session.end, admit.job)
 
         self._jobs.add(job)
-        self._loop.call_soon_threadsafe(begin)
+        self._check_open()  # from here on, closing cancels it
+        self._loop.call_soon_threadsafe(session.start, job, admit.job, make_run, deadline, is_submitted)
         job.add_done_callback(end)
-        for names in name_blocks(admit.job, blocks):
+        for names in [Names(admit.job, 0, packed.digests)] if packed.digests else name_blocks(admit.job, blocks):
             self._loop.call_soon_threadsafe(session.named, names)
 
 
@@ -302,7 +306,7 @@ def _admit(packed: PackedJob, threads: int, links: list[Link]) -> Admit:
     admit = Admit(
         job=secrets.token_hex(6),
         count=packed.count,
-        buffer_sizes=[len(buffer) for buffer in packed.buffers],
+        buffer_sizes=packed.buffer_sizes,
         page_items=packed.page_items,
         page_bytes=packed.largest_page_bytes,
         private_bytes=packed.private_bytes,
@@ -329,14 +333,17 @@ def _show_progress(job: Job[Any], progress: ProgressOption, updates: Updates) ->
             while update := updates.get():
                 if sink:
                     sink(update)
-    except Exception as error:
-        if job.done():
-            raise
-        job.set_exception(error)
+    except BaseException as error:
+        try:
+            job.set_exception(error)
+        except InvalidStateError:  # the job is over
+            raise error from None
 
 
 def _run_then_close(loop: asyncio.AbstractEventLoop) -> None:
     loop.run_forever()
+    for task in asyncio.all_tasks(loop):  # another thread may be waiting for one
+        task.cancel()
     loop.run_until_complete(asyncio.sleep(0))  # lets cancelled tasks and closed connections finish
     loop.close()
 

@@ -1,5 +1,6 @@
 """Pulls the root of the tree into the caller's memory."""
 
+import functools
 import threading
 from collections.abc import Callable
 
@@ -7,14 +8,31 @@ import numpy as np
 
 from .._core.form import Form
 from .._core.messages import Flow, JobId, NodeId, Round
+from .._errors import OutOfMemory
+from .._launch.resources import available_memory
+from .._sizes import format_size
 from .._wire.channel import Channel
-from .._wire.pool import Pool, Scope, in_background
+from .._wire.pool import Pool, Scope, in_background_for
 from .._wire.protocol import Chunk, PullPiece, PullStripes
 from .._wire.streams import new_buffer, pull_stripes, pull_value
 
 IN_FLIGHT_BYTES = 2 << 20
 """Dozens of flows left to themselves overflow the queue of the driver's link, and heartbeats are lost with them."""
 UNPACED_FLOWS = 8
+_memory_bytes = functools.cache(available_memory)
+
+
+def check_room_for(result_bytes: int) -> None:
+    if result_bytes > _memory_bytes():
+        raise OutOfMemory(
+            f"the result takes {format_size(result_bytes)}, and the calling process may use"
+            f" {format_size(_memory_bytes())} of memory. If fn returns a Window, check its shape."
+        )
+
+
+def _new_root(nbytes: int) -> memoryview:
+    check_room_for(nbytes)
+    return new_buffer(nbytes)
 
 
 class Collector:
@@ -24,7 +42,9 @@ class Collector:
         pool: Pool,
         on_root: Callable[[memoryview], None],
         on_broken: Callable[[int, NodeId | None], None],
+        on_error: Callable[[BaseException], None],
     ) -> None:
+        self._in_background = functools.partial(in_background_for, on_error)
         self._job, self._pool, self._on_root, self._on_broken = job, pool, on_root, on_broken
         self._scope = Scope()
         self._thread: threading.Thread | None = None
@@ -38,7 +58,7 @@ class Collector:
     def collect(self, part: Round, form: Form) -> None:
         self._scope.cancel()
         self._scope = Scope()
-        self._thread = in_background(self._collect, part, form, self._scope, self._thread)
+        self._thread = self._in_background(self._collect, part, form, self._scope, self._thread)
 
     def prefix(self) -> tuple[bytes, int]:
         """The signature of the striped root, and how many of its first chunks are here."""
@@ -62,18 +82,19 @@ class Collector:
     def _collect_whole(self, part: Round, scope: Scope) -> memoryview:
         self._signature, self._root, self._prefix = b"", memoryview(b""), (b"", 0)
         (flow,) = part.inbound
-        root = pull_value(self._pool, flow.peer, PullPiece(self._job, flow.span), part.patience_s, scope, new_buffer)
+        root = pull_value(self._pool, flow.peer, PullPiece(self._job, flow.span), part.patience_s, scope, _new_root)
         self.received_bytes += len(root)
         return root
 
     def _collect_stripes(self, part: Round, form: Form, scope: Scope) -> memoryview:
         if form.signature != self._signature:
-            self._signature, self._have, self._prefix = form.signature, set(), (form.signature, 0)
             self._root = np.zeros(form.dense_bytes, np.uint8).data
+            self._signature, self._have, self._prefix = form.signature, set(), (form.signature, 0)
         root, lock = self._root, threading.Lock()
         at_once = min(max(IN_FLIGHT_BYTES // part.chunk_bytes, 3), 16)
         turns = threading.Semaphore(at_once) if len(part.inbound) > max(at_once, UNPACED_FLOWS) else None
-        others = [in_background(self._receive, part, flow, root, lock, turns, scope) for flow in part.inbound[1:]]
+        receive = functools.partial(self._in_background, self._receive, part)
+        others = [receive(flow, root, lock, turns, scope) for flow in part.inbound[1:]]
         self._receive(part, part.inbound[0], root, lock, turns, scope)
         for thread in others:
             thread.join()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import getpass
 import itertools
 import os
@@ -73,13 +74,13 @@ class Links:
         self.driver = secrets.token_hex(8)
         self.by_node: dict[NodeId, Link] = {}
         self._seeds, self._keys, self._listener = seeds, keys, listener
-        self._owner = f"{_user()}@{socket.gethostname()}, pid {os.getpid()}"
+        self._owner = f"{_user()}@{socket.gethostname()}, pid {os.getpid()}".encode(errors="replace").decode()
         self._loop = asyncio.get_running_loop()
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._listed: dict[NodeId, list[str]] = {}
         self._turns = itertools.count()
         self._tried: set[str] = set()
-        self.errors: dict[str, OSError] = {}
+        self.errors: dict[str, Exception] = {}
         for seed in seeds:
             self._start_dialling(seed)
 
@@ -135,7 +136,8 @@ class Links:
 
     def _start_dialling(self, address: str) -> None:
         if address not in self._tasks:
-            self._tasks[address] = self._loop.create_task(self._keep_connected(address))
+            self._tasks[address] = task = self._loop.create_task(self._keep_connected(address))
+            task.add_done_callback(lambda done: done.cancelled() or done.result())  # to the loop's exception handler
 
     async def _keep_connected(self, address: str) -> None:
         pause_s, needed_at = 0.02, self._loop.time()
@@ -145,7 +147,7 @@ class Links:
                 connection, facts = await _in_thread(
                     lambda: dial(address, self._keys, "control", DIAL_S, self.driver, self._owner)
                 )
-            except OSError as error:
+            except Exception as error:  # such as a lack of threads, which must not end the dialling for good
                 self.errors[address] = error.with_traceback(None)
                 self._tried.add(address)
                 if isinstance(error, ConnectionRefusedError | ssl.SSLCertVerificationError):
@@ -192,7 +194,10 @@ class Links:
                 link.wants_redial.set()
                 self._listener.disconnected(link, gone=False)
 
-        control = Control(connection, _DECODER, on_open=opened, on_message=heard, on_close=closed)
+        tell = functools.partial(self._listener.heard, link)
+        control = Control(
+            connection, _DECODER, on_open=opened, on_message=heard, on_close=closed, on_undeliverable=tell
+        )
         await control.start()
 
     def _learn(self, link: Link, members: Members) -> None:

@@ -24,7 +24,7 @@ from .._wire.protocol import Chunk, PullAnswer, PullChunks, PullPage
 from .._wire.streams import send_value
 from . import reporting
 from .collector import Collector
-from .job import Job
+from .job import Job, fail
 from .links import Link, Links
 
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
@@ -68,7 +68,7 @@ class Run:
         self._flush_output, self._on_closed, self._run_audit = flush_output, on_closed, run_audit
         self._loop = asyncio.get_running_loop()
         self._scope = Scope()
-        self._collector = Collector(self.id, pool, self._finish, self._collection_broke)
+        self._collector = Collector(self.id, pool, self._finish, self._collection_broke, self.fail)
         self._processors: dict[NodeId, str] = {}
         self._timer = self._loop.call_later(0, self._decide)
         self._last_update = ("", 0.0)
@@ -184,6 +184,11 @@ class Run:
                 job.set_exception(error)
             else:
                 job.set_result(result)
+
+    def fail(self, error: BaseException) -> None:
+        """From any thread."""
+        if job := getattr(self, "job", None):
+            fail(job, error)
 
     def _count_items(self, nbytes: int) -> None:
         self.tally.items_sent += nbytes

@@ -4,18 +4,19 @@ import asyncio
 import contextlib
 import queue
 import threading
-from collections.abc import Callable
+import traceback
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from .._core.job.coordinator import ASSUMED_LINK_RATE
 from .._core.messages import JobId, Names, NodeId, Peer, Ping, Status
-from .._errors import JobError
+from .._errors import JobTimeout, NotSerializable
 from .._report.output import OutputPrinter
 from .._ship.caches import clear_listeners
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.handshake import HANDSHAKE_S, Credentials, dial
-from .._wire.pool import Pool, Scope, dial_node, in_background
+from .._wire.pool import Cancelled, Pool, Scope, dial_node, in_background, in_background_for
 from .._wire.protocol import (
     AskOverview,
     ClearCache,
@@ -29,8 +30,12 @@ from .._wire.protocol import (
     PullPage,
     Relay,
     Request,
+    Undeliverable,
 )
 from .._wire.streams import answer_requests, new_buffer
+from .collector import check_room_for
+from .job import Job, fail
+from .lane import Lane, most_at_once
 from .links import Link, Links
 from .run import Run
 
@@ -45,6 +50,8 @@ class Session:
         self._loop = asyncio.get_running_loop()
         self._loop.set_exception_handler(self._fail_on_bug)
         self.runs: dict[JobId, Run] = {}
+        self._submitted, self._awaited = Lane(), Lane()
+        self._early_names: dict[JobId, list[Names]] = {}
         self.link_rate = ASSUMED_LINK_RATE
         self.pool = Pool(self._connect)
         self.links = Links(seeds, keys, self)
@@ -62,6 +69,8 @@ class Session:
     def close(self) -> None:
         clear_listeners.discard(self)
         self._timer.cancel()
+        for lane in (self._submitted, self._awaited):
+            lane.advance(len(lane.running) + len(lane.waiting))
         for run in list(self.runs.values()):
             run.close()
         self.links.close()
@@ -70,13 +79,50 @@ class Session:
         self._printing.put(None)
         self._dials.put(None)
 
+    def start(
+        self, job: Job[Any], job_id: JobId, make_run: Callable[[], Run], deadline: float | None, is_submitted: bool
+    ) -> None:
+        """A caller that is waiting has a lane of its own, so that it does not queue behind submitted jobs."""
+
+        def begin() -> None:
+            if timer:
+                timer.cancel()
+            early_names = self._early_names.pop(job_id)
+            try:
+                self.runs[job_id] = make_run()
+            except Exception as error:
+                job._reporter.set_exception(error)
+                fail(job, error)
+            for names in early_names:
+                self.named(names)
+
+        def time_out() -> None:
+            fail(job, JobTimeout("the job timed out before it began, waiting for this caller's earlier jobs"))
+
+        timer = None if deadline is None else self._loop.call_at(deadline, time_out)
+        self._early_names[job_id] = []
+        (self._submitted if is_submitted else self._awaited).waiting[job_id] = begin
+        self._advance()
+
     def named(self, names: Names) -> None:
-        if run := self.runs.get(names.job):
-            run.named(names)
+        if names.job in self._early_names:
+            self._early_names[names.job].append(names)
+        elif run := self.runs.get(names.job):
+            with _failing(run):
+                run.named(names)
 
     def end(self, job: JobId) -> None:
+        for lane in (self._submitted, self._awaited):
+            lane.leave(job)
         if run := self.runs.get(job):
             run.end()
+        self._advance()
+
+    def _advance(self) -> None:
+        links = self.links.by_node.values()
+        most = most_at_once(len(links), sum(link.facts.workers for link in links))
+        for lane in (self._submitted, self._awaited):
+            lane.advance(most)
 
     def run_closed(self, run: Run) -> None:
         del self.runs[run.id]
@@ -118,17 +164,26 @@ class Session:
     def connected(self, link: Link) -> None:
         link.send(self._alive())
         for run in self.runs.values():
-            run.connected(link)
+            with _failing(run):
+                run.connected(link)
 
     def disconnected(self, link: Link, *, gone: bool) -> None:
         for run in self.runs.values():
-            run.disconnected(link, gone=gone)
+            with _failing(run):
+                run.disconnected(link, gone=gone)
 
     def heard(self, link: Link, message: NodeSays) -> None:
         node, address = link.facts.node, link.facts.address
         match message:
             case Status() if message.job in self.runs:
-                self.runs[message.job].heard(node, message)
+                with _failing(run := self.runs[message.job]):
+                    if message.state != "ended":  # before a round is planned, in which nodes would go through it all
+                        check_room_for(max((form.dense_bytes for _, form in message.pieces), default=0))
+                    run.heard(node, message)
+            case Undeliverable(job, why) if job in self.runs:
+                self.runs[job].fail(NotSerializable(f"between the caller and node {address}, {why}"))
+            case Undeliverable("", why):
+                self.heard(link, Output(2, f"treefold: {why}\n"))
             case Dial():
                 self._dials.put(link.dialled)
             case Output(stream, text):
@@ -153,26 +208,31 @@ class Session:
         self.pool.sweep()
 
     def _fail_on_bug(self, _: object, context: dict[str, Any]) -> None:
-        def fail() -> None:
-            raise JobError(f"an internal error in treefold's driver: {context['message']}") from context.get(
-                "exception"
-            )
-
-        for run in self.runs.values():
-            in_background(run.settle, fail)
+        self._fail_all(context.get("exception") or RuntimeError(context["message"]))
         self._loop.default_exception_handler(context)
 
     # On other threads
 
+    def _fail_all(self, error: BaseException) -> None:
+        """For an error in what all the jobs share. Any of them may be waiting for it."""
+        for run in list(self.runs.values()):
+            run.fail(error)
+
     def _print(self) -> None:
         while action := self._printing.get():
-            with contextlib.suppress(OSError, ValueError):  # a closed stdout is no reason to fail a job
+            try:
                 action()
+            except BaseException:  # the caller's own stream or log handler, which is no reason to fail a job
+                with contextlib.suppress(Exception):
+                    traceback.print_exc()
 
     def _start_serving(self) -> None:
         """Starting a thread waits for the GIL, and hundreds of those waits would keep the loop from deciding."""
         while address := self._dials.get():
-            in_background(self._serve, address)
+            try:
+                in_background_for(self._fail_all, self._serve, address)
+            except Exception as error:
+                self._fail_all(error)
 
     def _connect(self, peer: Peer, timeout_s: float) -> Channel:
         """The address that works for the driver need not be the one that the node gives its peers."""
@@ -193,17 +253,23 @@ class Session:
         if isinstance(request, Relay):
             with contextlib.closing(self._connect(request.peer, HANDSHAKE_S)) as source:
                 jobs: list[JobId] = []
-                requests = in_background(self._pass_on, channel, source, jobs)
+                requests = in_background_for(self._fail_all, self._pass_on, channel, source, jobs)
                 self._pass_on(source, channel, jobs)
                 requests.join()
         elif isinstance(request, PullChunks | PullPage | PullAnswer) and (run := self.runs.get(request.job)):
-            run.serve(channel, request)
+            try:
+                run.serve(channel, request)
+            except OSError:
+                raise
+            except Exception as error:
+                run.fail(error)
+                raise Cancelled from None
         else:
             raise BadFrame("a request that this driver cannot answer")
 
     def _pass_on(self, source: Channel, target: Channel, jobs: list[JobId]) -> None:
         """`jobs` holds the job of the last request, which both directions count their bytes against."""
-        with contextlib.suppress(OSError):
+        try:
             while True:
                 message = source.receive()
                 jobs[:] = [message.job] if hasattr(message, "job") else jobs
@@ -211,5 +277,18 @@ class Session:
                 if body and jobs and (run := self.runs.get(jobs[0])):
                     run.tally.relayed += len(body)
                 target.send(message, body)
-        source.interrupt()
-        target.interrupt()
+        except Exception as error:
+            if not isinstance(error, OSError) and jobs and (run := self.runs.get(jobs[0])):
+                run.fail(error)
+        finally:
+            source.interrupt()
+            target.interrupt()
+
+
+@contextlib.contextmanager
+def _failing(run: Run) -> Iterator[None]:
+    """What goes wrong in one job's part of an event ends that job, and no other."""
+    try:
+        yield
+    except Exception as error:
+        run.fail(error)

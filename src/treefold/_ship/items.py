@@ -16,8 +16,9 @@ from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger
 from treefold._fold.ownership import ONE_HOLDER
 from treefold._ship.arrays import LARGE_BYTES, Layout, any_overlap
 from treefold._ship.code import ItemPickler, Part, Shipment
+from treefold._ship.copies import Copies
 from treefold._ship.left_behind import Culprit, culprits, refusal
-from treefold._ship.packet import Packet, copy_memory, join
+from treefold._ship.packet import Packet, join
 from treefold._ship.pickling import dump
 from treefold._ship.reach import Reach
 from treefold._ship.snapshot import Snapshot
@@ -97,10 +98,10 @@ class Pages:
             self.parts.append(shipment.add({}))
         self._originals = dict(shipment.reach.originals)
 
-    def detach(self) -> None:
+    def detach(self, copies: Copies) -> None:
         """Copy what the pages still share with the caller."""
         for number in list(self._kept):
-            self._kept[number] = [*map(copy_memory, self.page(number))]
+            self._kept[number] = copies.keep(self.page(number))[0]
 
     def page(self, number: int) -> list[memoryview]:
         page, start = self._kept.get(number), number * self.page_items

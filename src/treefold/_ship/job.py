@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
+from treefold._core.blocks import block_sizes
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES
 from treefold._fold.compare import digest
 from treefold._fold.fold import Folder
@@ -23,6 +24,7 @@ from treefold._fold.objects import is_larger, is_tensor, reachable
 from treefold._fold.ownership import Ownership
 from treefold._fold.serial import check_arguments, serial_map_reduce
 from treefold._ship.code import Shipment
+from treefold._ship.copies import Copies, cut_into_blocks
 from treefold._ship.exceptions import rebuild
 from treefold._ship.identity import Originals
 from treefold._ship.items import Pages, shared_objects
@@ -140,7 +142,10 @@ class PackedJob:
         )
         self._manifest = manifest
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
-        """The broadcast inputs."""
+        """The broadcast inputs, until `detach`."""
+        self.buffer_sizes, self.blocks = [len(buffer) for buffer in self.buffers], cut_into_blocks(self.buffers)
+        self.digests = b""
+        """Those of the blocks, if they are known already."""
         self.page_items = self._pages.page_items
         """How many items a page holds, or 0 if the items are part of `buffers[0]`."""
         self.largest_page_bytes = self._pages.largest_bytes
@@ -150,15 +155,15 @@ class PackedJob:
         """About how much each worker allocates to load the job."""
         self.requirements = requirements(shipment.reach.modules)
 
-    def detach(self) -> None:
+    def detach(self, copies: Copies) -> None:
         """Copy what could change while the job runs, and map the items to verify. Call it once the job fits."""
         if not self._needs_copies:
             return
-        self._pages.detach()
-        self.buffers = [*map(copy_memory, self.buffers)]
+        self._pages.detach(copies)
+        self.buffers, (self.blocks, self.digests) = [], copies.keep(self.blocks)
         self._answers.freeze_namespaces()
         if self._initial is not NO_INITIAL:
-            self._frozen_op, self._initials_ownership = freeze(self._op), Ownership(self._op)
+            self._frozen_op, self._initials_ownership = freeze(self._op, copies.keep_array), Ownership(self._op)
             self._initial = self._initials_ownership.copy(self._initial)
         if self._manifest.verified:
             self._map_here()
@@ -215,7 +220,9 @@ class PackedJob:
             return None
         audit, changes = copy.copy(self), tuple(self._answers.to_audit.values())[:_MOST_AUDITED]
         audit._manifest = self._manifest._replace(audited=changes)
-        audit.buffers = [memoryview(pickle.dumps(audit._manifest)), *self.buffers[1:]]
+        manifest = memoryview(pickle.dumps(audit._manifest))
+        audit.buffer_sizes, audit.digests = [len(manifest), *self.buffer_sizes[1:]], b""
+        audit.blocks = cut_into_blocks([manifest]) + self.blocks[len(block_sizes(self.buffer_sizes[0])) :]
         audit.count, audit.page_items = 1, 0
         return audit
 

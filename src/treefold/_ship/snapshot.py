@@ -117,8 +117,8 @@ def keep_in_memory(array: Array) -> Callable[[], Array]:
     return functools.partial(_same, array.copy("K"))
 
 
-def freeze(value: Any) -> Callable[[], Any]:
+def freeze(value: Any, store: Callable[[Array], Callable[[], Array]] = keep_in_memory) -> Callable[[], Any]:
     """A function that gives the value as it is now: the object itself, unless it has changed meanwhile."""
     snapshot = Snapshot(value, with_globals=True)
-    digest, rebuild = snapshot.digest(), snapshot.save(keep_in_memory)
+    digest, rebuild = snapshot.digest(), snapshot.save(store)
     return lambda: value if Snapshot(value, with_globals=True).digest() == digest else rebuild()

@@ -2,15 +2,26 @@
 
 import asyncio
 from collections.abc import Callable
-from typing import Any, cast
+from typing import Any, cast, get_args
 
 import msgspec
 
 from .._core.messages import Message
 from .frames import BadFrame, MessageReader, decode
 from .handshake import Connection
+from .protocol import Undeliverable
 
 BACKLOG_BYTES = 1 << 20
+
+
+class _Opening(msgspec.Struct, array_like=True):
+    """How every message about a job begins."""
+
+    kind: str
+    job: str
+
+
+_OPENING = msgspec.msgpack.Decoder(_Opening)
 
 
 class Control(asyncio.Protocol):
@@ -22,8 +33,13 @@ class Control(asyncio.Protocol):
         on_open: Callable[[], None],
         on_message: Callable[[Any], None],
         on_close: Callable[[bool], None],
+        on_undeliverable: Callable[[Undeliverable], None] | None = None,
     ) -> None:
-        """`on_close` is also told whether it was the peer that closed."""
+        """`on_close` is also told whether it was the peer that closed.
+
+        Without `on_undeliverable` the peer is told, so that such news always reaches the driver.
+        """
+        self._on_undeliverable = on_undeliverable
         self._connection, self._decoder = connection, decoder
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._reader = MessageReader(connection.receiving)
@@ -38,8 +54,14 @@ class Control(asyncio.Protocol):
         return self._transport.get_write_buffer_size() > BACKLOG_BYTES
 
     def send(self, message: Message) -> None:
-        if not self._transport.is_closing():
-            self._transport.write(self._connection.sending.seal(msgspec.msgpack.encode(message)))
+        if self._transport.is_closing():
+            return
+        try:
+            frame = self._connection.sending.seal(msgspec.msgpack.encode(message))
+        except (TypeError, ValueError, OverflowError) as error:  # NotSerializable is a TypeError
+            self._give_up(type(message).__name__, getattr(message, "job", ""), error)
+        else:
+            self._transport.write(frame)
 
     def abort(self) -> None:
         self._aborted = True
@@ -51,11 +73,11 @@ class Control(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         try:
-            messages = [decode(self._decoder, message) for message in self._reader.feed(data)]
+            messages = [self._decode(message) for message in self._reader.feed(data)]
         except BadFrame:
             self.abort()
             return
-        for message in messages:
+        for message in filter(None, messages):
             self._on_message(message)
 
     def eof_received(self) -> None:
@@ -63,4 +85,19 @@ class Control(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._on_close(not self._aborted and (exc is None or isinstance(exc, ConnectionError)))
-        del self._on_open, self._on_message, self._on_close  # they refer back to this object
+        del self._on_open, self._on_message, self._on_close, self._on_undeliverable  # they refer back to this
+
+    def _decode(self, message: bytes) -> Any:
+        """None for a job's message with a bad field, which is no reason to disturb the connection's other jobs."""
+        try:
+            return decode(self._decoder, message)
+        except BadFrame as error:
+            opening = decode(_OPENING, message)
+            kinds = {kind.__name__: kind for kind in get_args(self._decoder.type)}
+            if "job" not in getattr(kinds.get(opening.kind), "__struct_fields__", ()):
+                raise
+            self._give_up(opening.kind, opening.job, error)
+            return None
+
+    def _give_up(self, kind: str, job: str, error: Exception) -> None:
+        (self._on_undeliverable or self.send)(Undeliverable(job, f"a message ({kind}) could not travel: {error}"))

@@ -13,6 +13,8 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from .._errors import NotSerializable
+
 _LENGTHS = struct.Struct("!II")
 HEADER_BYTES = _LENGTHS.size + 4
 TAG_BYTES = 16
@@ -29,7 +31,7 @@ def decode(decoder: msgspec.msgpack.Decoder[Decoded], message: bytes) -> Decoded
     try:
         return decoder.decode(message)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise BadFrame(f"an unknown message: {error}") from None
+        raise BadFrame(f"a malformed message: {error}") from None
 
 
 def _header(message_bytes: int, body_bytes: int) -> bytes:
@@ -38,13 +40,19 @@ def _header(message_bytes: int, body_bytes: int) -> bytes:
     return lengths + zlib.crc32(lengths).to_bytes(4)
 
 
+def _excess(message_bytes: int, body_bytes: int) -> str:
+    if message_bytes > MOST_MESSAGE_BYTES or body_bytes > MOST_BODY_BYTES:
+        return f"a frame of {message_bytes} + {body_bytes} bytes is over the limit"
+    return ""
+
+
 def read_header(header: bytes) -> tuple[int, int]:
     """The sealed sizes of the message and of the body."""
     message_bytes, body_bytes = _LENGTHS.unpack_from(header)
     if header != _header(message_bytes, body_bytes):
         raise BadFrame("a frame's header is damaged")
-    if message_bytes > MOST_MESSAGE_BYTES or body_bytes > MOST_BODY_BYTES:
-        raise BadFrame(f"a frame of {message_bytes} + {body_bytes} bytes is over the limit")
+    if excess := _excess(message_bytes, body_bytes):
+        raise BadFrame(excess)
     return message_bytes + TAG_BYTES, body_bytes and body_bytes + TAG_BYTES
 
 
@@ -58,7 +66,10 @@ class Cipher:
 
     def seal(self, message: bytes, body: memoryview | None = None) -> bytes | memoryview:
         """The frame. One with a body is valid until the next call."""
-        header = _header(len(message), len(body) if body else 0)
+        body_bytes = len(body) if body else 0
+        if excess := _excess(len(message), body_bytes):  # not a ConnectionError, since trying again cannot help
+            raise NotSerializable(f"{excess}, so it cannot be sent")
+        header = _header(len(message), body_bytes)
         start = header + self._aes.encrypt(self._nonce(), message, header)
         if not body:
             return start

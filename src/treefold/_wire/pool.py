@@ -1,6 +1,7 @@
 """Keeps bulk connections for reuse, and breaks off the transfers of whatever has been cancelled."""
 
 import contextlib
+import functools
 import threading
 import time
 from collections import defaultdict
@@ -21,6 +22,21 @@ def in_background(function: Callable[..., object], *args: object) -> threading.T
     thread = threading.Thread(target=function, args=args, daemon=True, name=f"treefold-{function.__name__}")
     thread.start()
     return thread
+
+
+def in_background_for(
+    owner: Callable[[BaseException], None], function: Callable[..., object], *args: object
+) -> threading.Thread:
+    """`owner` gets whatever `function` raises, since somebody may be waiting for it."""
+
+    @functools.wraps(function)
+    def run() -> None:
+        try:
+            function(*args)
+        except BaseException as error:
+            owner(error)
+
+    return in_background(run)
 
 
 class Scope:

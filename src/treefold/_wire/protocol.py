@@ -71,8 +71,16 @@ class ClearCache(Message):
     token: str
 
 
+class Undeliverable(Message):
+    """A message could not be encoded, sent or decoded, and would fare no better on another connection."""
+
+    job: JobId
+    """Empty if it was about no job."""
+    why: str
+
+
 DriverSays = ToNode | AskMembers | AskOverview | ClearCache
-NodeSays = Status | Members | Overview | Dial | Output | Logged
+NodeSays = Status | Members | Overview | Dial | Output | Logged | Undeliverable
 
 
 # Bulk connections
@@ -112,8 +120,8 @@ class PullStripes(Message):
     span: Span
     phases: int
     first: int = 0
-    paced: bool = False
     """Chunks with lower numbers came before the connection broke."""
+    paced: bool = False
 
 
 class Relay(Message):
@@ -130,7 +138,7 @@ class Register(Message):
 class Chunk(Message):
     offset: int = 0
     total: int = 0
-    """The size of the value that it is a part of."""
+    """The size of the value that it is a part of: in bytes, or for stripes in chunks."""
     number: int = 0
     waited: bool = False
     """The sender did not have it when asked."""
