@@ -59,9 +59,9 @@ def _mapped_items_twice(run: Run) -> bool:
 
 
 def _has_run_out_of_tries(world: "World", run: Run) -> bool:
-    """Only if no healthy node is left, or if chance has struck one item as often as a bad item would be tried."""
+    """Only if no healthy node is left, or if passing faults have struck one item as often as a bad one is tried."""
     mishaps, driver = world.mishaps[run.id], world.drivers[run.spec.driver]
-    one_offs = [mishap.span for mishap in mishaps if mishap.is_one_off or not run.spec.retries]
+    one_offs = [mishap.span for mishap in mishaps if mishap.has_passed or not run.spec.retries]
     if any(sum(start <= item < stop for start, stop in one_offs) > run.spec.retries for item, _ in one_offs):
         return True
     struck = {mishap.node for mishap in mishaps}
@@ -86,10 +86,11 @@ def _is_justified(world: "World", run: Run, error: Exception) -> bool:
             return bad_item == "raises"
         case errors.JobTimeout():
             return spec.timeout_s is not None and world.clock.now >= spec.starts_at + spec.timeout_s
-        case errors.WorkerCrashed():
-            return bad_item == "crashes" or _has_run_out_of_tries(world, run)
-        case OSError():
-            return bad_item == "errs" or _has_run_out_of_tries(world, run)
+        case errors.WorkerCrashed() | OSError():
+            # A bad item's error may be one that a sick node gave it.
+            is_its_own = bad_item == ("errs" if isinstance(error, OSError) else "crashes")
+            is_bad = is_its_own or (bad_item in ("errs", "crashes") and bool(world.mishaps[run.id]))
+            return is_bad or _has_run_out_of_tries(world, run)
         case errors.InputTooLarge() | errors.OutOfMemory():
             left = [
                 world.hosts[member.id] for member in run.coordinator.members.values() if Cause.GONE not in member.causes

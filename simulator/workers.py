@@ -28,6 +28,10 @@ class Mishap:
     span: Span
     is_one_off: bool
 
+    @property
+    def has_passed(self) -> bool:
+        return self.is_one_off or not self.node.machine.sickness
+
 
 @dataclass(eq=False)
 class Worker:

@@ -233,6 +233,8 @@ class Status(Message):
     traffic: Traffic
     work: Work
     awaits_items: bool = False
+    is_adding: bool = False
+    """Merges that need no worker are not among `running`."""
     ballast: bytes = b""
 
 

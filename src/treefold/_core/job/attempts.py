@@ -4,7 +4,7 @@ Work is at fault only if it fails on nodes that go on to map other items. A node
 succeeds elsewhere. Until one or the other is known, the work is tried on the node with the best record.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -100,10 +100,11 @@ class Attempts:
         self._merges: dict[Span, _Work] = {}
         self._undecided_merges: dict[_Work, None] = {}
         self._records: dict[Member, _Record] = defaultdict(_Record)
-        self._first: Attempt | None = None
         self._is_due = False
         self._retry_at = 0.0
-        self._hopeful: list[Member] = []
+        self._available: list[Member] = []
+        """Nodes that are not ailing, and are live or should soon be."""
+        self._has_hope = False
         self._done: Ranges = []
         self._witnesses: dict[Member, int] = {}
         """Nodes that have yet to show that they can map an item, and after which of their failures."""
@@ -138,10 +139,8 @@ class Attempts:
         self._is_due, record, span = True, self._records[member], failure.span
         attempt = Attempt(member, failure, is_first=span not in self._items, is_sound=failure.work == "probe")
         record.failures += 1
-        if failure.kind != "stalled" and not attempt.is_sound:
-            self._first = self._first or attempt
-            if not self._retries:
-                self.fatal = self._first
+        if not self._retries and failure.kind != "stalled":
+            self.fatal = self.fatal or attempt
         if failure.work == "merge":
             self._merges.setdefault(span, _Work(span)).attempts.append(attempt)
             self._undecided_merges[self._merges[span]] = None
@@ -175,7 +174,12 @@ class Attempts:
         self._close_sound_items()
         self._set_the_sick_aside(now)
         self._roster.recall_if_needed(now)
-        self._hopeful, self._witnesses = [member for member in members if self._is_hopeful(member, now)], {}
+        self._available, self._witnesses = [member for member in members if _is_available(member, now)], {}
+        # A node that has succeeded where others failed is waited for, however long it is silent.
+        self._has_hope = bool(self._available) or any(
+            record.has_stood_in and member.cause is Cause.SILENT and not member.is_ailing
+            for member, record in self._records.items()
+        )
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
         for work in self._items.values():
             if not ranges.contains(in_hand, work.span) and self._is_worth_retrying(work):
@@ -206,19 +210,13 @@ class Attempts:
             if proof and self._roster.can_spare(member):
                 self._roster.mark(member, Cause.SICK, now, _first_line(proof[0]))
 
-    def _is_hopeful(self, member: Member, now: float) -> bool:
-        """Whether work that has failed elsewhere might yet succeed there."""
-        if member.is_ailing or member.causes.keys() & {Cause.UNFIT, Cause.FAILED, Cause.GONE}:
-            return False
-        if member.answers:
-            return True
-        has_stood_in = member in self._records and self._records[member].has_stood_in
-        return has_stood_in or (member.status is not None and now - member.heard_at < SILENT_S)
+    def _has_a_past(self, member: Member) -> bool:
+        return member in self._records and bool(self._records[member].against)
 
     def _is_credible(self, attempt: Attempt, *, has_rival: bool) -> bool:
         """Whether a failure can count against its work. `has_rival`: a node with a clean record has yet to try it."""
         member = attempt.member
-        if member.is_ailing or Cause.SICK in member.causes or (has_rival and self._records[member].against):
+        if member.is_ailing or Cause.SICK in member.causes or (has_rival and self._has_a_past(member)):
             return False
         is_blocked = member.status and member.status.quiet_s > BLOCKED_S and not member.mapping
         return attempt.is_confirmed or (member.live and not is_blocked and bool(self._done or not member.is_idle))
@@ -227,16 +225,17 @@ class Attempts:
         """Not if it is at fault, nor while the nodes on which it failed have yet to prove themselves."""
         if len(work.failures) <= self._retries:
             return True
-        if not self._hopeful:
-            self.fatal = self.fatal or (self._first if self._first and not self._first.is_sound else work.failures[0])
+        if not self._has_hope:
+            self.fatal = self.fatal or _typical(work.failures)
             return False
-        untried = [member for member in self._hopeful if not work.tries_on(member)]
-        has_rival = any(member not in self._records or not self._records[member].against for member in untried)
+        failed_on = {attempt.member for attempt in work.failures}
+        untried = [member for member in self._available if member not in failed_on]
+        has_rival = any(m.live and not (work.tries_on(m) or self._has_a_past(m)) for m in untried)
         credible = [attempt for attempt in work.failures if self._is_credible(attempt, has_rival=has_rival)]
         if len(credible) <= self._retries:
             return True
         if not untried or sum(attempt.is_confirmed for attempt in credible) > self._retries:
-            self.fatal = self.fatal or credible[-1]
+            self.fatal = self.fatal or _typical(credible)
         for attempt in credible:
             self._call_witness(attempt)
         return False
@@ -264,7 +263,7 @@ class Attempts:
     def _may_retry_in_vain(self, now: float) -> bool:
         """An ailing node may recover. With no hope left, one try at a time soon brings the verdict."""
         if is_due := now >= self._retry_at:
-            self._retry_at = now + (RETRY_S if self._hopeful else 1e-6)
+            self._retry_at = now + (RETRY_S if self._has_hope else 1e-6)
         return is_due
 
     def _settles_merge(self, work: _Work, now: float) -> bool:
@@ -275,11 +274,11 @@ class Attempts:
             return True
         if any(task.task == last.failure.task for task in member.running):
             return False
-        untried = [other for other in self._hopeful if not work.tries_on(other)]
+        untried = [other for other in self._available if not work.tries_on(other)]
         credible = [attempt for attempt in failures if not attempt.member.is_ailing]
         witnesses = {attempt.member for attempt in credible if attempt.is_confirmed and attempt.member.work.merges}
-        if len(failures if not self._hopeful else credible) > self._retries and (len(witnesses) > 1 or not untried):
-            self.fatal = self.fatal or failures[-1]
+        if len(failures if not self._has_hope else credible) > self._retries and (len(witnesses) > 1 or not untried):
+            self.fatal = self.fatal or _typical(credible or failures)
             return False
         if work.tries_on(member) < 2 or not (untried or member.is_ailing):
             return True
@@ -318,6 +317,17 @@ class Attempts:
             if member.rulings != rulings[member]:
                 member.rulings = rulings[member]
                 self._roster.touched.add(member.id)
+
+
+def _is_available(member: Member, now: float) -> bool:
+    is_missed = member.cause is Cause.SILENT and member.status is not None and now - member.heard_at < SILENT_S
+    return not member.is_ailing and (member.cause in (None, Cause.WAITING) or is_missed)
+
+
+def _typical(attempts: list[Attempt]) -> Attempt:
+    """The first of the commonest kind, since a sick node may have added a failure of its own."""
+    kinds = Counter(attempt.failure.kind for attempt in attempts)
+    return max(attempts, key=lambda attempt: kinds[attempt.failure.kind])
 
 
 def _first_line(attempt: Attempt) -> str:

@@ -177,7 +177,7 @@ class Member:
         earlier, self.status, self.heard_at = self.status, status, now
         if not earlier or earlier.state != "ready" or earlier.work.busy_s != status.work.busy_s:
             self.progress_clock, self.steals_from = status.clock, 0.0
-        elif not self.unfinished:
+        elif status.is_adding or not self.unfinished:
             self.progress_clock = status.clock
         while self.in_force and self.in_force[0][0].serial < status.serial:
             del self.in_force[0]

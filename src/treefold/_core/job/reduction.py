@@ -76,21 +76,22 @@ class Reduction:
 
     def _shun_the_stuck(self, live: list[Member]) -> bool:
         """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
-        relieved = {node for node in self._shunned if self._members[node].longest_running_s < BLIND_OVERDUE_S}
-        self._shunned -= relieved
         overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * max(member.longest_task_s for member in live))
         stuck = {
             member.id
             for member in live
             if member.longest_running_s >= overdue_s
             and member.round
+            and member.acknowledged == member.serial
             and not member.pieces.keys() >= set(member.round.merges)
         }
-        if stuck - self._shunned:
-            self._shunned |= stuck
-            self._merge_patience_s = min(2 * self._merge_patience_s, MOST_PATIENCE_S)  # the op may be merely slow
-            return True
-        return bool(relieved)
+        others = {member.id for member in live if member.state == "ready"} - stuck
+        if not (stuck and others):
+            return False
+        # Once all have been passed over, those that were so earlier get another turn.
+        self._shunned = self._shunned | stuck if others - self._shunned else stuck
+        self._merge_patience_s = min(2 * self._merge_patience_s, MOST_PATIENCE_S)  # the op may be merely slow
+        return True
 
     def _reduce_if_tiled(self, live: list[Member], now: float, *, broken: bool, merges_move: bool) -> Collect | None:
         self.is_tiled = False

@@ -100,5 +100,6 @@ class Tenant:
             traffic=self.traffic,
             work=folding.work,
             awaits_items=folding.awaits_items(),
+            is_adding=any(step.kind == "add" for step in folding.running.values()),
             ballast=self.orders.ballast if self.orders else b"",
         )
