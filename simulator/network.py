@@ -1,12 +1,13 @@
 """Machines, partitions, and the two kinds of connection: for messages and for bulk data."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 
 import msgspec
 
-from treefold._core.messages import Message
+from treefold._core.messages import Message, Traffic
 
 from .clock import Clock, Process, Signal, Steps
 
@@ -162,12 +163,15 @@ class Route:
         yield signal, seconds
         yield from self.answer()
 
-    def carry(self, nbytes: float) -> Steps:
+    def carry(self, nbytes: float, sender: Traffic | None = None) -> Steps:
+        """`sender` is given for a partial."""
         while nbytes > 0:
             part = min(nbytes, self.source.machine.rate * POLL_S / self.source.machine.link_slowdown)
             yield max(self._network.transmit(far.machine, near.machine, part) for near, far in self._hops)
             yield from self.answer()
             nbytes -= part
+            if sender:
+                sender.partials_sent += math.ceil(part)
 
     def _answers(self) -> bool:
         resets = self._hops[0][0].machine.resets

@@ -153,8 +153,8 @@ class Run:
             if part.chunk_bytes:
                 yield from pull_stripes(route, self.id, part, flow, nbytes, deliver)
             else:
-                bits = yield from await_piece(route, self.id, flow.span)
-                yield from route.carry(nbytes)
+                bits, sender = yield from await_piece(route, self.id, flow.span)
+                yield from route.carry(nbytes, sender)
                 self._chunks = {0: bits}
             self._flows_left -= 1
             if not self._flows_left and part.chunk_bytes and len(self._chunks) * part.chunk_bytes < nbytes:

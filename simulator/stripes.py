@@ -74,5 +74,7 @@ def pull_stripes(
             if theirs.stripes is not stripes:
                 raise ConnectionResetError
             values[phase] = value
-        yield from route.carry(min(len(numbers) * plan.chunk_bytes, dense_bytes) * len(its_phases) / plan.period)
+        yield from route.carry(
+            min(len(numbers) * plan.chunk_bytes, dense_bytes) * len(its_phases) / plan.period, theirs.traffic
+        )
         deliver(flow, numbers, values)

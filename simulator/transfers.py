@@ -21,7 +21,7 @@ def await_piece(route: Route, job: JobId, span: Span) -> Generator:
     source = route.source
     while not (theirs := source.jobs.get(job)) or span not in theirs.pieces:
         yield from route.wait(source.pieces_changed)
-    return source.values[theirs.pieces[span]]
+    return source.values[theirs.pieces[span]], theirs.traffic
 
 
 class Transfers:
@@ -90,8 +90,8 @@ class Transfers:
         yield from pull_stripes(route, self.id, plan, flow, self.spec.partial_bytes, deliver)
 
     def _receive_piece(self, route: Route, command: FetchPiece) -> Steps:
-        bits = yield from await_piece(route, self.id, command.span)
-        yield from self._fetch(route, command.value, bits, self.spec.partial_bytes)
+        bits, sender = yield from await_piece(route, self.id, command.span)
+        yield from self._fetch(route, command.value, bits, self.spec.partial_bytes, sender)
 
     def _fetch_page(self, command: FetchPage) -> Steps:
         while True:
@@ -104,14 +104,14 @@ class Transfers:
                 self.broke(Peer(DRIVER), 0, unreachable=isinstance(error, TimeoutError))
                 yield 0.1
 
-    def _fetch(self, route: Route, value: ValueId, bits: int, nbytes: int) -> Steps:
+    def _fetch(self, route: Route, value: ValueId, bits: int, nbytes: int, sender: Traffic | None = None) -> Steps:
         node = self.node
         if (on_disk := node.scheduler.place_fetched(self.id, value, nbytes)) is None:
             raise ConnectionResetError
         node.decide_soon()
         node.memory.set(("arriving", value), 0 if on_disk else nbytes)
         try:
-            yield from route.carry(nbytes)
+            yield from route.carry(nbytes, sender)
         finally:
             node.memory.set(("arriving", value), 0)
         node.post(node.fetched, self.id, value, bits, nbytes, on_disk)
