@@ -8,13 +8,9 @@ import pytest
 
 import treefold
 from treefold._ship.identity import Originals
-from treefold._ship.variables import take_marks
+from treefold._ship.variables import changes, take_marks
 from treefold._values.encoding import decode, encode
 from treefold._values.joined import join_lists
-
-
-def changes(before, now):
-    return [name for name in before if before[name] != now[name]]
 
 
 def stored(encoded):

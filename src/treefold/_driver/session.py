@@ -11,12 +11,14 @@ from .._core.job.coordinator import ASSUMED_LINK_RATE
 from .._core.messages import JobId, Names, NodeId, Peer, Ping, Status
 from .._errors import JobError
 from .._report.output import OutputPrinter
+from .._ship.caches import clear_listeners
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.handshake import HANDSHAKE_S, Credentials, dial
 from .._wire.pool import Pool, Scope, dial_node, in_background
 from .._wire.protocol import (
     AskOverview,
+    ClearCache,
     Dial,
     Logged,
     NodeSays,
@@ -55,8 +57,10 @@ class Session:
         in_background(self._print)
         in_background(self._start_serving)
         self._timer = self._loop.call_later(PING_S, self._ping)
+        clear_listeners.add(self)
 
     def close(self) -> None:
+        clear_listeners.discard(self)
         self._timer.cancel()
         for run in list(self.runs.values()):
             run.close()
@@ -77,6 +81,16 @@ class Session:
     def run_closed(self, run: Run) -> None:
         del self.runs[run.id]
         self.link_rate = run.coordinator.link_rate
+
+    def cache_cleared(self, token: str) -> None:
+        """From any thread. A worker that misses this finds out from the next job."""
+
+        def tell_the_nodes() -> None:
+            for link in self.links.connected():
+                link.send(ClearCache(token))
+
+        with contextlib.suppress(RuntimeError):  # the cluster has been closed
+            self._loop.call_soon_threadsafe(tell_the_nodes)
 
     def flush_output(self) -> None:
         """Wait until what workers have printed so far is out."""

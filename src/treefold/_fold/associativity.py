@@ -6,17 +6,24 @@ import gc
 import itertools
 import os
 import reprlib
+import time
 from collections.abc import Callable
 from typing import Any
+
+import numpy as np
 
 from treefold._core.tree import children
 from treefold._errors import NotAssociative
 from treefold._fold.compare import clear_differences, differences, summarize
-from treefold._fold.initial import NO_INITIAL
+from treefold._fold.initial import NO_INITIAL, numeric_leaves
 from treefold._fold.objects import reachable
 from treefold._fold.ownership import Ownership
 
 TRIAL_ITEMS = 8
+LARGEST_TRIAL_BYTES = 1 << 20
+"""Larger values are not kept until the trial. Two of them are tried where they meet."""
+_TRIAL_S = 0.25
+"""A slow `op` is tried on fewer values."""
 _PATHS_LOOKED_FOR = 16
 _FILE_CALLS = frozenset({"open", "save", "savez", "tofile", "unlink", "File", "Dataset", "subprocess", "shutil"})
 
@@ -39,14 +46,34 @@ class Trial:
         with _only_a_difference_counts():
             if len(values) < fewest or self._may_write_files(values[0]()):
                 return
-            operands = (each() for each in (*self._initial, *values))
-            serial = _Outcome(functools.reduce(self._apply, operands))
+            began, operands = time.monotonic(), [*self._initial, *values]
+            loop, count = operands[0](), 1
+            while count < len(operands) and (
+                count < fewest + len(self._initial) or time.monotonic() < began + _TRIAL_S
+            ):
+                loop, count = self._apply(loop, operands[count]()), count + 1
+            serial, loop, values = _Outcome(loop), None, values[: count - len(self._initial)]
+            narrow: dict[str, Any] = {}
 
             def grouped() -> Any:
-                tree = self._tree(values)
+                narrow.update(numeric_leaves(tree := self._tree(values)))
                 return self._apply(self._initial[0](), tree) if self._initial else tree
 
             self._compare(serial, grouped, values)
+            for path, wide in serial.types.items():
+                if _overflows_sooner(narrow.get(path), wide) and serial.shape == _shape(values[0]()):
+                    raise _error(f"A loop would accumulate `result{path}` in {wide}, and the tree in {narrow[path]}")
+
+    def on_a_pair(self, left: Operand, right: Operand) -> None:
+        """For values that are too large to keep. Without `initial`, a third operand has to be one of them again."""
+        if self._initial:
+            return self.on_first_values([left, right])
+        with _only_a_difference_counts():
+            serial = _Outcome(self._tree([left, right, right]))
+            # An `op` that joins tables may treat a repeated one in its own way.
+            if serial.is_array or serial.is_shaped_like(_Outcome(left())):
+                self._compare(serial, lambda: self._apply(left(), self._tree([right, right])), [left, right])
+        return None
 
     def _may_write_files(self, value: Any) -> bool:
         """A copy of a value is no copy of a file that it stands for, and that `op` may change or remove."""
@@ -67,6 +94,7 @@ class Trial:
         result = [self._op(left, right)]
         del left, right
         self._ownership.make_private(result, 0)
+        self._ownership.settle([], undo=True)
         return result.pop()
 
     def _tree(self, values: list[Operand]) -> Any:
@@ -90,8 +118,21 @@ class _Outcome:
     """What is needed of a value, which may be too large to keep."""
 
     def __init__(self, value: Any) -> None:
-        self.text = reprlib.repr(value)
+        self.text, self.types, self.shape = reprlib.repr(value), dict(numeric_leaves(value)), _shape(value)
+        self.is_array = isinstance(value, np.ndarray)
         self.summary = summarize(value, in_order=False)  # the order of a heap or of `list(set(a + b))` is no promise
+
+    def is_shaped_like(self, other: "_Outcome") -> bool:
+        return self.shape == other.shape and self.summary.keys() == other.summary.keys()
+
+
+def _shape(value: Any) -> Any:
+    return len(value) if isinstance(value, list | tuple) else getattr(value, "shape", None)
+
+
+def _overflows_sooner(narrow: Any, wide: Any) -> bool:
+    is_narrow = isinstance(narrow, np.dtype) and narrow.kind in "biu" and narrow.itemsize < 8
+    return is_narrow and isinstance(wide, np.dtype) and wide.itemsize > narrow.itemsize
 
 
 def _error(evidence: str) -> NotAssociative:

@@ -2,22 +2,32 @@
 
 import contextlib
 import functools
+import itertools
 import operator
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
-from treefold._fold.associativity import REMEDY, TRIAL_ITEMS, Trial
+from treefold._core.node.folding import TRIED_PAIR_STOP
+from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_plain_sum, promote
-from treefold._fold.notes import add_note, note_place, noting_place
+from treefold._fold.notes import add_note, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
-from treefold._fold.objects import ATOMS
+from treefold._fold.objects import ATOMS, is_larger
 from treefold._fold.ownership import Ownership
+from treefold._libc import return_freed_memory
 from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned, elementwise_name
-from treefold._values.window import densify
+from treefold._values.window import Window, densify
 
+_WIDEST_RECHECKED = 64
+"""Looking through every long list that `op` joins, at every level, would cost more than the joins."""
+_BLOCK_ITEMS = 64
 _PRODUCTS = (operator.mul, operator.imul, np.multiply)
+_NUMBERS = ATOMS - {str, bytes, np.str_, np.bytes_}
+_MERGED_WITHOUT_USER_CODE = ATOMS | {np.ndarray, Window, tuple, list, dict}
+_SMALL_ARRAY_BYTES = 4096
+"""Below this, finding out whether an array can be overwritten takes longer than allocating another."""
 
 Observers = Mapping[int, Callable[[Any], object]]
 """What to call with the values of some items, by index. They may not keep or change them."""
@@ -37,6 +47,7 @@ class Folder:
         self._initial, self._check_op = initial, check_op
         self._op_in_place = functools.partial(combine_owned, self.op_name) if self.op_name else op
         self._leafwise = self.op_name == LEAFWISE_ADD
+        self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
         self._promote = None
         is_a_sum = self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add
         if initial is not NO_INITIAL and (is_a_sum or any(op is each for each in _PRODUCTS)):
@@ -45,11 +56,13 @@ class Folder:
     def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
         """The value of the span that begins at `start`. `items` is not empty."""
         fn, tiny, ownership, widen = self.fn, SMALLEST, self.ownership, self._promote
+        watched_stop = max(max(observers or [-1]) + 1, TRIAL_ITEMS * self._check_op) - start
         # One finished subtree for each bit that is set in `done`, the longest first.
         stack: list[Any] = []
         done = 0
+        rest = iter(items)
         reset_float_state()
-        for item in items:
+        for item in rest:
             try:
                 stack.append(fn(item))
                 if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
@@ -59,17 +72,17 @@ class Folder:
                 if observers and start + done in observers:
                     observers[start + done](stack[-1])
                 if type(stack[-1]) not in ATOMS:
-                    ownership.make_private(stack, -1)
+                    self._make_last_private(stack, by_op=False)
             except BaseException as error:
                 note_place(error, f"fn on item {start + done}")
                 raise
-            if self._check_op and start + done < TRIAL_ITEMS:
+            if done < watched_stop and self._check_op and start + done < TRIAL_ITEMS:
                 self._keep_for_the_trial(start + done, stack[-1])
             done += 1
-            stop, width = start + done, 1
-            while not done & width:
-                self.merge_last_two(stack, (stop - 2 * width, stop - width, stop))
-                width *= 2
+            if not done & 1:
+                self._merge_finished(stack, start, done, 1)
+                if not done % _BLOCK_ITEMS and done >= watched_stop and _is_numbers(stack[-1]) and not ownership.loans:
+                    done = self._fold_numbers(rest, stack, start, done)
         boundary = done & done - 1
         while len(stack) > 1:
             first = boundary & boundary - 1
@@ -77,16 +90,25 @@ class Folder:
             boundary = first
         return stack.pop()
 
-    def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
-        """`bounds` are the left operand's start, the right one's start, and its stop."""
-        if self._check_op and bounds[::2] == (0, TRIAL_ITEMS):
-            self.try_op()
+    def merge_last_two(
+        self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None = None
+    ) -> None:
+        """`bounds` are the left operand's start, the right one's start, and its stop.
+
+        `again` gives the operands once more, if that costs less memory than copying them.
+        """
+        if bounds[2] <= TRIAL_ITEMS and self._check_op:
+            self._try_op_if_due(stack, bounds, again)
         try:
-            stack.append(self._op_in_place(stack.pop(-2), stack.pop()))
-            if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
-                reset_float_state()
-            if type(stack[-1]) not in ATOMS:
-                self.ownership.make_private(stack, -1, by_op=True)
+            right = stack[-1]
+            is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < _SMALL_ARRAY_BYTES)
+            del right
+            stack.append((self.op if is_small else self._op_in_place)(stack.pop(-2), stack.pop()))
+            if self.op_name is None or type(stack[-1]) not in _MERGED_WITHOUT_USER_CODE:
+                if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
+                    reset_float_state()
+                if type(stack[-1]) not in ATOMS:
+                    self._make_last_private(stack, by_op=True)
         except BaseException as error:
             note_place(error, _merge_place(*bounds))
             if isinstance(error, TypeError | AttributeError) and self._initial is not NO_INITIAL and not self.op_name:
@@ -96,9 +118,18 @@ class Folder:
     def finish(self, initial: Any, root: Any) -> Any:
         """`op(initial, root)` as a dense value. Both are consumed, so `initial` is a copy made by `self.ownership`."""
         if initial is not NO_INITIAL:
-            pinned = contextlib.nullcontext() if self.op_name else one_thread()
-            with noting_place("op on `initial` and the value of all the items"), default_float_state(), pinned:
-                root = self._op_in_place(initial, root)
+            left = [initial]
+            self.ownership.settle(left, undo=False)
+            try:
+                with default_float_state(), contextlib.nullcontext() if self.op_name else one_thread():
+                    stack = [self._op_in_place(left.pop(), root)]
+            except BaseException as error:
+                note_place(error, "op on `initial` and the value of all the items")
+                raise
+            if self.ownership.has_changed_loans():
+                stack = [self.ownership.copy(stack.pop())]
+                self.ownership.settle([], undo=True)
+            root = stack.pop()
         return densify(root)
 
     def try_op(self) -> None:
@@ -108,9 +139,92 @@ class Folder:
         trial.on_first_values([trial.operand(values[index]) for index in sorted(values)])
         reset_float_state()
 
+    def _needs_a_trial(self, value: Any) -> bool:
+        return not (self.op_name and is_plain_sum(self._initial, value, leafwise=self._leafwise))
+
     def _keep_for_the_trial(self, index: int, value: Any) -> None:
-        if not (self.op_name and is_plain_sum(self._initial, value, leafwise=self._leafwise)):
+        if self._needs_a_trial(value) and not is_larger(value, LARGEST_TRIAL_BYTES):
             self.first_values[index] = self.ownership.copy(value)
+
+    def _try_op_if_due(self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None) -> None:
+        start, _, stop = bounds
+        if (start, stop) == (0, TRIAL_ITEMS):
+            self.try_op()
+        is_the_pair = start + 2 == stop == self._pair_stop
+        if is_the_pair and self._needs_a_trial(stack[-1]) and is_larger(stack[-2:], LARGEST_TRIAL_BYTES):
+            trial = Trial(self.op, self._initial)
+            trial.on_a_pair(*(again or map(trial.operand, stack[-2:])))
+            return_freed_memory()  # or a worker would keep a partial more than any task needs
+            reset_float_state()
+
+    def _make_last_private(self, stack: list[Any], *, by_op: bool) -> None:
+        if by_op:
+            self.ownership.make_private(stack, -1, _WIDEST_RECHECKED)
+        else:
+            self.ownership.make_private(stack, -1)
+        if self.ownership.loan_has_changed:
+            last = stack.pop()
+            self.ownership.settle(stack, undo=by_op)
+            stack.append(last)
+
+    def _merge_finished(self, stack: list[Any], start: int, done: int, width: int) -> None:
+        """The last entry holds `width` items. Merge it with its sibling, and so on up, while there is one."""
+        stop = start + done
+        while not done & width:
+            self.merge_last_two(stack, (stop - 2 * width, stop - width, stop))
+            width *= 2
+
+    def _fold_numbers(self, items: Iterator[Any], stack: list[Any], start: int, done: int) -> int:
+        """The same steps a block at a time, for as long as `fn` returns numbers, which are small and never change."""
+        fn, numbers, tiny, widen = self.fn, _NUMBERS, SMALLEST, self._promote
+        while True:
+            values: list[Any] = []
+            for item in itertools.islice(items, _BLOCK_ITEMS):
+                try:
+                    value = fn(item)
+                    if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
+                        reset_float_state()
+                    if widen and type(value) not in PYTHON_NUMBERS:
+                        value = widen(value)
+                    if type(value) in numbers or (type(value) is tuple and numbers.issuperset(map(type, value))):
+                        values.append(value)
+                        continue
+                    last = [value]
+                    del value
+                    self.ownership.make_private(last, 0)
+                except BaseException as error:
+                    note_place(error, f"fn on item {start + done + len(values)}")
+                    raise
+                values.append(last.pop())
+                break
+            else:
+                if len(values) == _BLOCK_ITEMS and (total := self._merge_block(values)) is not None:
+                    stack.append(total)
+                    done += _BLOCK_ITEMS
+                    self._merge_finished(stack, start, done, _BLOCK_ITEMS)
+                    continue
+            while values:
+                stack.append(values.pop(0))
+                done += 1
+                self._merge_finished(stack, start, done, 1)
+            return done
+
+    def _merge_block(self, values: list[Any]) -> Any:
+        """The value of a block, or None if `op` did anything that calls for merging it pair by pair instead."""
+        with contextlib.suppress(Exception):
+            while len(values) > 1:
+                pairs = iter(values)
+                values = [self.op(left, right) for left, right in zip(pairs, pairs, strict=True)]
+        if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
+            reset_float_state()
+            return None
+        return values[0] if len(values) == 1 and _is_numbers(values[0]) else None
+
+
+def _is_numbers(value: Any) -> bool:
+    return type(value) in _NUMBERS or (
+        type(value) is tuple and len(value) <= 16 and _NUMBERS.issuperset(map(type, value))
+    )
 
 
 def _merge_place(start: int, middle: int, stop: int) -> str:

@@ -1,12 +1,14 @@
 """`initial` is used once, at the very end. So the type that it gives a serial sum is given to each leaf instead."""
 
 import enum
+import itertools
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from treefold._fold.objects import is_tensor
-from treefold._values.containers import build, summed_kind, take_apart
+from treefold._values.containers import build, container_kind, summed_kind, take_apart
 from treefold._values.window import Window, cast, densify
 
 
@@ -76,6 +78,14 @@ def _number_type(value: Any) -> Any:
     if is_tensor(value) and (name := str(dtype).removeprefix("torch.")) in np.sctypeDict:
         return np.dtype(name)
     return dtype if isinstance(dtype, np.dtype) and dtype.kind in "biufc" else None
+
+
+def numeric_leaves(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
+    if (number_type := _number_type(value)) is not None:
+        yield path, number_type
+    elif kind := container_kind(value.__class__):
+        for key, part in itertools.islice(zip(*take_apart(value, kind), strict=True), _PARTS_COMPARED):
+            yield from numeric_leaves(part, f"{path}.{key}" if kind == "dataclass" else f"{path}[{key!r}]")
 
 
 def is_plain_sum(initial: Any, value: Any, *, leafwise: bool) -> bool:

@@ -1,22 +1,10 @@
 """Says which call of the user's code raised an exception."""
 
-import contextlib
-from collections.abc import Iterator
-
 _PLACE = "_treefold_place"
 
 
 def note_place(error: BaseException, place: str) -> None:
     vars(error)[_PLACE] = place
-
-
-@contextlib.contextmanager
-def noting_place(place: str) -> Iterator[None]:
-    try:
-        yield
-    except BaseException as error:
-        note_place(error, place)
-        raise
 
 
 def take_place(error: BaseException) -> str:

@@ -6,8 +6,12 @@ import functools
 import sys
 import threading
 from collections.abc import Iterator
+from importlib.machinery import ModuleSpec
+from typing import Any
 
 from threadpoolctl import ThreadpoolController
+
+from treefold._fold.imports import call_after_import, find_elsewhere
 
 _libm = ctypes.PyDLL("libm.so.6")
 _FE_DFL_ENV = ctypes.c_void_p(-1)
@@ -39,7 +43,7 @@ def _find_pools(modules_loaded: int) -> ThreadpoolController:
 
 
 class _OneThread:
-    """Limits the pools that are loaded."""
+    """Limits the pools that are loaded and, as an import finder, those that the calling thread loads."""
 
     _lock = threading.RLock()
     _callers = 0
@@ -47,17 +51,26 @@ class _OneThread:
     """BLAS pools belong to the whole process, so they are restored when the last of several callers leaves."""
 
     def __enter__(self) -> None:
-        self._undo = contextlib.ExitStack()
+        self._thread, self._undo = threading.get_ident(), contextlib.ExitStack()
+        self._importing: ModuleSpec | None = None
         with self._lock:
             _OneThread._callers += 1
+            sys.meta_path = [self, *sys.meta_path]  # a new list, because other threads may be looping over the old one
         self._limit()
 
     def __exit__(self, *_: object) -> None:
         self._undo.close()
         with self._lock:
+            sys.meta_path = [finder for finder in sys.meta_path if finder is not self]
             _OneThread._callers -= 1
             if not self._callers:
                 self._undo_blas.close()
+
+    def find_spec(self, name: str, path: Any = None, target: object = None) -> ModuleSpec | None:
+        if threading.get_ident() != self._thread or getattr(self._importing, "_initializing", False):
+            return None  # one search for pools is enough, after the outermost import
+        self._importing = call_after_import(find_elsewhere(name, path, self), self._limit)
+        return self._importing
 
     def _limit(self) -> None:
         for library in filter(None, map(sys.modules.get, ("torch", "numba"))):  # threadpoolctl cannot see their pools

@@ -7,6 +7,7 @@ import enum
 import fractions
 import functools
 import gc
+import math
 import pathlib
 import sys
 import types
@@ -33,11 +34,6 @@ HEAP_TYPE = 1 << 9
 def compares_by_identity(value: Any) -> bool:
     kind: Any = type(value)
     return kind.__eq__ is object.__eq__ and kind.__hash__ is object.__hash__
-
-
-def is_a_marker(value: Any) -> bool:
-    """Whether it is nothing but its identity, as a sentinel is."""
-    return compares_by_identity(value) and shows_all_its_state(value) and not attributes(value)
 
 
 def is_immutable(value: Any) -> bool:
@@ -80,3 +76,17 @@ def reachable(value: Any) -> Iterator[Any]:
             found = {id(part): part for part in parts if type(part) not in ATOMS and id(part) not in seen}
             seen.update(found)
             pending += (part for part in found.values() if not issubclass(type(part), CONSTANTS))
+
+
+def is_larger(value: Any, most_bytes: int) -> bool:
+    """Whether `value` and what it holds take more memory than that, roughly."""
+    for part in reachable(value):
+        if issubclass(type(part), np.ndarray) or is_tensor(part):
+            most_bytes -= part.itemsize * math.prod(part.shape)
+        elif not issubclass(type(part), CONSTANTS):
+            most_bytes -= sys.getsizeof(part, 0)
+            if most_bytes >= 0:
+                most_bytes -= sum(len(each) for each in gc.get_referents(part) if type(each) in (str, bytes))
+        if most_bytes < 0:
+            return True
+    return False

@@ -1,14 +1,17 @@
 """Makes a value private, so that neither the next `fn` call nor an in-place `op` can change something else.
 
-Reference counts prove that a fresh array is private already; any other value of `fn` is copied. Values are passed
+Reference counts prove that a fresh value is private already; only what may be shared is copied. Values are passed
 as `container[key]`, because the count of a local variable depends on the interpreter's version.
 
-A copy of an object that compares by identity would be another value. So such an object is not copied if it is a key or
-a marker.
+A copy of an object that compares by identity would be another value. So such an object is not copied if it is a key, or
+if it holds only immutable attributes. In the second case it is *lent*: its attributes are saved, in case it changes.
 """
 
+import collections
 import contextlib
 import copy
+import gc
+import operator
 import weakref
 from sys import getrefcount
 from typing import Any
@@ -19,16 +22,22 @@ from treefold._errors import NotSerializable
 from treefold._fold.compare import digest
 from treefold._fold.objects import (
     ATOMS,
+    CONSTANTS,
+    attributes,
     compares_by_identity,
-    is_a_marker,
     is_immutable,
     is_tensor,
     reachable,
+    shows_all_its_state,
 )
 from treefold._values.add import add
+from treefold._values.window import Window
 
+_COLLECTIONS = {tuple, list, dict, collections.Counter}
 ONE_HOLDER = 2
 """What `getrefcount(container[key])` gives when only the container holds the value."""
+_DEEPEST = 32
+_ANY_WIDTH = 1 << 62
 
 
 class _Memo(dict[int, Any]):
@@ -50,22 +59,46 @@ class _TreeMemo(_Memo):
 class Ownership:
     def __init__(self, op: Any = None) -> None:
         self._memo = _TreeMemo if op is add else _Memo
+        self.loans: dict[int, tuple[Any, dict[str, Any]]] = {}
+        """The objects that are lent, by id, with their attributes at that time."""
+        self.loan_has_changed = False
         self.origins: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
         """The copies of objects that compare by identity, with those objects."""
 
-    def make_private(self, container: Any, key: Any, *, by_op: bool = False) -> None:
-        """Leave in `container[key]` an equal value that shares nothing mutable. What `op` builds is trusted."""
-        alone = getrefcount(container[key]) == ONE_HOLDER and not weakref.getweakrefcount(container[key])
-        value = container[key]
-        if type(value) is np.ndarray and not value.dtype.hasobject:
-            if not (alone and value.flags.forc and value.flags.writeable and value.flags.owndata):
-                container[key] = value.copy(order="K")
-        elif not (is_immutable(value) or (alone and by_op)):
-            container[key] = self.copy(value)
+    def make_private(
+        self, container: Any, key: Any, widest: int = _ANY_WIDTH, depth: int = 0, memo: _Memo | None = None
+    ) -> None:
+        """Leave in `container[key]` an equal value that shares nothing mutable with anything else.
 
-    def copy(self, value: Any, stand_ins: dict[int, Any] | None = None) -> Any:
+        The contents of collections with more than `widest` entries are taken to be private.
+        """
+        kind = type(container[key])
+        alone = getrefcount(container[key]) == ONE_HOLDER and not weakref.getweakrefcount(container[key])
+        if kind is np.ndarray and not container[key].dtype.hasobject:
+            if not (alone and _owns_its_memory(container[key])):
+                container[key] = container[key].copy(order="K")
+        elif kind in _COLLECTIONS and depth < _DEEPEST:
+            value = container[key]
+            if len(value) > widest or ATOMS.issuperset(map(type, value if kind in (tuple, list) else value.values())):
+                if not alone and kind is not tuple:
+                    container[key] = value.copy()
+            elif not alone:
+                container[key] = self.copy(value, memo=memo)
+            else:
+                container[key] = None
+                value, memo = list(value) if kind is tuple else value, self._memo() if memo is None else memo
+                for part in range(len(value)) if kind in (tuple, list) else value:
+                    if type(value[part]) not in ATOMS:
+                        self.make_private(value, part, widest, depth + 1, memo)
+                container[key] = tuple(value) if kind is tuple else value
+        elif not issubclass(kind, CONSTANTS) and not (alone and holds_only_private_parts(container[key], widest)):
+            container[key] = self.copy(container[key], memo=memo)
+
+    def copy(self, value: Any, stand_ins: dict[int, Any] | None = None, memo: _Memo | None = None) -> Any:
         """A deep copy, in which `stand_ins` take the places of the objects with these ids."""
-        memo, copied = self._memo(), []
+        memo, copied = self._memo() if memo is None else memo, []
+        if id(value) in memo:
+            return memo[id(value)]
         kept: dict[int, Any] = {}
         for part in reachable(value):
             if issubclass(type(part), dict | set | frozenset) and not ATOMS.issuperset(map(type, part)):
@@ -74,11 +107,12 @@ class Ownership:
                 if not (vars(part) or (part.is_leaf and part.requires_grad)):
                     kept[id(part)] = part.detach().clone()
             elif compares_by_identity(part):
-                if is_a_marker(part):
+                if self.lend(part):
                     kept[id(part)] = part
                 else:
                     copied.append(part)
         memo.update(kept | (stand_ins or {}))
+        memo.setdefault(id(memo), []).append(value)  # so that no id in it is used again
         try:
             value = copy.deepcopy(value, memo)
         except (TypeError, copy.Error) as error:
@@ -97,3 +131,98 @@ class Ownership:
         """`value`, with the objects themselves in the place of those copies that are still like them."""
         pairs = [(each, origin) for each, origin in self.origins.items() if digest(each) == digest(origin)]
         return self.copy(value, {id(each): origin for each, origin in pairs}) if pairs else value
+
+    def lend(self, value: Any) -> bool:
+        """Whether an object that compares by identity may stay in a value."""
+        if id(value) in self.loans:
+            unchanged = _is_unchanged(*self.loans[id(value)])
+            self.loan_has_changed |= not unchanged
+            return unchanged
+        if not shows_all_its_state(value):
+            return False
+        held = attributes(value)
+        if lent := all(map(is_immutable, held.values())):
+            self.loans[id(value)] = value, held
+        return lent
+
+    def has_changed_loans(self) -> bool:
+        return not all(_is_unchanged(*loan) for loan in self.loans.values())
+
+    def settle(self, values: list[Any], *, undo: bool) -> None:
+        """Replace each loan in `values` that has changed by a copy of what was lent. With `undo`, change it back."""
+        changed = [loan for loan in self.loans.values() if not _is_unchanged(*loan)]
+        stand_ins = {id(value): _set_attributes(copy.copy(value), held) for value, held in changed}
+        for value, held in changed:
+            del self.loans[id(value)]
+            if undo:
+                _set_attributes(value, held)
+        if changed:
+            values[:] = (self.copy(value, stand_ins) for value in values)
+        self.loan_has_changed = False
+
+
+def _is_unchanged(value: Any, held: dict[str, Any]) -> bool:
+    now = attributes(value)
+    return list(now) == list(held) and all(map(operator.is_, now.values(), held.values()))
+
+
+def _set_attributes(value: Any, held: dict[str, Any]) -> Any:
+    for name in attributes(value):
+        object.__delattr__(value, name)
+    for name, part in held.items():
+        object.__setattr__(value, name, part)
+    return value
+
+
+def _owns_its_memory(array: Any) -> bool:
+    """Whether the array is contiguous, writable, and the only way to reach memory of about its size."""
+    flags = array.flags
+    if not (flags.forc and flags.writeable):
+        return False
+    return bool(
+        flags.owndata
+        or (
+            type(array.base) is np.ndarray
+            and getrefcount(array.base) == ONE_HOLDER
+            and not weakref.getweakrefcount(array.base)
+            and array.base.flags.owndata
+            and array.base.nbytes <= 2 * array.nbytes
+        )
+    )
+
+
+def _is_fresh(window: Window) -> bool:
+    """A quick proof that a Window of one box is private."""
+    return (
+        () in window._boxes
+        and getrefcount(window._boxes) == getrefcount(window._boxes[()]) == ONE_HOLDER
+        and getrefcount(window._boxes[()][2]) == ONE_HOLDER
+        and _owns_its_memory(window._boxes[()][2])
+    )
+
+
+def holds_only_private_parts(value: Any, widest: int = _ANY_WIDTH) -> bool:
+    if type(value) is set and (len(value) > widest or ATOMS.issuperset(map(type, value))):
+        return True
+    if type(value) is Window and _is_fresh(value):
+        return True
+    pending = [value]
+    while pending:
+        value = pending.pop()
+        if isinstance(value, np.ndarray):
+            if value.dtype.hasobject or not _owns_its_memory(value):
+                return False
+            parts: list[Any] = [value.__dict__] if hasattr(value, "__dict__") else []
+        elif shows_all_its_state(value):
+            parts = gc.get_referents(value)
+        else:
+            return False
+        if len(parts) > widest or ATOMS.issuperset(map(type, parts)):
+            continue
+        for index in range(len(parts)):
+            if is_immutable(parts[index]):
+                continue
+            if getrefcount(parts[index]) > ONE_HOLDER + 1 or weakref.getweakrefcount(parts[index]):
+                return False
+            pending.append(parts[index])
+    return True

@@ -15,20 +15,34 @@ class Mentions(NamedTuple):
     strings: frozenset[str]
     """Constants that could be the name of an attribute, a module or an environment variable."""
     globals: tuple[str, ...]
+    filled: frozenset[str]
+    """What it may fill on first use: names that it both reads and assigns, and `name[` if it puts an entry in one."""
     imports: frozenset[str]
     """A relative name begins with dots."""
 
+    @property
+    def imports_by_name(self) -> bool:
+        return not self.names.isdisjoint(("import_module", "__import__"))
+
+    @property
+    def reads_globals_by_name(self) -> bool:
+        return not {"globals", "eval", "exec"}.isdisjoint(self.globals)
+
     def absolute_imports(self, package: str | None) -> set[str]:
         found = set()
-        for name in self.imports | (self.strings if self.names & {"import_module", "__import__"} else set()):
+        for name in self.imports | (self.strings if self.imports_by_name else set()):
             with contextlib.suppress(ImportError):
                 found.add(importlib.util.resolve_name(name, package))
         return found
 
 
+def nested_code(code: types.CodeType) -> list[types.CodeType]:
+    return [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
+
+
 @functools.lru_cache(maxsize=16384)
-def mentions(code: types.CodeType) -> Mentions:
-    names, used, imports = set(code.co_names), set(), set()
+def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
+    names, used, filled, imports = set(code.co_names), set(), set(), set()
     constants = (each for group in code.co_consts for each in (group if type(group) in (tuple, frozenset) else [group]))
     strings = {each for each in constants if isinstance(each, str) and each.replace(".", "").isidentifier()}
     if not names.isdisjoint(
@@ -36,14 +50,24 @@ def mentions(code: types.CodeType) -> Mentions:
     ):  # pandas and numexpr look an expression's words up in the frame
         used.update(re.findall(r"\w+", " ".join(each for each in code.co_consts if isinstance(each, str))))
     steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+    loads = [each for each in steps if each.opname in ("LOAD_GLOBAL", "LOAD_ATTR")]
+    read = strings | {each.argval for each in loads}
     for index, step in enumerate(steps):
         if step.opname.endswith(("_GLOBAL", "LOAD_NAME", "_OR_GLOBALS")):
             used.add(step.argval)
+        if step.opname in ("STORE_GLOBAL", "STORE_ATTR") and step.argval in read:
+            filled.add(step.argval)
+        elif step.opname == "STORE_SUBSCR" or step.argval == "setdefault":  # the container begins where this step does
+            filled.update(f"{each.argval}[" for each in loads if _start(each) == _start(step))
         elif step.opname == "IMPORT_NAME":
             module, members = "." * steps[index - 2].argval + step.argval, steps[index - 1].argval
             dot = "." if step.argval else ""
             imports |= {module, *(module + dot + name for name in (members if type(members) is tuple else ()))}
-    for inner in (mentions(each) for each in code.co_consts if isinstance(each, types.CodeType)):
-        for mine, theirs in zip((names, strings, used, imports), inner, strict=True):
+    for inner in map(mentions, nested_code(code) if with_nested else ()):
+        for mine, theirs in zip((names, strings, used, filled, imports), inner, strict=True):
             mine.update(theirs)
-    return Mentions(frozenset(names), frozenset(strings), tuple(sorted(used)), frozenset(imports))
+    return Mentions(frozenset(names), frozenset(strings), tuple(sorted(used)), frozenset(filled), frozenset(imports))
+
+
+def _start(step: dis.Instruction) -> object:
+    return step.positions and (step.positions.lineno, step.positions.col_offset)

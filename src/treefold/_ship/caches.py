@@ -1,13 +1,21 @@
-"""`functools` caches and compiled kernels. Each job starts with empty ones."""
+"""`functools` caches and compiled kernels. A worker keeps each from job to job, while its stamp is the same."""
 
 import contextlib
 import functools
 import secrets
 import sys
+import weakref
 from collections.abc import Callable
 from typing import Any
 
+ONE_JOB_ONLY = "one job:"
+"""How the stamp begins of a function that reads large inputs, which a worker must not keep."""
+
+clear_listeners: weakref.WeakSet[Any] = weakref.WeakSet()
+"""Each has `cache_cleared(token)` called when the caller clears a cache that workers may have."""
+
 _CACHE: Any = type(functools.cache(len))
+_tokens: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
 
 def recipe_of(obj: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | None:
@@ -26,6 +34,37 @@ def recipe_of(obj: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | None:
             on_disk,
         )
     return None
+
+
+def numba_overloads(function: Any) -> list[Any]:
+    """The functions that tell numba how to compile this one, as `@overload` and `@register_jitable` make them."""
+    templates = sys.modules.get("numba.core.typing.templates")
+    kinds = [kind for known, kind in templates.builtin_registry.globals if known is function] if templates else []
+    return [each._overload_func for kind in kinds for each in kind.templates if hasattr(each, "_overload_func")]
+
+
+def token_of(cache: Any) -> str:
+    return _tokens.setdefault(cache, secrets.token_hex(8))
+
+
+def times_cleared(cache: Any) -> int:
+    if type(cache) is not _CACHE:
+        return 0
+    return int(getattr(vars(cache).setdefault("cache_clear", _ClearEverywhere(cache)), "count", 0))
+
+
+class _ClearEverywhere:
+    """The caller's own cache is usually empty, so only its `cache_clear` can show that it was told to forget."""
+
+    def __init__(self, cache: Any) -> None:
+        self._cache = weakref.ref(cache)
+        self.count = 0
+
+    def __call__(self) -> None:
+        self.count += 1
+        _CACHE.cache_clear(cache := self._cache())
+        for listener in list(clear_listeners):
+            listener.cache_cleared(token_of(cache))
 
 
 def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:

@@ -1,84 +1,111 @@
-"""Pickles `fn`, `op` and all that they reach. The user's modules and classes go by value, just as a script's do."""
+"""Pickles `fn`, `op` and all that they reach. A job's first part has what they mention, and later parts add to it."""
 
-import sys
+import array
+import ctypes
+import gc
+import secrets
 import threading
 import types
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from treefold._errors import NotSerializable
-from treefold._fold.objects import HEAP_TYPE, compares_by_identity, shows_all_its_state
-from treefold._ship.arrays import Layout, Region, array_at
-from treefold._ship.caches import recipe_of
+import numpy as np
+from blake3 import blake3
+
+from treefold._fold.objects import attributes, compares_by_identity, reachable, shows_all_its_state
+from treefold._ship import caches
+from treefold._ship.arrays import LARGE_BYTES, Layout, Region, array_at, extent_of, owner_of
 from treefold._ship.identity import globals_of
-from treefold._ship.packages import is_library_module, travels_by_value
+from treefold._ship.left_behind import Culprit, culprits, refusal, resemblance
+from treefold._ship.modules import catalogue
+from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._ship.pickling import STAND_IN, Call, Pickler, by_name, dump, is_library_function, receive, set_attributes
-from treefold._ship.reach import Reach, Setting
-from treefold._ship.variables import is_plain_user_class, label, leaves
-from treefold._values.arrays import Array
+from treefold._ship.reach import Reach, Setting, label
+from treefold._ship.settings import capture_variables, current_folder
+from treefold._ship.variables import is_plain_user_class
+from treefold._values.arrays import Array, reduce_tiny
 
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
-REMEDY = "Open files and connections cannot travel to workers. Pass a path instead, and open it inside fn."
 
 
 class ItemPickler(Pickler):
     """It notes in `reach` what the items refer to, and leaves that to the job's own parts."""
 
-    def __init__(self, reach: Reach, primed: Sequence[Any] = ()) -> None:
+    def __init__(self, reach: Reach, primed: Sequence[Any] = (), *, inline: bool = False) -> None:
+        """With `inline`, tiny arrays go in the stream. That is several times quicker, but they then share no memory."""
         super().__init__(primed)
+        self.inlined: list[Array] | None = [] if inline else None
         self.reach = reach
-        self._needs: dict[types.FunctionType, Any] = {}
         self.noted: dict[int, Any] = {}
         """The objects here that compare by identity, by token."""
+        self.buffer_owners: set[int] = set()
+        """The ids of objects such as `bytearray`s that are pickled themselves, and that arrays are views of."""
 
     def write(self, value: Any) -> None:
         self.dump(value)
         self.dump(self.noted.copy())
 
     def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is np.ndarray and obj.dtype.kind == "f" and obj.size:  # the usual item, by the shortest way
+            return self.reduce_array(obj)
         if id(obj) in self.reach.originals:
             return receive, ("original", id(obj))
-        if isinstance(module := getattr(obj, "__module__", None) if callable(obj) else None, str):
-            self.reach.modules.add(module)
         return super().reducer_override(obj)
 
     def reduce_array(self, array: Array) -> Any:
+        if self.inlined is not None and array.flags.writeable and (tiny := reduce_tiny(array)):
+            self.inlined.append(array)
+            return tiny
+        if self.buffer_owners and id(owner := owner_of(array)) in self.buffer_owners:
+            offset = extent_of(array)[2] - extent_of(np.frombuffer(owner, np.uint8))[0]
+            return array_at, ((owner, offset, array.strides), array.dtype, array.shape, array.flags.writeable)
         self.arrays.append((array, ()))
         return array_at, (STAND_IN, array.dtype, array.shape, array.flags.writeable)
 
     def reduce_function(self, function: Any, with_hints: bool = True) -> Any:
-        if not is_library_function(function) and function.__name__ != "__annotate__":
+        if is_library_function(function):
+            self.reach.add_module(function.__module__)
+            return NotImplemented
+        if (overloads := caches.numba_overloads(function)) and is_importable(function):  # numba knows the import's
+            for each in (function, *overloads):
+                self.reach.pending += self.reach.add_code(each)[1]
+            return NotImplemented
+        if function.__name__ != "__annotate__":
             self.noted[id(function)] = function
         return super().reduce_function(function)
 
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
         space, settings = self.reach.add_code(function)
-        # One whose closure holds itself is reduced twice, and pickle keeps only the second state.
-        needs = self._needs.setdefault(function, self.with_function(settings))
-        return Call(receive, "namespace", space, travels_by_value(space)), needs
+        return Call(receive, "namespace", space), self.with_function(space, settings)
 
-    def with_function(self, settings: list[Setting]) -> Any:
+    def with_function(self, space: str | int, settings: list[Setting]) -> Any:
         self.reach.pending += settings
 
     def reduce_class(self, kind: type) -> Any:
-        is_users = kind.__flags__ & HEAP_TYPE and travels_by_value(kind.__module__)
-        return self.reduce_class_by_value(kind) if is_users else super().reduce_class(kind)
+        if is_user_module(kind.__module__) and is_importable(kind) and catalogue.no_longer_defines(kind):
+            return self.reduce_class_by_value(kind)
+        if is_importable(kind):
+            self.reach.add_class(kind)
+        return super().reduce_class(kind)
 
     def reduce_class_by_value(self, kind: type) -> Any:
-        self.reach.pending.append((None, "", kind))
-        return receive, ("original", id(kind))
+        return self._leave_to_the_job(kind)
+
+    def reduce_cache(self, cache: Any, recipe: Any) -> Any:
+        return self._leave_to_the_job(cache)
 
     def reduce_object(self, obj: Any) -> Any:
         if issubclass(type(obj), types.ModuleType):
-            space = self.reach.add_space(globals_of(obj), as_object=True)
-            return receive, ("module", space, travels_by_value(space))
-        if type(obj) in _LOCKS:
-            return _LOCKS[type(obj)], ()
-        if (reduction := super().reduce_object(obj)) is NotImplemented:
-            if callable(obj) and (recipe := recipe_of(obj)):
-                reduction = recipe
-            elif _would_not_load(obj):
-                reduction = object.__new__, (type(obj),), vars(obj), None, None, set_attributes
+            return receive, ("module", self.reach.add_space(globals_of(obj), as_object=True))
+        if callable(obj) and isinstance(module := getattr(obj, "__module__", None), str) and module != SCRIPT:
+            self.reach.add_module(module)
+        if (reduction := super().reduce_object(obj)) is not NotImplemented:
+            if reduction[0] is by_name:
+                self.reach.add_module(reduction[1][0])
+        elif callable(obj) and (recipe := caches.recipe_of(obj)):
+            return self.reduce_cache(obj, recipe)
+        elif _is_a_decorator(obj) or _would_not_load(obj):
+            reduction = object.__new__, (type(obj),), vars(obj), None, None, set_attributes
         if compares_by_identity(obj):
             self.noted[id(obj)] = obj
         return reduction
@@ -87,27 +114,64 @@ class ItemPickler(Pickler):
         self.noted[id(nan)] = nan
         return id(nan)
 
+    def _leave_to_the_job(self, obj: Any) -> Any:
+        self.reach.pending.append((None, "", obj))
+        return receive, ("original", id(obj))
+
 
 class _PartPickler(ItemPickler):
-    def __init__(self, reach: Reach, is_careful: bool) -> None:
-        """If it is careful, it tries each global by itself, and a worker does without those that cannot travel."""
+    def __init__(self, shipment: "Shipment", reach: Reach) -> None:
         super().__init__(reach)
-        self._is_careful = is_careful
+        self._shipment = shipment
+        self.buffer_owners = shipment.buffer_owners
+        self._caches_begun: set[int] = set()
+        self.batch: list[Setting] = []
+        """What is being pickled."""
 
     def write(self, roots: dict[str, Any]) -> None:
+        self.batch = [(None, name, value) for name, value in roots.items()]
         self.dump(roots)
         while batch := self.reach.take_pending():
-            self.dump([self.with_function(batch, is_needed=False)])
-        self.dump(self.noted.copy())
+            self.batch = batch
+            self.dump(batch)
+        if not self._shipment.is_stamp:
+            self.dump((self.noted.copy(), sorted(self.reach.filled) if self._shipment.left_behind else []))
 
-    def with_function(self, settings: list[Setting], is_needed: bool = True) -> Any:
-        portable = (_portable(each, is_needed=is_needed) for each in settings)
-        return Call(receive, "assign", list(portable) if self._is_careful else settings)
+    def reducer_override(self, obj: Any) -> Any:
+        if (culprit := self._shipment.left_behind.get(id(obj))) is None:
+            return super().reducer_override(obj)
+        if type(obj) in _LOCKS:
+            return _LOCKS[type(obj)], ()
+        self.reach.add_module(culprit.module or "")
+        if is_library_module(culprit.module):
+            return by_name, (culprit.module, culprit.trail[0][0])
+        for function in _functions_inside(obj):  # the import's object runs the import's functions
+            self.reach.pending += self.reach.add_code(function)[1]
+        trail = [(step, holder if _can_be_unset(holder) else None) for step, holder in culprit.trail]
+        return receive, ("imported", culprit.module, trail, resemblance(obj), culprit.describe())
+
+    def with_function(self, space: str | int, settings: list[Setting]) -> Any:
+        """A script has no import to rely on while it loads, so its globals come with the function that names them."""
+        if is_user_module(space):
+            return super().with_function(space, settings)
+        return Call(receive, "assign", settings) if settings else None
 
     def reduce_class_by_value(self, kind: type) -> Any:
         self.noted[id(kind)], self.reach.classes[kind] = kind, None
-        make, (*arguments, _, extra), *rest = Pickler.reduce_class_by_value(self, kind)
-        return make, (*arguments, None, extra), *rest  # with no id to be found by, each load makes a new class
+        return Pickler.reduce_class_by_value(self, kind)
+
+    def reduce_cache(self, cache: Any, recipe: Any) -> Any:
+        self.noted[id(cache)] = cache
+        if self._shipment.is_stamp:
+            return list, ((caches.token_of(cache), caches.times_cleared(cache)),), None, iter(recipe)
+        stamp, reach = self._shipment.stamp(cache)
+        # A kernel may be compiled as it loads, so what it reads must be there first.
+        places = [(str(owner), name) for owner, name in reach.sent if is_user_module(owner)]
+        is_nested = id(cache) in self._caches_begun  # it names itself, and is being built by that way round
+        self._caches_begun.add(id(cache))
+        values = ((space, name, reach.value_of(space, name)) for space, name in places if not is_nested)
+        settings = [setting for setting in values if setting[2] is not cache]
+        return receive, ("cache", Call(receive, "assign", settings), caches.token_of(cache), stamp, *recipe)
 
 
 class Part(NamedTuple):
@@ -116,62 +180,125 @@ class Part(NamedTuple):
 
 
 class Shipment:
-    def __init__(self) -> None:
+    def __init__(self, left_behind: dict[int, Culprit] | None = None, *, is_stamp: bool = False) -> None:
         self.reach = Reach()
         self.regions: list[Region] = []
         """Those of all parts, by address, and numbered through the parts."""
+        self.left_behind = {} if left_behind is None else left_behind
+        self.buffer_owners: set[int] = set()
+        self.is_stamp = is_stamp
         self._region_count = 0
+        self._stamps: dict[int, tuple[str, Reach]] = {}
 
-    def add(self, roots: dict[str, Any]) -> Part:
-        """Pickle `roots`, and all that is in reach and unsent."""
-        try:
-            pickler = dump(lambda: _PartPickler(self.reach.copy(), False), roots)
-        except Exception:
+    def add(self, roots: dict[str, Any], *, lenient: bool = False) -> Part:
+        """Pickle `roots`, and all that is in reach and unsent. If `lenient`, what cannot travel raises when used."""
+        attempts: list[_PartPickler] = []
+
+        def attempt() -> _PartPickler:
+            attempts[:] = [_PartPickler(self, self.reach.copy())]
+            return attempts[0]
+
+        while True:
             try:
-                pickler = dump(lambda: _PartPickler(self.reach.copy(), True), roots)
-            except NotSerializable:
-                raise
+                pickler = dump(attempt, roots)
             except Exception as error:
-                parts = ((root, *each) for root, value in roots.items() for each in leaves(root, value, ()))
-                user, name = next((each[:2] for each in parts if failure(each[2])), ("fn", "fn"))
-                raise NotSerializable(f"{user} uses `{name}`, which cannot be pickled: {error}. {REMEDY}") from error
+                self._leave_behind(attempts[0].batch, error, lenient)
+                continue
+            if not (owners := _pickled_owners(pickler) - self.buffer_owners):
+                break
+            self.buffer_owners |= owners
         self.reach = pickler.reach
         self.reach.originals |= pickler.noted
         layout = Layout(pickler.arrays, self.regions)
         moved = (each._replace(place=(self._region_count + each.place[0], each.place[1])) for each in layout.regions)
-        self.regions = sorted([*self.regions, *moved], key=lambda each: each.start)
+        self.regions = sorted([*self.regions, *(each for each in moved if each.start)], key=lambda each: each.start)
         self._region_count += len(layout.sizes)
         return Part(pickler.frames, layout)
 
+    def stamp(self, cache: Any) -> tuple[str, Reach]:
+        """A digest that changes with the code and the values that a cached function reaches, and what those are."""
+        if id(cache) not in self._stamps:
+            inner = Shipment(self.left_behind, is_stamp=True)
+            inner.reach.read = self.reach.read
+            frames, layout = inner.add({"fn": cache})
+            stamp = caches.ONE_JOB_ONLY + secrets.token_hex(8)
+            if sum(layout.sizes) < LARGE_BYTES:
+                context = repr((layout.places, current_folder(), capture_variables(inner.reach.strings))).encode()
+                stamp = blake3(b"".join([*frames, *layout.read(), context])).hexdigest()
+            self._stamps[id(cache)] = stamp, inner.reach
+        return self._stamps[id(cache)]
 
-def failure(value: Any) -> str:
-    """Why `value` cannot be pickled, or "" if it can. Classes and functions' globals do not count."""
-    try:
-        ItemPickler(Reach()).dump(value)
-    except Exception as error:
-        return str(error) or type(error).__name__
-    return ""
+    def failure(self, value: Any) -> str:
+        """Why `value` cannot be pickled, or "" if it can."""
+        try:
+            _PartPickler(Shipment(self.left_behind, is_stamp=True), Reach()).dump(value)
+        except Exception as error:
+            return str(error) or type(error).__name__
+        return ""
+
+    def _leave_behind(self, batch: list[Setting], error: Exception, lenient: bool) -> None:
+        """Find what made a batch fail. Raise, unless a worker can do without the caller's."""
+        known = len(self.left_behind)
+        for owner, name, value in batch if not isinstance(error.__cause__, RecursionError) else ():
+            if reason := self.failure(value):
+                module = owner.__module__ if isinstance(owner, type) else owner
+                trail = [(owner.__qualname__, None), (f".{name}", owner)] if isinstance(owner, type) else [(name, None)]
+                suspect = Culprit(
+                    label(owner, name), value, reason, str(module) if is_user_module(module) else None, trail
+                )
+                for culprit in culprits(suspect, self.failure, set()):
+                    if culprit.module or _is_a_decorator(culprit.value):
+                        # A new lock is as good as the import's, and lets what it guards travel.
+                        self.left_behind |= {id(each): culprit for each in _locks_in(culprit.value)}
+                        if not self.failure(culprit.value):
+                            continue
+                    if not (culprit.module or lenient):
+                        user = name if owner is None and name in ("op", "setup", "scratch", "items") else "fn"
+                        raise refusal(f"{user} uses {culprit.describe()}") from error
+                    self.left_behind[id(culprit.value)] = culprit
+        if len(self.left_behind) == known:
+            raise refusal(f"fn or op cannot be pickled: {error}") from error
 
 
-def _portable(setting: Setting, *, is_needed: bool) -> Setting:
-    space, name, value = setting
-    if space is None or not (reason := failure(value)):
-        return setting
-    for module in filter(is_library_module, list(sys.modules)):
-        for key in [key for key, each in globals_of(sys.modules[module]).items() if each is value]:
-            return space, name, Call(by_name, module, key)
-    if is_needed:
-        raise NotSerializable(f"fn uses `{label(space, name)}`, which cannot be pickled: {reason}. {REMEDY}")
-    return None, name, None
+def _pickled_owners(pickler: ItemPickler) -> set[int]:
+    views = (each for each, order in pickler.arrays if order is not None and each.base is not None)
+    kinds = (bytearray, array.array, ctypes.Array)
+    owners = {id(owner) for owner in map(owner_of, views) if isinstance(owner, kinds)}
+    return owners and owners & pickler.memo.copy().keys()
+
+
+def _is_a_decorator(obj: Any) -> bool:
+    """Whether it wraps a function, and has no pickling of its own but by name, which would give the import's."""
+    kind: Any = type(obj)
+    if not (callable(obj) and shows_all_its_state(obj) and "__wrapped__" in attributes(obj)):
+        return False
+    return kind.__getstate__ is object.__getstate__ and (
+        kind.__reduce__ is object.__reduce__ or type(obj.__reduce__()) is str
+    )
 
 
 def _would_not_load(obj: Any) -> bool:
-    """It is pickled by name, its `__getattr__` recurses while it is empty, or its `__new__` needs arguments."""
+    """A settings object's `__getattr__` recurses while it is empty, and a `__new__` may need arguments."""
     kind: Any = type(obj)
-    if not (shows_all_its_state(obj) and hasattr(obj, "__dict__")) or is_library_module(getattr(obj, "__module__", "")):
-        return False
-    if type(kind.__reduce__) is types.FunctionType:
-        return type(obj.__reduce__()) is str
     has_hooks = hasattr(kind, "__getattr__") or type(kind.__new__) is types.FunctionType
-    is_plain = has_hooks and is_plain_user_class(kind)
+    is_plain = has_hooks and is_plain_user_class(kind) and shows_all_its_state(obj)
     return is_plain and not any(hasattr(kind, hook) for hook in ("__setstate__", "__getnewargs__", "__slots__"))
+
+
+def _locks_in(obj: Any) -> list[Any]:
+    """Those that only guard it. A queue or an event may be waited on by a thread that the import has started."""
+    parts = list(reachable(obj))
+    is_waited_on = any(type(each) is threading.Condition for each in parts) and not _is_a_decorator(obj)
+    return [] if is_waited_on else [each for each in parts if type(each) in _LOCKS]
+
+
+def _can_be_unset(holder: Any) -> bool:
+    return not isinstance(holder, tuple | list | set | frozenset | types.FunctionType | types.MethodType | property)
+
+
+def _functions_inside(obj: Any) -> list[types.FunctionType]:
+    near = [obj, *gc.get_referents(obj)]
+    near += gc.get_referents(*(each for each in near if type(each) is dict))
+    return [
+        each for each in near if type(each) is types.FunctionType and is_user_module(each.__globals__.get("__name__"))
+    ]

@@ -25,7 +25,9 @@ class _Failure(msgspec.Struct, array_like=True):
     traceback_text: str
     place: str
     whole: bytes
-    """The pickled exception with its traceback and causes. It is empty if pickling failed."""
+    """The pickled exception with its traceback and causes. Like `outline`, it is empty if pickling failed."""
+    outline: bytes
+    """The pickled type, and the attributes that are plain numbers or short text."""
 
 
 class _ExceptionPickler(ResultPickler):
@@ -54,12 +56,14 @@ def capture(error: BaseException, originals: Originals) -> bytes:
         message = str(error)
     with contextlib.suppress(BaseException):
         text = "".join(traceback.format_exception(error))
+    plain = {name: value for name, value in vars(error).items() if type(value) in (int, float, bool, str)}
     failure = _Failure(
         _shorten(type(error).__qualname__, 200),
         _shorten(message, _LONGEST_MESSAGE_BYTES),
         _shorten(text, _LONGEST_TRACEBACK_BYTES),
         place,
         _pickle_if_possible(error, originals),
+        _pickle_if_possible((type(error), plain), originals) or _pickle_if_possible((type(error), {}), originals),
     )
     return msgspec.msgpack.encode(failure)
 
@@ -70,6 +74,7 @@ def rebuild(data: bytes, node: str, originals: Originals) -> BaseException:
     error = _load_whole(failure, originals)
     if error is None:
         where += f" The traceback there:\n{failure.traceback_text.rstrip()}"
+        error = _load_outline(failure, originals)
     # Raised as themselves, these would end the caller's program or loop as if all had gone well.
     if not isinstance(error, Exception) or isinstance(error, StopIteration | StopAsyncIteration):
         cause, error = error, RemoteError(f"{failure.type_name}: {failure.message}")
@@ -83,6 +88,17 @@ def _load_whole(failure: _Failure, originals: Originals) -> BaseException | None
         error = originals.load(failure.whole, [])
         if isinstance(error, BaseException):
             return error
+    return None
+
+
+def _load_outline(failure: _Failure, originals: Originals) -> BaseException | None:
+    with contextlib.suppress(Exception):
+        kind, attributes = originals.load(failure.outline, [])
+        error: BaseException = kind.__new__(kind)
+        vars(error).update(attributes)
+        BaseException.__init__(error, failure.message)
+        str(error)  # its own __str__ may need an attribute that did not travel
+        return error
     return None
 
 

@@ -62,11 +62,19 @@ def _alias(name: str, value: Any, parameters: Any, module: str) -> Any:
     return make(_ALIASES[0], name, value, type_params=parameters)
 
 
+def _reduce_type_variable(variable: Any) -> Any:
+    try:
+        _ = variable.__bound__, variable.__constraints__
+    except NameError:
+        return typing.TypeVar, (variable.__name__,)
+    return NotImplemented
+
+
 _ALIASES: list[Any] = [vars(typing)["TypeAliasType"]] if sys.version_info >= (3, 12) else []
 
 REDUCERS: dict[type, Callable[[Any], Any]] = {
     typing.ForwardRef: lambda hint: (typing.ForwardRef, (hint.__forward_arg__,)),
-    typing.TypeVar: lambda hint: (typing.TypeVar, (hint.__name__,)),
+    typing.TypeVar: _reduce_type_variable,
     typing.ParamSpec: lambda hint: (typing.ParamSpec, (hint.__name__,)),
     typing.TypeVarTuple: lambda hint: (typing.TypeVarTuple, (hint.__name__,)),
     **dict.fromkeys(_ALIASES, _reduce_alias),

@@ -2,20 +2,26 @@
 
 import copy
 import functools
+import pickle
 import sys
 import types
 from collections import ChainMap
 from typing import Any
 
 from treefold._fold.compare import digest
-from treefold._fold.objects import compares_by_identity, is_a_marker
+from treefold._fold.objects import compares_by_identity
 from treefold._fold.ownership import Ownership
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
-from treefold._ship.pickling import STAND_IN, Call, Loader, Pickler, copy_of_globals, dump, receive
-from treefold._values.arrays import Array, Index, memory_order, usable_array_over
+from treefold._ship.pickling import STAND_IN, Call, Loader, Pickler, complete_classes, copy_of_globals, dump, receive
+from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over
 
 Space = str | int
 """A namespace of globals: a module's name, or the token of one that cannot be imported."""
+
+_NUMBER_BYTES = 21
+"""A float's pickle. It has no room to name a function of ours, or a NaN."""
+_MANY_ARRAYS = 16
+"""After this many, a result's tiny arrays go inside the pickle, which is several times quicker for each."""
 
 
 def module_space(namespace: dict[str, Any]) -> str | None:
@@ -28,7 +34,7 @@ def module_space(namespace: dict[str, Any]) -> str | None:
 
 
 def globals_of(module: Any) -> dict[str, Any]:
-    """Unlike `vars`, this does not make a lazy module load."""
+    """Unlike `vars`, this does not make a worker fetch those that have not come."""
     getter = vars(types.ModuleType)["__dict__"].__get__
     return getter(module) if issubclass(type(module), types.ModuleType) else vars(module)  # type: ignore[no-any-return]
 
@@ -44,13 +50,28 @@ class Originals:
         self.spaces: dict[Space, dict[str, Any]] = {}
         self.ownership: Ownership | None = None
         """In a worker, where `op` may change what is loaded."""
+        self._tokens: dict[int, int] = {}
+        self._tokens_known = 0
 
     def dump(self, value: Any) -> tuple[list[Any], list[tuple[Array, Index | None]]]:
+        if type(value) in (int, float) and value == value:  # a tiny job would feel the making of a pickler
+            return [pickle.dumps(value)], []
         pickler = dump(lambda: ResultPickler(self), value)
         return pickler.frames, pickler.arrays
 
     def load(self, stream: Any, buffers: list[Any]) -> Any:
-        return Loader(stream, buffers, self, ChainMap(self.local, self.objects)).load()
+        if len(stream) <= _NUMBER_BYTES:
+            return pickle.loads(stream, buffers=buffers)
+        return Loader([stream], buffers, self, ChainMap(self.local, self.objects)).load()
+
+    def tokens(self) -> ChainMap[int, int]:
+        """By the objects' ids in this process."""
+        if self._tokens_known != len(self.objects):
+            self._tokens, self._tokens_known = (
+                {id(obj): token for token, obj in self.objects.items()},
+                len(self.objects),
+            )
+        return ChainMap(self._tokens, {id(obj): token for token, obj in self.local.items()})
 
     # What pickles ask for
 
@@ -64,7 +85,7 @@ class Originals:
             return known
         if known is not duplicate and digest(known) != digest(duplicate):
             return duplicate
-        if self.ownership is None or is_a_marker(known):
+        if self.ownership is None or self.ownership.lend(known):
             return known
         duplicate = self.ownership.copy(known) if known is duplicate else duplicate
         self.ownership.note_origin(duplicate, known)
@@ -75,6 +96,12 @@ class Originals:
             return self.spaces[space]
         return globals_of(sys.modules.get(space) or __import__(space, fromlist=["__name__"]))
 
+    def set_members(self, kind: type, members: dict[str, Any]) -> None:
+        """Of a class that was defined in a worker."""
+        for name, value in members.items() if kind not in complete_classes else ():
+            setattr(kind, name, value)
+        complete_classes.add(kind)
+
 
 class ResultPickler(Pickler):
     def __init__(self, originals: Originals) -> None:
@@ -83,8 +110,8 @@ class ResultPickler(Pickler):
         self._begun: set[int] = set()
 
     @functools.cached_property
-    def _tokens(self) -> dict[int, int]:
-        return {id(obj): token for token, obj in (self._originals.local | self._originals.objects).items()}
+    def _tokens(self) -> ChainMap[int, int]:
+        return self._originals.tokens()
 
     def reducer_override(self, obj: Any) -> Any:
         if not compares_by_identity(obj) or type(obj) is Call or id(obj) in self._begun:
@@ -93,13 +120,15 @@ class ResultPickler(Pickler):
         origin = ownership.origins[obj] if ownership and obj in ownership.origins else obj
         if (token := self._tokens.get(id(origin))) is None:
             return super().reducer_override(obj)
-        is_key = origin is obj
+        is_key = origin is obj and not (ownership and id(obj) in ownership.loans)
         if is_key and token in self._originals.objects:
             return receive, ("original", token)
         self._begun.add(id(obj))  # if it holds itself, it travels as a plain copy
         return receive, ("arrived", token, copy.copy(obj), is_key)
 
     def reduce_array(self, array: Array) -> Any:
+        if len(self.arrays) >= _MANY_ARRAYS and (tiny := reduce_tiny(array)):
+            return tiny
         self.arrays.append((array, order := memory_order(array)))
         dtype = array.dtype.char if array.dtype.isbuiltin == 1 else array.dtype
         return usable_array_over, (STAND_IN, dtype, array.shape, order)

@@ -1,123 +1,211 @@
-"""Draws the items, finds the objects that they share, and cuts them into pages."""
+"""Cuts the items into pages, and finds the objects that items share. Those travel with `fn`, once to each node."""
 
 import functools
 import gc
+import statistics
 import sys
-from collections.abc import Iterable, Sequence
+import weakref
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import InputChanged, NotSerializable
-from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable
+from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger
 from treefold._fold.ownership import ONE_HOLDER
-from treefold._ship.arrays import Layout
-from treefold._ship.code import REMEDY, ItemPickler, Part, Shipment, failure
+from treefold._ship.arrays import LARGE_BYTES, Layout, any_overlap
+from treefold._ship.code import ItemPickler, Part, Shipment
+from treefold._ship.left_behind import Culprit, culprits, refusal
 from treefold._ship.packet import Packet, copy_memory, join
 from treefold._ship.pickling import dump
 from treefold._ship.reach import Reach
-from treefold._ship.snapshot import Snapshot, freeze
+from treefold._ship.snapshot import Snapshot
 
 PAGE_BYTES = 1 << 20
-_MOST_INLINE_ITEMS, _MOST_INLINE_BYTES = 1024, 16 << 10
+_MOST_INLINE_ITEMS = 1024
+_MOST_INLINE_BYTES = 16 << 10
+_MOST_CACHED_BYTES = 32 << 20
 _SAMPLED_PAIRS = 128
+_MANY_PAGES = 1024
+_SMALL_PAGE_BYTES = 64 << 10
+_ODD_PAGE_BYTES = 16 << 20
+_TYPICAL_OF_ITEMS = 9
 _PLACE_BYTES = 64
 _WORTH_SHARING_BYTES = 4096
 
 
-def as_sequence(items: Any, code: object) -> Sequence[Any]:
-    """Something whose slices give what a loop over `items` would have seen. `code` is `fn` and `op`."""
-    if type(items) in (range, tuple) or (type(items) in (np.ndarray, np.memmap) and items.dtype != object):
-        return items  # type: ignore[no-any-return]
-    if type(items) in (list, set, frozenset, dict, str):
-        return list(items)
-    frozen, copies, digests = [], dict[object, Any](), set()
-    for count, item in enumerate(items, 1):
-        frozen.append(freeze(item, copies))
-        if not count & count - 1:  # after the 1st, 2nd, 4th, ... item
-            digests.add(Snapshot(code, with_globals=True).digest())
-    if len(digests | {Snapshot(code, with_globals=True).digest()}) > 1:
-        raise InputChanged("the iterator changed something that fn uses. Put the value in the item.")
-    return [thaw() for thaw in frozen]
-
-
 def shared_objects(items: Sequence[Any]) -> list[Any]:
-    """The outermost objects that several items hold, going by pairs of neighbours all along them."""
-    starts = () if isinstance(items, range | np.ndarray) else range(0, len(items), max(len(items) // _SAMPLED_PAIRS, 2))
-    shared: dict[int, Any] = {}
+    """What several items hold, going by all of a few items, or by pairs of neighbours all along many."""
+    if isinstance(items, range | np.ndarray):
+        return []
+    starts = range(0, len(items), max(len(items) // _SAMPLED_PAIRS, 2))
+    shared: list[Any] = []
     seen: dict[int, Any] = {}
+    bytes_left, held_bytes = _MOST_CACHED_BYTES, 0
     for item in (item for start in starts for item in items[start : start + 2]):
-        objects = Snapshot(item, [*shared.values()]).objects()
-        held = [item, *gc.get_referents(*(obj for key, obj in objects.items() if key not in seen))]
-        shared |= {id(obj): obj for obj in held if id(obj) in seen and id(obj) in objects and _is_worth_sharing(obj)}
-        seen |= objects
-    return [*shared.values()]
+        if bytes_left > 0 and (not is_immutable(item) or is_larger([item], _WORTH_SHARING_BYTES)):
+            snapshot = Snapshot(item, shared)
+            objects = snapshot.objects()
+            found = held_by_both(item, objects, seen, shared)
+            shared += found
+            bytes_left -= 0 if found or not seen else sum(map(len, snapshot.frames))
+            held_bytes += sum(each.nbytes for each, _ in snapshot.arrays if type(each) is np.ndarray)
+            if held_bytes > _MOST_CACHED_BYTES:  # some may be copies that pickling made
+                seen, held_bytes = {}, 0
+            seen |= objects
+    return shared
+
+
+def held_by_both(item: Any, objects: dict[int, Any], others: dict[int, Any], known: Sequence[Any]) -> list[Any]:
+    """The outermost of an item's `objects` that are among `others`, if they can change or are large."""
+    held = [item, *gc.get_referents(*(obj for key, obj in objects.items() if key not in others))]
+    common = {id(obj): obj for obj in held if id(obj) in others and id(obj) in objects}
+    for obj in known:
+        common.pop(id(obj), None)
+    return [obj for obj in common.values() if _is_worth_sharing(obj)]
 
 
 def _is_worth_sharing(obj: Any) -> bool:
     if type(obj) in ATOMS or type(obj) in (tuple, frozenset):
-        return not is_immutable(obj) or sys.getsizeof(obj) > _WORTH_SHARING_BYTES
+        return not is_immutable(obj) or is_larger([obj], _WORTH_SHARING_BYTES)
     return not issubclass(type(obj), CONSTANTS) and type(obj).__name__ not in ("code", "builtin_function_or_method")
 
 
 class Pages:
-    """Every page is pickled once at the start, to learn its size and what it refers to."""
+    """Every item is pickled once at the start, to learn its size and what it refers to."""
 
-    def __init__(self, items: Sequence[Any], shipment: Shipment, shared: list[Any], workers: int) -> None:
-        self._items, self._shared, self._regions = items, shared, shipment.regions
-        self._kept: dict[int, list[memoryview]] = {}
+    def __init__(
+        self, items: Sequence[Any], shipment: Shipment, shared: list[Any], workers: int, snapshot: bool
+    ) -> None:
+        self._items, self._shipment, self._shared, self._snapshot = items, shipment, shared, snapshot
+        self._regions = shipment.regions
+        self._inline = True
+        self._kept: dict[int, Part | list[memoryview]] = {}
+        self.parts: list[Part] = []
+        """What the job's own pickle must be followed by, for the items' sake."""
         self.originals: dict[int, Any] = {}
         """The items' objects that compare by identity, by token."""
-        self.page_items = floor_power_of_two(len(items) / (4 * max(workers, 1)))
-        self.inline: range | bytes | None = items if isinstance(items, range) else None
-        sizes = [0]
-        while self.inline is None:
-            if sizes == [0] and len(items):
-                fit = PAGE_BYTES / max(_size(self._pickle(0, 1, shipment.reach)) - 1024, 1)
-                self.page_items = min(self.page_items, floor_power_of_two(fit))
-            sizes = [_size(self._pickle(start, self.page_items, shipment.reach)) for start in self._starts()]
-            if len(items) <= _MOST_INLINE_ITEMS and sum(sizes) <= _MOST_INLINE_BYTES:
-                self.inline = b"".join(_message(self._pickle(0, len(items), shipment.reach)))
-            if self.page_items == 1 or max(sizes, default=0) <= 2 * PAGE_BYTES:
-                break
-            self.page_items = floor_power_of_two(self.page_items * PAGE_BYTES / max(sizes))
-        # Pickling the same items again can differ a little, in what the pickler remembers.
-        self.page_items, self.largest_bytes = (
-            (self.page_items, max(sizes) * 17 // 16) if self.inline is None else (0, 0)
-        )
-        shipment.reach.pending = shipment.reach.take_pending()
-        self.parts = [shipment.add({})] if shipment.reach.pending else []
-        """What the job's own pickle must be followed by, for the items' sake."""
-        self._known = dict(shipment.reach.originals)
+        self.page_items = self.largest_bytes = 0
+        self.inline: range | bytes | None = items if isinstance(items, range) else self._few_tiny_items()
+        if self.inline is None:
+            self.page_items = self._guess_page_items(floor_power_of_two(len(items) / (4 * max(workers, 1))))
+            while not self._survey():
+                pass
+        if pending := shipment.reach.take_pending():
+            shipment.reach.pending = pending
+            self.parts.append(shipment.add({}))
+        self._originals = dict(shipment.reach.originals)
 
     def detach(self) -> None:
-        """Copy what the pages share with the caller."""
-        self._kept = {number: [*map(copy_memory, self.page(number))] for number, _ in enumerate(self._starts())}
+        """Copy what the pages still share with the caller."""
+        for number in list(self._kept):
+            self._kept[number] = [*map(copy_memory, self.page(number))]
 
     def page(self, number: int) -> list[memoryview]:
-        if number in self._kept:
-            return self._kept[number]
-        (scratch := Reach()).originals = self._known  # this runs in any thread
-        page = self._pickle(start := number * self.page_items, self.page_items, scratch)
-        if _size(page) > self.largest_bytes:
-            raise InputChanged(f"an item from {start} to {start + self.page_items - 1} grew while the job was running")
-        return _message(page)
+        page, start = self._kept.get(number), number * self.page_items
+        if page is None:
+            scratch = Reach()  # this runs in any thread
+            scratch.originals = self._originals
+            page = self._pickle(start, start + self.page_items, scratch)
+            if _size(page) > self.largest_bytes:
+                raise InputChanged(
+                    f"an item from {start} to {start + self.page_items - 1} grew while the job was running"
+                )
+        return _message(page) if isinstance(page, Part) else page
 
-    def _starts(self) -> Iterable[int]:
-        return range(0, len(self._items), self.page_items) if self.page_items else ()
-
-    def _pickle(self, start: int, count: int, reach: Reach) -> Part:
-        items = self._items[start : start + count]
+    def _pickle(self, start: int, stop: int, scratch: Reach | None = None) -> Part:
+        items = self._items[start:stop]
         try:
-            pickler = dump(lambda: ItemPickler(reach, self._shared), items)
+            pickler = dump(
+                lambda: ItemPickler(scratch or self._shipment.reach, self._shared, inline=self._inline), items
+            )
         except Exception as error:
-            index = next((index for index, item in enumerate(items, start) if failure(item)), start)
-            raise NotSerializable(f"item {index} cannot be pickled: {error}. {REMEDY}") from error
+            raise self._refusal(items, start, error) from error
+        if (
+            not scratch
+            and pickler.inlined
+            and any_overlap([*pickler.inlined, *(each for each, _ in pickler.arrays)], self._regions)
+        ):
+            self._inline = False
+            return self._pickle(start, stop)
         part, noted = Part(pickler.frames, Layout(pickler.arrays, self._regions)), pickler.noted
-        del pickler  # what pickling made must not be kept, since it may be a copy of all that an item holds
-        self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > ONE_HOLDER}
+        del pickler
+        if not scratch:  # what pickling made must not be kept, since it may be a copy of all that an item holds
+            self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > ONE_HOLDER}
         return part
+
+    def _few_tiny_items(self) -> bytes | None:
+        count = len(self._items)
+        # The first item alone shows that most large lists are too large, without the cost of pickling them.
+        if count > _MOST_INLINE_ITEMS or _size(self._pickle(0, 1)) > _MOST_INLINE_BYTES:
+            return None
+        page = self._pickle(0, count)
+        return b"".join(_message(page)) if _size(page) <= _MOST_INLINE_BYTES else None
+
+    def _guess_page_items(self, most: int) -> int:
+        page_items, size = 1, _size(self._pickle(0, 1))
+        while page_items < most:
+            doubled = _size(self._pickle(0, 2 * page_items))
+            if doubled > max(PAGE_BYTES, 1.1 * size) and self._halving_helps(0, 2 * page_items, doubled):
+                break
+            page_items, size = 2 * page_items, doubled
+        return page_items
+
+    def _survey(self) -> bool:
+        """Pickle every page. False if that must be done again, with shorter pages or with more memory broadcast."""
+        self._kept.clear()
+        first_seen: dict[tuple[int, int], weakref.ref[Any]] = {}
+        recurring: dict[tuple[int, int], Any] = {}
+        sizes, kept_bytes = [], 0
+        inline = self._inline
+        for number, start in enumerate(range(0, len(self._items), self.page_items)):
+            page = self._pickle(start, start + self.page_items)
+            if inline != self._inline and number:  # the sizes so far no longer hold
+                return False
+            inline = self._inline
+            sizes.append(size := _size(page))
+            if size > 2 * PAGE_BYTES and self._halving_helps(start, self.page_items, size):
+                self.page_items //= 2
+                return False
+            for region in (each for each in page.layout.regions if each.start and each.nbytes >= LARGE_BYTES):
+                owner = region.array.base if isinstance(region.array.base, np.ndarray) else region.array
+                # Memory that pickling allocated is gone by the next page, which may reuse its address.
+                if (key := (region.start, region.nbytes)) in first_seen and first_seen[key]() is not None:
+                    recurring[key] = np.asarray(region.read())
+                first_seen[key] = weakref.ref(owner)
+            if self._snapshot or kept_bytes + size <= _MOST_CACHED_BYTES:
+                self._kept[number] = page
+                kept_bytes += size
+        if recurring:
+            self.parts.append(self._shipment.add({"shared": list(recurring.values())}))
+            self._regions = self._shipment.regions
+            return False
+        # Pickling the same items again can differ a little, in what the pickler remembers.
+        self.largest_bytes = max(sizes) + (max(sizes) // 16 if len(self._kept) < len(sizes) else 0)
+        return True
+
+    def _halving_helps(self, start: int, count: int, size: int) -> bool:
+        """All pages hold as many items, and each costs a task, so a few large items must not make them all tiny."""
+        half = count // 2
+        is_odd = len(self._items) > _MANY_PAGES * half and size <= _ODD_PAGE_BYTES
+        if not half or (is_odd and half * self._typical_item_bytes < _SMALL_PAGE_BYTES):
+            return False
+        # A page that hardly shrinks consists of one item, or of something that its items share.
+        return all(_size(self._pickle(at, at + half)) < 0.9 * size for at in (start, start + half))
+
+    @functools.cached_property
+    def _typical_item_bytes(self) -> float:
+        places = (len(self._items) * k // _TYPICAL_OF_ITEMS for k in range(_TYPICAL_OF_ITEMS))
+        return statistics.median(_size(self._pickle(at, at + 1)) for at in places)
+
+    def _refusal(self, items: Sequence[Any], start: int, error: Exception) -> NotSerializable:
+        failure = self._shipment.failure
+        while len(items) > 1:
+            half = len(items) // 2
+            items, start = (items[:half], start) if failure(items[:half]) else (items[half:], start + half)
+        suspect = Culprit(f"items[{start}]", items[0], str(error), None, [])
+        return refusal(f"item {start} holds {next(culprits(suspect, failure, set()), suspect).describe()}")
 
 
 def _size(page: Part) -> int:

@@ -6,7 +6,6 @@ import os
 import pickle
 import reprlib
 import sys
-import threading
 import warnings
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -14,25 +13,31 @@ from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
+from treefold._fold.associativity import LARGEST_TRIAL_BYTES
 from treefold._fold.compare import digest
 from treefold._fold.fold import Folder
 from treefold._fold.initial import NO_INITIAL
 from treefold._fold.notes import show_place
 from treefold._fold.numerics import default_float_state, one_thread
+from treefold._fold.objects import is_larger, is_tensor, reachable
 from treefold._fold.ownership import Ownership
 from treefold._fold.serial import check_arguments, serial_map_reduce
-from treefold._ship.code import Shipment, failure
+from treefold._ship.code import Shipment
 from treefold._ship.exceptions import rebuild
 from treefold._ship.identity import Originals
-from treefold._ship.items import Pages, as_sequence, shared_objects
+from treefold._ship.items import Pages, shared_objects
+from treefold._ship.iterators import as_sequence
+from treefold._ship.modules import catalogue
 from treefold._ship.packages import requirements
-from treefold._ship.packet import Packet, copy_memory, join
+from treefold._ship.packet import Packet, Piece, copy_memory, join, piece_for
 from treefold._ship.requests import Answers, Change
 from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables
 from treefold._ship.snapshot import freeze
+from treefold._values.elementwise import elementwise_name
 from treefold._values.encoding import decode
 
 _THREADS_OWN_SETTINGS = ("numpy", "decimal")
+_SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
 _MOST_AUDITED = 3
 
 
@@ -62,6 +67,7 @@ class Manifest(NamedTuple):
     """What a job's first buffer holds. It loads without any of the user's code."""
 
     threads: int
+    files: Piece
     search_path: list[str]
     variables: dict[str, str | None]
     settings: Settings
@@ -70,6 +76,7 @@ class Manifest(NamedTuple):
     """A range, or the one page of a job with a few tiny items."""
     page_items: int
     item_count: int
+    workers: int
     check_op: bool
     check_fn: bool
     verified: list[int]
@@ -91,30 +98,34 @@ class PackedJob:
         """`workers` is a hint for the size of pages. The caller of a submitted job goes on, and may edit the inputs."""
         self._is_submitted, self._needs_copies = is_submitted, is_submitted or options.verify > 0
         check_arguments(fn, op, options.setup)
-        self._items = items = as_sequence(items, (fn, op))
+        self._items = items = as_sequence(items, {"fn": fn, "op": op})
         self.count = len(items)
         self._fn, self._op, self._initial = fn, op, options.initial
-        self._lock = threading.RLock()
+        self._initials_ownership: Ownership | None = None
         self._frozen_op: Callable[[], Any] = lambda: op
 
         shipment, shared = Shipment(), shared_objects(items)
         roots = {"fn": fn, "op": op, "setup": options.setup, "items": shared, "error_callback": np.geterrcall()}
         roots["scratch"] = [] if isinstance(options.scratch, bool) else list(options.scratch)
-        if options.initial is not NO_INITIAL and not failure(options.initial):
-            roots["initial"] = options.initial
+        is_tried = options.check_op and not elementwise_name(op)
+        most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
+        if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
+            roots["initial"] = sketch
         parts = [shipment.add(roots)]
-        self._pages = Pages(items, shipment, shared, workers)
+        self._pages = Pages(items, shipment, shared, workers, self._needs_copies)
         parts += self._pages.parts
-        self._shipment, self._answers = shipment, Answers()
+        self._shipment, self._answers = shipment, Answers(shipment, len(parts))
         self._expected: dict[int, tuple[str, str]] = {}
         verify = min(options.verify, self.count)
 
         setup = getattr(options.setup, "__qualname__", options.setup is not None)  # nothing undoes what it has set
-        self.environment = f"{options.threads}:{setup}".encode()
+        self.environment = f"{options.threads}:{catalogue.edits()}:{setup}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
         beside: list[memoryview] = []
+        files = catalogue.bundle(shipment.reach.modules)
         manifest = Manifest(
             threads=options.threads,
+            files=piece_for(files, beside),
             search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
             variables=capture_variables(shipment.reach.strings),
             settings=capture_settings(),
@@ -122,6 +133,7 @@ class PackedJob:
             inline_items=self._pages.inline,
             page_items=self._pages.page_items,
             item_count=self.count,
+            workers=workers,
             check_op=options.check_op,
             check_fn=options.scratch is not True,
             verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
@@ -132,9 +144,11 @@ class PackedJob:
         self.page_items = self._pages.page_items
         """How many items a page holds, or 0 if the items are part of `buffers[0]`."""
         self.largest_page_bytes = self._pages.largest_bytes
-        self.private_bytes = 2 * len(self.buffers[0]) + sum(len(each) for part in parts for each in part.frames)
+        self.private_bytes = (
+            2 * len(self.buffers[0]) + len(files) + sum(len(each) for part in parts for each in part.frames)
+        )
         """About how much each worker allocates to load the job."""
-        self.requirements = requirements(shipment.reach.modules - {""})
+        self.requirements = requirements(shipment.reach.modules)
 
     def detach(self) -> None:
         """Copy what could change while the job runs, and map the items to verify. Call it once the job fits."""
@@ -142,8 +156,10 @@ class PackedJob:
             return
         self._pages.detach()
         self.buffers = [*map(copy_memory, self.buffers)]
+        self._answers.freeze_namespaces()
         if self._initial is not NO_INITIAL:
-            self._frozen_op, self._initial = freeze(self._op, {}), Ownership(self._op).copy(self._initial)
+            self._frozen_op, self._initials_ownership = freeze(self._op), Ownership(self._op)
+            self._initial = self._initials_ownership.copy(self._initial)
         if self._manifest.verified:
             self._map_here()
 
@@ -163,9 +179,7 @@ class PackedJob:
                 return self.page(number)
             case ("expected", index):
                 return join(lambda _: self._expected[index])
-        method, *arguments = pickle.loads(question)
-        with self._lock:
-            return join(lambda _: getattr(self._answers, method)(*arguments))
+        return self._answers.answer(question, note)
 
     def reraise(self, data: bytes, node: str) -> NoReturn:
         raise rebuild(data, node, self._originals())
@@ -183,17 +197,21 @@ class PackedJob:
         """The job's result. It keeps using the memory of `root` if that is writable."""
         for text in self._answers.warnings:
             warn(text)
-        folder = Folder(self._fn, self._frozen_op())
+        folder, initial = Folder(self._fn, self._frozen_op()), self._initial
+        if self._initials_ownership:
+            folder.ownership = self._initials_ownership
+        else:
+            initial = folder.ownership.copy(initial)
         try:
             value = decode(copy_memory(root) if root.readonly else root, self._originals())
-            return folder.finish(folder.ownership.copy(self._initial), value)
+            return folder.finish(initial, value)
         except BaseException as error:
             show_place(error)
             raise
 
     def audit(self) -> "PackedJob | None":
         """Once the root has come: a job that must succeed before the root may be delivered."""
-        if not self._answers.to_audit or self._manifest.audited:
+        if not self._answers.to_audit or self.count == 1:
             return None
         audit, changes = copy.copy(self), tuple(self._answers.to_audit.values())[:_MOST_AUDITED]
         audit._manifest = self._manifest._replace(audited=changes)
@@ -213,3 +231,18 @@ def warn(text: str) -> None:
     while frame.f_back and frame.f_globals.get("__name__", "").startswith("treefold."):
         frame, level = frame.f_back, level + 1
     warnings.warn(text, stacklevel=level)
+
+
+def _sketch(initial: Any, most_bytes: int) -> Any:
+    """A value of the same types that costs little to send. Workers need one to promote leaves and to try `op`."""
+    if not is_larger(initial, most_bytes):
+        return initial
+    if type(initial) in (list, str, bytes) and len(initial) > _SKETCHED_ENTRIES:
+        return _sketch(initial[:_SKETCHED_ENTRIES], most_bytes)
+    flat: dict[int, Any] = {}  # each array, filled with its first element
+    for part in reachable(initial):
+        if type(part) is np.ndarray and part.size and not part.dtype.hasobject:
+            flat[id(part)] = np.broadcast_to(part.flat[:1].reshape(()), part.shape)
+        elif is_tensor(part) and part.numel():
+            flat[id(part)] = part[(0,) * part.ndim].detach().clone().expand(part.shape)
+    return Ownership().copy(initial, flat)

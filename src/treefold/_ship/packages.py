@@ -10,7 +10,7 @@ import re
 import sys
 import sysconfig
 from collections.abc import Iterable
-from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec
+from importlib.machinery import ModuleSpec
 from pathlib import Path
 from typing import Any
 
@@ -33,13 +33,6 @@ def is_library_module(name: Any) -> bool:
     if (spec := _loaded_spec(name)) is None:  # an extension may make submodules that have no spec
         return isinstance(name, str) and "." in name and name in sys.modules and is_library_module(top_of(name))
     return not is_user_spec(spec)
-
-
-def travels_by_value(space: str | int) -> bool:
-    """Whether it is a script, a bare namespace, or a loaded module of the user's that is not compiled."""
-    if not isinstance(space, str) or space in SCRIPT_NAMES:
-        return True
-    return is_user_module(space) and not str(vars(sys.modules[space]).get("__file__")).endswith((*EXTENSION_SUFFIXES,))
 
 
 def is_importable(obj: Any) -> bool:
@@ -95,9 +88,19 @@ def _is_own(distribution: importlib.metadata.Distribution) -> bool:
 
 
 def requirements(modules: Iterable[str]) -> dict[str, str]:
-    """The builds of the distributions that provide these modules."""
-    tops = set(map(top_of, modules)) - sys.stdlib_module_names - {*SCRIPT_NAMES, *ALWAYS_COMPARED}
-    return {name: _build_of(name) for top in tops for name in _providers(top)}
+    """The builds of the distributions that provide these modules, and of the loaded ones that those depend on."""
+    return _requirements(frozenset(map(top_of, modules)) - sys.stdlib_module_names, len(sys.modules))
+
+
+@functools.lru_cache(maxsize=64)
+def _requirements(tops: frozenset[str], modules_loaded: int) -> dict[str, str]:
+    found: dict[str, str] = {}
+    pending = [name for top in tops - {*SCRIPT_NAMES, *ALWAYS_COMPARED} for name in _providers(top)]
+    while pending:
+        if (name := pending.pop()) not in found:
+            found[name], needs = _describe(name)
+            pending += (need for need in needs if is_library_module(need.replace("-", "_")) and _providers(need))
+    return found
 
 
 @functools.cache
@@ -112,5 +115,12 @@ def _providers(top: str) -> list[str]:
     return [*map(canonical, _distributions().get(top, ()))]
 
 
-_build_of = functools.cache(lambda name: build_of(importlib.metadata.distribution(name)))
+@functools.cache
+def _describe(name: str) -> tuple[str, list[str]]:
+    """Its build, and those of its dependencies that are installed and not optional."""
+    distribution = importlib.metadata.distribution(name)
+    needs = [canonical(re.split(r"[^\w.-]", need)[0]) for need in distribution.requires or () if "extra" not in need]
+    return build_of(distribution), [need for need in needs if any(importlib.metadata.distributions(name=need))]
+
+
 _distributions = functools.cache(importlib.metadata.packages_distributions)

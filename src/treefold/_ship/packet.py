@@ -1,5 +1,6 @@
 """A pickle with its memory, as it travels. Large pieces lie beside it, so that they need not be copied."""
 
+import itertools
 import pickle
 import struct
 from collections.abc import Callable
@@ -16,16 +17,23 @@ Piece = bytes | int
 
 
 class Packet(NamedTuple):
-    stream: Piece
+    frames: list[Piece]
     regions: list[Piece]
     places: list[Place]
     files: list[Place]
+    overlapping: list[Place]
 
     @classmethod
     def of(cls, frames: list[Any], layout: Layout, beside: list[memoryview]) -> "Packet":
         """This appends the large pieces to `beside`."""
+        pieces: list[Any] = []
+        for is_large, run in itertools.groupby(frames, lambda frame: len(frame) >= LARGE_BYTES):
+            together = list(run)
+            pieces += together if is_large else [b"".join(together)]
         regions = [piece_for(region, beside) for region in layout.read()]
-        return cls(piece_for(b"".join(frames), beside), regions, layout.places, layout.files)
+        return cls(
+            [piece_for(each, beside) for each in pieces], regions, layout.places, layout.files, layout.overlapping
+        )
 
 
 def piece_for(data: Any, beside: list[memoryview]) -> Piece:

@@ -177,14 +177,14 @@ def _name_a_nan(pickler: Any, obj: Any) -> tuple[int, bytes] | None:
 class Loader(pickle.Unpickler):
     def __init__(
         self,
-        stream: Any,
+        frames: Iterable[Any],
         buffers: Iterable[Any],
         receiver: Any = None,
         nans: MutableMapping[int, Any] | None = None,
         primed: Sequence[Any] = (),
     ) -> None:
         priming = pickle.PROTO + b"\5" + (pickle.NEXT_BUFFER + pickle.MEMOIZE + pickle.POP) * len(primed)
-        super().__init__(io.BytesIO(priming + stream), buffers=[*primed, *buffers])
+        super().__init__(_Frames([priming, *frames]), buffers=[*primed, *buffers])
         self._receiver, self._nans = receiver, {} if nans is None else nans
 
     def load(self) -> Any:
@@ -197,6 +197,30 @@ class Loader(pickle.Unpickler):
 
     def persistent_load(self, pid: tuple[int, bytes]) -> Any:
         return NAMED_NANS.get(pid[0]) or self._nans.setdefault(pid[0], struct.unpack("d", pid[1])[0])
+
+
+class _Frames:
+    """Reads several buffers as one file, without joining them."""
+
+    def __init__(self, frames: list[Any]) -> None:
+        self._frames = [memoryview(frame) for frame in reversed(frames)]
+
+    def readinto(self, out: Any) -> int:
+        done = 0
+        while done < len(out) and self._frames:
+            frame = self._frames.pop()
+            count = min(len(frame), len(out) - done)
+            out[done : done + count], done = frame[:count], done + count
+            if count < len(frame):
+                self._frames.append(frame[count:])
+        return done
+
+    def read(self, count: int) -> bytes:
+        out = memoryview(bytearray(count))
+        return bytes(out[: self.readinto(out)])
+
+    def readline(self) -> bytes:
+        raise pickle.UnpicklingError("protocol 5 has no lines")
 
 
 def by_name(module: str, qualname: str = "") -> Any:
@@ -218,7 +242,8 @@ def copy_of_globals(function: types.FunctionType, copy: dict[str, Any]) -> tuple
 
 
 def new_function(code: types.CodeType, namespace: dict[str, Any], closure: Any) -> types.FunctionType:
-    return types.FunctionType(code, namespace, closure=closure)
+    make = getattr(_receiver.get(), "function", types.FunctionType)
+    return make(code, namespace, closure=closure)
 
 
 def _set_fields(function: Any, state: tuple[dict[str, Any], Any]) -> None:
@@ -229,9 +254,7 @@ def _set_fields(function: Any, state: tuple[dict[str, Any], Any]) -> None:
 def _set_members(kind: Any, members: dict[str, Any]) -> None:
     for subclass in members.pop("_abc_impl", ()):
         kind.register(subclass)
-    for name, value in members.items() if kind not in complete_classes else ():
-        setattr(kind, name, value)
-    complete_classes.add(kind)
+    receive("set_members", kind, members)
 
 
 def _reduce_cell(cell: types.CellType) -> Any:
@@ -242,7 +265,14 @@ def _reduce_cell(cell: types.CellType) -> Any:
 
 
 def _new_cell() -> types.CellType:
-    return types.CellType()
+    getattr(_receiver.get(), "cells", []).append(cell := types.CellType())
+    return cell
+
+
+@functools.lru_cache(maxsize=16384)
+def _marshalled(code: types.CodeType, filename: str) -> bytes:
+    """cloudpickle would drop the file's name, and with it the source lines of tracebacks. Equality ignores it too."""
+    return marshal.dumps(code)
 
 
 def _reduce_context_variable(variable: contextvars.ContextVar[Any]) -> Any:
@@ -337,7 +367,7 @@ def _reduce_weak_mapping(mapping: Any) -> Any:
 
 _REDUCERS: dict[type, Callable[[Any], Any]] = {
     types.CellType: _reduce_cell,
-    types.CodeType: lambda code: (marshal.loads, (marshal.dumps(code),)),  # cloudpickle drops the file's name
+    types.CodeType: lambda code: (marshal.loads, (_marshalled(code, code.co_filename),)),
     memoryview: lambda view: (memoryview, (np.asarray(view),)),
     functools.cached_property: lambda each: (type(each), (each.func,), {"attrname": each.attrname}),
     contextvars.ContextVar: _reduce_context_variable,

@@ -1,5 +1,6 @@
 """What a value holds now: a digest to compare later, and enough to rebuild it in this process."""
 
+import functools
 import types
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -7,11 +8,11 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 
-from treefold._fold.objects import CONSTANTS, is_immutable
+from treefold._fold.objects import CONSTANTS
 from treefold._ship.arrays import LARGE_BYTES
 from treefold._ship.caches import recipe_of
 from treefold._ship.identity import module_space
-from treefold._ship.packages import is_library_module
+from treefold._ship.packages import SCRIPT
 from treefold._ship.pickling import STAND_IN, Loader, Pickler, copy_of_globals, is_library_function
 from treefold._values.arrays import Array
 from treefold._values.garbage import no_collections
@@ -29,8 +30,9 @@ class Snapshot(Pickler):
     """It never fails: code, and what cannot be pickled, are taken not to change."""
 
     def __init__(self, value: Any, primed: Sequence[Any] = (), *, with_globals: bool = False) -> None:
-        """`with_globals` includes the globals that the user's functions name. `primed` objects are left out."""
+        """`with_globals` includes the globals that a script's functions name. `primed` objects are left out."""
         super().__init__(primed)
+        self._primed = primed
         self._namespaces: dict[int, dict[str, Any]] | None = {} if with_globals else None
         try:
             with no_collections():
@@ -42,13 +44,19 @@ class Snapshot(Pickler):
         """All that the value holds, by id, but for numbers."""
         return {key: obj for key, (_, obj) in self.memo.copy().items()}
 
-    def digest(self) -> bytes:
+    def digest(self, of_array: Callable[[Array], bytes] = digest_of) -> bytes:
         hasher = blake3()
         for frame in self.frames:
             hasher.update(frame)
         for each, order in self.arrays:
-            hasher.update(b"%d," % id(each) if order is _ITSELF else digest_of(each))
+            hasher.update(b"%d," % id(each) if order is _ITSELF else of_array(each))
         return hasher.digest()
+
+    def save(self, store: Callable[[Any], Callable[[], Any]]) -> Callable[[], Any]:
+        """A function that rebuilds the value. `store` keeps an array, and gives the function that fetches it."""
+        stream = b"".join(self.frames)
+        beside = [functools.partial(_same, each) if order is _ITSELF else store(each) for each, order in self.arrays]
+        return functools.partial(_rebuild, stream, beside, self._primed)
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
@@ -79,13 +87,13 @@ class Snapshot(Pickler):
         return _same, (STAND_IN,)
 
     def _reduce_function(self, function: types.FunctionType) -> Any:
-        is_scripts = self._namespaces is not None and not is_library_module(module_space(function.__globals__))
+        is_scripts = self._namespaces is not None and module_space(function.__globals__) in (SCRIPT, None)
         if is_scripts or function.__closure__ or function.__defaults__ or function.__kwdefaults__ or vars(function):
             return self.reduce_function(function, with_hints=False)
         return self._itself(function)
 
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
-        if self._namespaces is not None and not is_library_module(module_space(function.__globals__)):
+        if self._namespaces is not None and module_space(function.__globals__) in (SCRIPT, None):
             return copy_of_globals(function, self._namespaces.setdefault(id(function.__globals__), {}))
         return _Itself(function.__globals__), None
 
@@ -101,17 +109,16 @@ def _same(value: Any, *_: Any) -> Any:
     return value
 
 
-def freeze(value: Any, copies: dict[object, Array]) -> Callable[[], Any]:
-    """A function that gives the value as it is now: the object itself, unless it has changed meanwhile.
+def _rebuild(stream: bytes, beside: list[Callable[[], Any]], primed: Sequence[Any]) -> Any:
+    return Loader([stream], [fetch() for fetch in beside], primed=primed).load()
 
-    `copies` holds the arrays that have been saved, by content.
-    """
-    if is_immutable(value) and not callable(value):
-        return lambda: value
-    snapshot, beside = Snapshot(value, with_globals=True), []
-    digest, stream = snapshot.digest(), b"".join(snapshot.frames)
-    for each, order in snapshot.arrays:
-        if order is not _ITSELF and (key := (digest_of(each), each.shape, each.strides, each.dtype)) not in copies:
-            copies[key] = each.copy("K")
-        beside.append(each if order is _ITSELF else copies[key])
-    return lambda: value if Snapshot(value, with_globals=True).digest() == digest else Loader(stream, beside).load()
+
+def keep_in_memory(array: Array) -> Callable[[], Array]:
+    return functools.partial(_same, array.copy("K"))
+
+
+def freeze(value: Any) -> Callable[[], Any]:
+    """A function that gives the value as it is now: the object itself, unless it has changed meanwhile."""
+    snapshot = Snapshot(value, with_globals=True)
+    digest, rebuild = snapshot.digest(), snapshot.save(keep_in_memory)
+    return lambda: value if Snapshot(value, with_globals=True).digest() == digest else rebuild()

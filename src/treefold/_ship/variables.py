@@ -3,23 +3,27 @@
 import collections
 import contextlib
 import functools
+import itertools
 import random
 import sys
+import threading
 import types
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from treefold._fold.objects import ATOMS, CONSTANTS, attributes, shows_all_its_state
 from treefold._ship.caches import recipe_of
-from treefold._ship.packages import SCRIPT, is_library_module
-from treefold._ship.snapshot import Snapshot
+from treefold._ship.packages import is_library_module
+from treefold._ship.snapshot import Snapshot, digest_of
+from treefold._values.arrays import Array
 
 Variables = Iterable[tuple[str, Any]]
 
 _DEEPEST = 4
 _MOST_PARTS = 64
+_PLAIN, _LONG, _MOST_PLAIN_PARTS = {list, tuple, dict, set, frozenset}, 4096, 20_000_000
 _CONTAINERS = (np.ndarray, list, dict, set, bytearray, collections.deque)
 _GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
 _PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
@@ -32,6 +36,16 @@ def parts_of(value: Any) -> list[tuple[str, Any]] | None:
         return _held_by_function(value)
     if kind is types.MethodType:
         return [(".__func__", value.__func__), ("self", value.__self__)]
+    if kind is functools.partial:
+        return [
+            (".func", value.func),
+            *((f".args[{k}]", each) for k, each in enumerate(value.args)),
+            *value.keywords.items(),
+        ]
+    if kind in (staticmethod, classmethod):
+        return [(".__func__", value.__func__)]
+    if kind is threading.local:
+        return [(f".{name}", part) for name, part in vars(value).items()]
     if kind is types.SimpleNamespace or (is_plain_user_class(kind) and shows_all_its_state(value)):  # type: ignore[arg-type]
         return [(f".{name}", part) for name, part in attributes(value).items()]
     if callable(value) and not issubclass(kind, CONSTANTS) and recipe_of(value):
@@ -39,15 +53,8 @@ def parts_of(value: Any) -> list[tuple[str, Any]] | None:
     return None
 
 
-def label(space: str | int, name: str) -> str:
-    return f"{space}.{name}" if isinstance(space, str) and space != SCRIPT else name
-
-
-def variables_of(spaces: dict[Any, Any], objects: Iterable[Any]) -> Variables:
-    """The globals in these namespaces, and the attributes of the classes among these objects."""
-    classes = [(each.__name__, vars(each)) for each in objects if issubclass(type(each), type)]
-    for space, held in (*spaces.items(), *classes):
-        yield from ((label(space, k), value) for k, value in list(held.items()) if not k.startswith(("__", "_abc_")))
+def join_name(name: str, step: str) -> str:
+    return name + step if step.startswith((".", "[")) else step
 
 
 @functools.lru_cache(maxsize=1024)
@@ -84,32 +91,90 @@ def leaves(name: str, value: Any, exempt: Collection[int], above: tuple[int, ...
             or step == ".__wrapped__"
             or (type(part) is types.FunctionType and not step.startswith("."))
         ):
-            yield from leaves(name + step if step[0] == "." else step, part, exempt, (*above, id(value)))
+            yield from leaves(join_name(name, step), part, exempt, (*above, id(value)))
 
 
 class Mark(NamedTuple):
     """It differs whenever its variable does."""
 
     content: object
-    is_container: bool
-    is_a_generator: bool
+    size: int = 0
+    is_container: bool = False
+    holds_a_generator: bool = False
 
 
-def take_marks(variables: Variables, exempt: Sequence[Any] = ()) -> dict[str, Mark]:
-    """By name. `exempt` objects are left out."""
-    marks: dict[str, Mark] = {}
-    for name, value in (leaf for each in variables for leaf in leaves(*each, set(map(id, exempt)))):
-        kind = type(value)
-        content = (
-            repr(value)
-            if kind in (str, int, float) or issubclass(kind, CONSTANTS)
-            else Snapshot(value, exempt).digest()
-        )
-        is_a_generator = issubclass(kind, _GENERATORS) or kind is getattr(sys.modules.get("torch"), "Generator", None)
-        # Two functions may each have a variable of one name.
-        marks[name] = Mark(hash((content, marks.get(name))), issubclass(kind, (*_CONTAINERS, Iterator)), is_a_generator)
-    return marks
+def take_marks(
+    variables: Variables,
+    exempt: Sequence[Any] = (),
+    of_array: Callable[[Array], bytes] = digest_of,
+    known: Collection[str] = (),
+) -> dict[str, Mark]:
+    """By name. `exempt` objects and the `known` names are left out."""
+    marks = collections.defaultdict[str, list[Mark]](list)  # two functions may each have a variable of one name
+    by_id: dict[int, tuple[Any, Mark]] = {}
+    exempt_ids = set(map(id, exempt))
+    for root, whole in variables:
+        for name, value in leaves(root, whole, exempt_ids):
+            if name not in known and not issubclass(type(value), types.ModuleType):
+                if id(value) not in by_id:
+                    by_id[id(value)] = value, _mark(value, exempt, of_array)
+                marks[name].append(by_id[id(value)][1])
+    return {name: same[0] if len(same) == 1 else same[-1]._replace(content=same) for name, same in marks.items()}
+
+
+def changes(before: dict[str, Mark], now: dict[str, Mark], known: Collection[str] = ()) -> dict[str, Mark]:
+    """The variables that differ, with their marks now. `size` is by how much they have grown."""
+    absent = Mark(None)
+    pairs = ((name, before.get(name, absent), now.get(name, absent)) for name in before | now if name not in known)
+    return {name: new._replace(size=new.size - old.size) for name, old, new in pairs if old.content != new.content}
 
 
 def quoted(names: Iterable[str]) -> str:
     return ", ".join(name if " " in name else f"`{name}`" for name in list(names)[:5])
+
+
+def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes]) -> Mark:
+    kind = type(value)
+    if kind in ATOMS or issubclass(kind, CONSTANTS):
+        return Mark((kind, value if kind in (str, bytes, int) else str(value)), value is not None)
+    if kind is np.ufunc or (kind is types.BuiltinFunctionType and type(value.__self__) is types.ModuleType):
+        return Mark(value.__name__, 1)
+    if kind is np.ndarray and not value.dtype.hasobject:
+        return Mark((value.shape, value.dtype, of_array(value)), value.nbytes, True)
+    if kind in _PLAIN and len(value) > _LONG and not exempt and (parts := _plain_parts(value)):
+        return Mark(parts, len(value), True)
+    snapshot = _Watched(value, exempt)
+    size = sum(map(len, snapshot.frames))
+    return Mark(snapshot.digest(of_array), size, issubclass(kind, (*_CONTAINERS, Iterator)), snapshot.met_a_generator)
+
+
+def _plain_parts(value: Any) -> list[Any] | None:
+    """All that nested containers of atoms hold. Comparing these lists is several times quicker than pickling."""
+    parts, level = [], [value]
+    for _ in range(_DEEPEST):
+        if not _PLAIN.issuperset(map(type, level)) or sum(sizes := [*map(len, level)]) > _MOST_PLAIN_PARTS:
+            break
+        held = [*itertools.chain(*level), *itertools.chain(*(each.values() for each in level if type(each) is dict))]
+        parts += [sizes, held, kinds := [*map(type, held)]]
+        if ATOMS.issuperset(kinds):
+            return parts
+        level = [each for each in held if type(each) not in ATOMS]
+    return None
+
+
+class _Watched(Snapshot):
+    met_a_generator = False
+
+    def reducer_override(self, obj: Any) -> Any:
+        if issubclass(type(obj), np.ma.MaskedArray):
+            _ = obj.fill_value  # it is set when it is first read
+        return super().reducer_override(obj)
+
+    def reduce_object(self, obj: Any) -> Any:
+        reduction = super().reduce_object(obj)
+        self.met_a_generator |= is_a_generator(obj) and reduction is NotImplemented
+        return reduction
+
+
+def is_a_generator(value: Any) -> bool:
+    return issubclass(type(value), _GENERATORS) or type(value) is getattr(sys.modules.get("torch"), "Generator", None)

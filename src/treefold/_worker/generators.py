@@ -1,17 +1,73 @@
-"""The global random generators."""
+"""Notices draws from the global random generators that an item did not seed."""
 
+import ctypes
+import functools
 import pickle
 import random
 import sys
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 import numpy as np
 
+_MERSENNE_TWISTER_BYTES = 625 * 4
 
-def states() -> dict[str, object]:
-    found = {"random": random.getstate(), "numpy.random": pickle.dumps(np.random.get_state(legacy=False))}
-    return found | ({"torch": torch.get_rng_state().numpy().tobytes()} if (torch := sys.modules.get("torch")) else {})
+
+def _numpy_state() -> bytes:
+    bits = np.random.get_bit_generator()  # type: ignore[attr-defined]
+    if type(bits) is np.random.MT19937:  # its `state` is built word by word, which a tiny job would feel
+        return ctypes.string_at(bits.ctypes.state_address, _MERSENNE_TWISTER_BYTES)
+    return pickle.dumps(bits.state)
+
+
+class _Generator:
+    def __init__(self, modules: list[Any], function: str, read: Callable[[], object]) -> None:
+        self.seed, self.read = getattr(modules[0], function), read
+        self.seedings, self.state, self.drew_first = 0, read(), False
+
+        @functools.wraps(self.seed)
+        def seed_and_count(*arguments: Any, **keywords: Any) -> Any:
+            self.drew_first |= not self.seedings and read() != self.state
+            self.seedings += any(each is not None for each in (*arguments, *keywords.values()))
+            return self.seed(*arguments, **keywords)
+
+        for module in modules:
+            setattr(module, function, seed_and_count)
+
+
+_generators: dict[str, _Generator] = {}
+
+
+def install() -> None:
+    _generators["random"] = _Generator([random], "seed", random.getstate)
+    _generators["numpy.random"] = _Generator([np.random], "seed", _numpy_state)
+
+
+def install_for_torch() -> None:
+    torch = sys.modules["torch"]
+    _generators["torch"] = _Generator(
+        [torch, torch.random], "manual_seed", lambda: torch.get_rng_state().numpy().tobytes()
+    )
+
+
+class Draws(NamedTuple):
+    generator: str
+    was_ever_seeded: bool
+
+
+def begin_span() -> None:
+    for each in _generators.values():
+        each.seedings, each.state, each.drew_first = 0, each.read(), False
+
+
+def unseeded_draws(items: int) -> Draws | None:
+    """Since `begin_span`, in which so many items were mapped."""
+    for name, each in _generators.items():
+        if each.drew_first or (each.seedings < items and each.read() != each.state):
+            return Draws(name, each.seedings > 0)
+    return None
 
 
 def seed_all(seed: int) -> None:
-    for function in (random.seed, np.random.seed, getattr(sys.modules.get("torch"), "manual_seed", int)):
-        function(seed)
+    for each in _generators.values():
+        each.seed(seed)

@@ -1,53 +1,101 @@
-"""Finds the user's modules at the driver, and gives libraries their settings as they load."""
+"""Imports the user's modules from the text that the driver sends, and gives libraries their settings as they load."""
 
+import contextlib
 import functools
 import importlib.abc
+import os
+import pickle
 import sys
 import tempfile
-from importlib.machinery import EXTENSION_SUFFIXES, ExtensionFileLoader, ModuleSpec
+import types
+from collections.abc import Callable
+from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
 from pathlib import Path
 from typing import Any
 
 from treefold._fold.imports import call_after_import, find_elsewhere
+from treefold._ship.bytecode import mentions
+from treefold._ship.modules import ModuleFile
 from treefold._ship.packages import is_user_spec
-from treefold._ship.settings import LIBRARIES, apply_settings
+from treefold._ship.settings import LIBRARIES, Settings, apply_settings, swap_variables
+from treefold._worker import files, generators, namespaces
 
 
-class _Finder(importlib.abc.MetaPathFinder, importlib.abc.Loader):
-    job: Any = None
-    """The `LoadedJob` whose modules the process has."""
+class _Loader(importlib.abc.SourceLoader):
+    def __init__(self, file: ModuleFile, path: str) -> None:
+        self._file, self._path = file, path
+
+    def get_filename(self, name: str | None = None) -> str:
+        return self._path
+
+    def get_data(self, path: str) -> bytes:
+        return self._file.content if path == self._path else Path(path).read_bytes()
+
+    def get_resource_reader(self, name: str) -> Any:
+        return SourceFileLoader(name, self._path).get_resource_reader(name)
+
+    def create_module(self, spec: ModuleSpec) -> types.ModuleType | None:
+        return ExtensionFileLoader(spec.name, self._path).create_module(spec) if self._file.is_compiled else None
+
+    def exec_module(self, module: types.ModuleType) -> None:
+        emptying = namespaces.importing(module) if self._file.is_loaded else contextlib.nullcontext()
+        # The caller runs what it read before an edit, and that is what the job brings.
+        with emptying, files.protected(), contextlib.suppress(*[Exception] * self._file.is_edited):
+            if self._file.is_compiled:
+                ExtensionFileLoader(module.__name__, self._path).exec_module(module)
+            else:
+                super().exec_module(module)
+        if self._file.is_loaded:  # the caller may have changed these again since its own import
+            swap_variables(finder.variables)
+            apply_settings(finder.settings, ["os"])
+        elif not self._file.is_compiled:
+            code = self.source_to_code(self._file.content, self._path)
+            namespaces.note_workers_own(module, mentions(code, False).absolute_imports(module.__package__))
+
+
+class _Finder(importlib.abc.MetaPathFinder):
+    def __init__(self) -> None:
+        self.settings: Settings = {}
+        self.variables: dict[str, str | None] = {}
+        self.fetch: Callable[[str], None] = lambda name: None
+        """These three are the current job's."""
+        self._files: dict[str, ModuleFile] = {}
+        self._last_bundle = b""
+
+    def add(self, bundle: bytes) -> None:
+        if bundle != self._last_bundle:
+            self._files.update(pickle.loads(bundle))
+            self._last_bundle = bundle
 
     def find_spec(self, name: str, path: Any = None, target: object = None) -> ModuleSpec | None:
         parent = name.rpartition(".")[0]
-        if (
-            not self.job
-            or name in sys.stdlib_module_names
-            or not (parent in ("", *self.job.modules) or name in _SET_UP)
-        ):
+        if name in sys.stdlib_module_names and name not in self._files:
             return None
-        if (spec := find_elsewhere(name, path, self)) and not is_user_spec(spec):
-            return call_after_import(spec, functools.partial(self._set_up, name)) if name in _SET_UP else spec
-        if (file := self.job.ask_if_running("file", name)) is None:
-            return None
-        spec = ModuleSpec(name, self, origin=file.path, loader_state=file)
-        spec.has_location, spec.submodule_search_locations = file.path is not None, file.folders
-        if (file.path or "").endswith(tuple(EXTENSION_SUFFIXES)):
-            spec.origin = _on_disk(Path(file.path), file.content)
-            spec.loader = ExtensionFileLoader(name, spec.origin)
+        if name not in self._files and (not parent or parent in self._files or name in LIBRARIES):
+            spec = find_elsewhere(name, path, self)
+            if spec and not is_user_spec(spec):
+                return call_after_import(spec, functools.partial(self._set_up, name)) if name in _SET_UP else spec
+            self.fetch(name)
+        return self._spec(name, self._files[name], path) if name in self._files else None
+
+    def _spec(self, name: str, file: ModuleFile, path: Any) -> ModuleSpec:
+        origin, folders = file.path, file.folders
+        if origin and not os.path.exists(origin):
+            # If the node has installed it elsewhere, its data files are there too.
+            with contextlib.suppress(OSError):
+                if (own := find_elsewhere(name, path, self)) and Path(own.origin or "").read_bytes() == file.content:
+                    origin, folders = own.origin, own.submodule_search_locations
+        if origin and file.is_compiled:
+            origin = _on_disk(Path(origin), file.content)
+        spec = ModuleSpec(name, _Loader(file, origin or "<namespace>"), origin=origin)
+        spec.has_location, spec.submodule_search_locations = origin is not None, folders
         return spec
 
-    def create_module(self, spec: ModuleSpec) -> Any:
-        return self.job.new_module(spec.name) if spec.loader_state.is_by_value else None
-
-    def exec_module(self, module: Any) -> None:
-        self.job.modules[module.__name__] = module
-        if not (file := module.__spec__.loader_state).is_by_value:
-            exec(compile(file.content, file.path or "<namespace>", "exec", dont_inherit=True), vars(module))
-            self.job.on_load()
-
     def _set_up(self, library: str) -> None:
-        apply_settings(self.job.manifest.settings, [library])
-        if library == "numba":  # its pool has the job's number of threads, and asking for more would raise
+        apply_settings(self.settings, [library])
+        if library == "torch":
+            generators.install_for_torch()
+        elif library == "numba":  # its pool has the job's number of threads, and asking for more would raise
             numba = sys.modules["numba"]
             set_threads, most = numba.set_num_threads, numba.config.NUMBA_NUM_THREADS
             numba.set_num_threads = lambda n: set_threads(min(n, most))  # type: ignore[attr-defined]
@@ -58,6 +106,7 @@ finder = _Finder()
 
 
 def install() -> None:
+    namespaces.adopt_script()
     sys.meta_path.insert(0, finder)
 
 

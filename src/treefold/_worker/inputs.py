@@ -1,17 +1,23 @@
-"""A job's large inputs in a worker: one copy a node, writable, with writes kept private."""
+"""A job's large inputs in a worker: one copy a node, writable, with writes kept private and visible."""
 
 import mmap
 import os
+import resource
 import sys
 
 import numpy as np
+from blake3 import blake3
 
 from treefold._libc import MAP_NORESERVE, map_privately
 from treefold._ship.arrays import extent_of
+from treefold._ship.snapshot import digest_of
+from treefold._values.arrays import Array
 
 Extent = tuple[int, int, int]
 """A descriptor, an offset and a length."""
 
+_PAGE = mmap.PAGESIZE
+_PAGES_A_READ = 8192
 _HELD_ONLY_HERE = 2
 
 
@@ -22,22 +28,96 @@ def read_extents(extents: list[Extent]) -> bytes:
 
 class Mapping:
     def __init__(self, extents: list[Extent]) -> None:
-        self.nbytes = sum(nbytes for _, _, nbytes in extents)
+        self.extents, self.nbytes = extents, sum(nbytes for _, _, nbytes in extents)
         self._region = mmap.mmap(-1, self.nbytes, mmap.MAP_PRIVATE | MAP_NORESERVE)
-        self._address = address = extent_of(np.frombuffer(self._region, np.uint8))[0]
+        self.address = address = extent_of(np.frombuffer(self._region, np.uint8))[0]
         for fd, offset, nbytes in extents:
             map_privately(address, fd, offset, nbytes)
             address += nbytes
+        self.written: Array = np.zeros(0, int)
+        """The numbers of the pages that this process had written to at the last scan."""
 
     def view(self) -> memoryview:
         return memoryview(self._region)
 
-    def written_pages(self) -> int:
-        """Bits 63 and 61 of a page's entry say present and file page. A written page is no longer a file's."""
-        with open("/proc/self/pagemap", "rb") as pagemap:
-            pagemap.seek(self._address // mmap.PAGESIZE * 8)
-            entries = np.frombuffer(pagemap.read(-(-self.nbytes // mmap.PAGESIZE) * 8), np.uint64)
-        return int(np.count_nonzero(entries >> np.uint64(61) == 0b100))
+    def scan(self) -> None:
+        pages, found = -(-self.nbytes // _PAGE), []
+        with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+            for first in range(0, pages, _PAGES_A_READ):
+                entries = os.pread(
+                    pagemap.fileno(), 8 * min(_PAGES_A_READ, pages - first), 8 * (self.address // _PAGE + first)
+                )
+                # Bits 63, 62 and 61 say present, swapped and file page. A written page is no longer a file's.
+                flags = np.frombuffer(entries, np.uint64) >> np.uint64(61)
+                found.append(first + np.flatnonzero((flags == 0b100) | (flags == 0b010)))
+        self.written = np.concatenate(found)
+
+    def digest_of_writes(self, start: int, stop: int) -> bytes:
+        """Empty if these bytes are as they came."""
+        pages = self.written[slice(*np.searchsorted(self.written, (start // _PAGE, -(-stop // _PAGE))))]
+        if not len(pages):
+            return b""
+        now, original = (np.frombuffer(each.view(), np.uint8) for each in (self, Mapping(self.extents)))
+        runs = np.split(pages, np.flatnonzero(np.diff(pages) > 1) + 1)
+        hasher, differs = blake3(), False
+        for run in (slice(max(each[0] * _PAGE, start), min((each[-1] + 1) * _PAGE, stop)) for each in runs):
+            if (digest := digest_of(now[run])) != digest_of(original[run]):
+                hasher.update(digest)
+                differs = True
+        return hasher.digest() if differs else b""
 
     def is_in_use(self) -> bool:
         return sys.getrefcount(self._region) > _HELD_ONLY_HERE
+
+
+class Inputs:
+    def __init__(self, buffers: list[list[Extent]]) -> None:
+        self._buffers = buffers
+        self.mappings: list[Mapping] = []
+        self._faults = self._private_pages = -1
+
+    def view(self, number: int) -> memoryview:
+        self.mappings.append(Mapping(self._buffers[number]))
+        return self.mappings[-1].view()
+
+    def read(self, number: int) -> memoryview:
+        """For a buffer that `fn` cannot reach."""
+        return Mapping(self._buffers[number]).view()
+
+    def scan(self, *, only_if_grown: bool = False) -> bool:
+        """Find the written pages, which takes 3 to 15 ms a GB. True if there are new ones.
+
+        The first write to a page is a page fault, and makes a private copy of the page.
+        """
+        if (
+            not self.mappings
+            or self._faults == _page_faults()
+            or (only_if_grown and self._private_pages == _private_pages())
+        ):
+            return False
+        before = sum(len(each.written) for each in self.mappings)
+        for mapping in self.mappings:
+            mapping.scan()
+        self._faults, self._private_pages = _page_faults(), _private_pages()
+        return sum(len(each.written) for each in self.mappings) > before
+
+    def digest(self, array: Array) -> bytes:
+        """A value that changes when the array does. It reads an input only where the last scan found writes."""
+        start, stop, _ = extent_of(array)
+        for mapping in self.mappings:
+            if 0 <= start - mapping.address < mapping.nbytes:
+                return mapping.digest_of_writes(start - mapping.address, stop - mapping.address) + b"%d" % (
+                    start - mapping.address
+                )
+        return digest_of(array)
+
+
+def _private_pages() -> int:
+    with open("/proc/self/statm", "rb", buffering=0) as statm:
+        _, resident, shared, *_ = statm.read(256).split()
+    return int(resident) - int(shared)
+
+
+def _page_faults() -> int:
+    usage = resource.getrusage(resource.RUSAGE_SELF)
+    return usage.ru_minflt + usage.ru_majflt

@@ -1,11 +1,11 @@
-"""One copy of a job's state in a worker, with its own modules and classes. Pickles call its methods as they load."""
+"""One copy of a job's state in a worker, as the caller had it. Its public methods without a caller are for pickles."""
 
-import builtins
 import contextlib
 import functools
 import os
 import sys
 import types
+import warnings
 from collections import ChainMap
 from collections.abc import Callable, Sequence
 from typing import Any, ClassVar
@@ -13,151 +13,309 @@ from typing import Any, ClassVar
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
+from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._errors import NotSerializable
 from treefold._fold.fold import Folder, Observers
 from treefold._fold.initial import NO_INITIAL
-from treefold._fold.notes import noting_place
+from treefold._fold.notes import note_place
 from treefold._machine import THREAD_VARIABLES
 from treefold._ship.arrays import buffers_at
+from treefold._ship.caches import ONE_JOB_ONLY
 from treefold._ship.identity import Originals, Space, globals_of
 from treefold._ship.job import Manifest
-from treefold._ship.packages import SCRIPT
-from treefold._ship.packet import Packet, split
-from treefold._ship.pickling import Loader, by_name
+from treefold._ship.left_behind import Unavailable, resemblance, steps_in
+from treefold._ship.packet import Packet, Piece, split
+from treefold._ship.pickling import Loader, complete_classes
 from treefold._ship.reach import Setting
 from treefold._ship.settings import LIBRARIES, apply_settings, swap_variables
-from treefold._ship.variables import Variables, variables_of
+from treefold._ship.variables import Variables
 from treefold._values.arrays import Array
+from treefold._worker import namespaces
 from treefold._worker.importer import finder
-from treefold._worker.inputs import Extent, Mapping
+from treefold._worker.inputs import Extent, Inputs
+from treefold._worker.namespaces import ABSENT, Namespaces
 
 Ask = Callable[..., tuple[Any, list[memoryview]]]
 """Puts a question to the driver. See `Answers`."""
 
+_MOST_KEPT_CACHES = 1024
 
-class _Module(types.ModuleType):
-    """It holds the globals that travelled, and refuses the caller's others."""
 
-    def __getattr__(self, name: str) -> Any:
-        if not name.startswith("__") and name in vars(self).get("__callers_names__", [name]):
-            finder.job.refusal = f"`{self.__name__}.{name}` did not travel: fn must name it, and it must pickle."
-            raise NotSerializable(finder.job.refusal)
-        raise AttributeError(f"module {vars(self).get('__name__')!r} has no attribute {name!r}")
+class _KeptCaches(dict[str, tuple[str, Any]]):
+    """The cached functions and kernels that outlive their jobs, by token, with their stamps."""
+
+    def clear_one(self, token: str) -> None:
+        if token in self:
+            self.pop(token)[1].cache_clear()
+
+
+kept_caches = _KeptCaches()
 
 
 class LoadedJob(Originals):
+    _in_force: ClassVar[Manifest | None] = None
+    """The job whose settings the process has."""
     _undo_variables: ClassVar[dict[str, str | None]] = {}
 
     def __init__(self, manifest: Manifest, buffers: list[list[Extent]], ask: Ask) -> None:
         super().__init__()
-        self.manifest, self.mappings, self._ask = manifest, [*map(Mapping, buffers)], ask
-        self.modules: dict[Space, types.ModuleType] = {}
-        self.on_load: Callable[[], None] = lambda: None
+        self.manifest, self.inputs, self._ask = manifest, Inputs(buffers), ask
+        self.on_new_variables: Callable[[Variables], None] = lambda variables: None
+        self.namespaces = Namespaces(self._fetch_global, lambda variables: self.on_new_variables(variables))
+        self.assign, self.function, self.keep_only = (
+            self.namespaces.assign,
+            self.namespaces.function,
+            self.namespaces.keep_only,
+        )
+        self.cells: list[types.CellType] = []
         self.files: list[Array] = []
         """The memory that is a file's in the caller."""
-        self.refusal = ""
+        self.page_files: list[Array] = []
+        self.page_overlaps: list[Array] = []
+        self.refusals: list[str] = []
+        self._variables = dict(manifest.variables)
         self._regions: list[memoryview] = []
+        self._parts = 0
+        self._asked: set[object] = set()
+        self._unset: list[tuple[str, Any, str, str, Any]] = []
+        self._page: Sequence[Any] = ()
+        self._page_originals: dict[int, Any] = {}
+        self._unused: ranges.Ranges = []
+        """The items of `_page` that `fn` has not seen, and so cannot have changed."""
 
     def start(self, *, check_op: bool) -> None:
-        with noting_place("loading fn, op and the modules that they use"):
-            _size_thread_pools(self.manifest.threads)
-            sys.path += [entry for entry in self.manifest.search_path if entry not in sys.path]
-            self.new_module(SCRIPT)
-            self.enter()
-            self.roots, *_ = (self._load_part(each, lambda k: self.mappings[k].view()) for each in self.manifest.parts)
+        manifest = self.manifest
+        try:
+            _size_thread_pools(manifest.threads)
+            sys.path += [entry for entry in manifest.search_path if entry not in sys.path]
+            finder.add(bytes(self._piece(manifest.files, self.inputs.read)))
+            with self.namespaces.loading():
+                self.enter(with_warnings=False)
+                modules = len(sys.modules)
+                self.roots, *_ = (self._load_part(each, self.inputs.read, self.inputs.view) for each in manifest.parts)
+            # An import of the user's may have changed a setting that the caller changed again afterwards.
+            apply_settings(manifest.settings, LIBRARIES if len(sys.modules) != modules else ["warnings"])
             np.seterrcall(self.roots["error_callback"])
+        except BaseException as error:
+            note_place(error, "loading fn, op and the modules that they use")
+            raise
         self.folder = Folder(self.roots["fn"], self.roots["op"], self.roots.get("initial", NO_INITIAL), check_op)
         self.ownership = self.folder.ownership
-        if self.roots["setup"]:
-            with noting_place("setup"):
-                self.roots["setup"]()
-
-    def enter(self) -> None:
-        if finder.job is not self:
-            if finder.job:
-                finder.job.leave()
-            finder.job, LoadedJob._undo_variables = self, swap_variables(self.manifest.variables)
-            sys.modules.update({name: each for name, each in self.modules.items() if isinstance(name, str)})
-            apply_settings(self.manifest.settings, LIBRARIES)
-
-    def leave(self) -> None:
-        if finder.job is self:
-            finder.job = None
-            swap_variables(LoadedJob._undo_variables)
-            for name in self.modules.keys() - {SCRIPT}:
-                sys.modules.pop(str(name), None)
-
-    def close(self) -> None:
-        self.leave()
-        for module in self.modules.values():
-            globals_of(module).clear()
-        vars(self).clear()  # these refer to each other
-
-    def fold(self, span: Span, page: memoryview | None, observers: Observers | None = None) -> Any:
-        """With no page, one that is needed is fetched."""
-        self.enter()
-        self.local, items, first = {}, self.manifest.inline_items, 0
-        if not isinstance(items, range):
-            per_page, at_hand = self.manifest.page_items, items or page
-            number, first = (span[0] // per_page, span[0] - span[0] % per_page) if per_page else (0, 0)
-            with noting_place(f"loading item {span[0]} or one near it"):
-                packet, beside = split(memoryview(at_hand)) if at_hand else self._ask("page", number)
-                loader = self._loader(packet, beside.__getitem__, self.roots["items"])[0]
-                items, self.local = loader.load(), loader.load()
         try:
-            return self.folder.fold(items[span[0] - first : span[1] - first], span[0], observers)
+            if self.roots["setup"]:
+                self.roots["setup"]()
+        except BaseException as error:
+            note_place(error, "setup")
+            raise
+
+    @property
+    def has_lost_its_setup(self) -> bool:
+        return bool(self.roots["setup"]) and LoadedJob._in_force is not self.manifest
+
+    def enter(self, *, with_warnings: bool = True) -> None:
+        self.namespaces.enter()
+        finder.settings, finder.variables, finder.fetch = self.manifest.settings, self._variables, self._fetch_file
+        if LoadedJob._in_force is not self.manifest:
+            swap_variables(LoadedJob._undo_variables)
+            LoadedJob._in_force, LoadedJob._undo_variables = self.manifest, swap_variables(self._variables)
+            apply_settings(self.manifest.settings, [name for name in LIBRARIES if with_warnings or name != "warnings"])
+            if with_warnings:
+                np.seterrcall(self.roots["error_callback"])
+        if not with_warnings:
+            warnings.simplefilter("ignore")  # the caller's imports have shown theirs
+
+    def close(self) -> tuple[Inputs, list[Any]]:
+        """Its inputs, and the cells and namespaces through which a function that something has kept could hold them."""
+        self.namespaces.leave()
+        finder.fetch = lambda name: None
+        for token in [token for token, (stamp, _) in kept_caches.items() if stamp.startswith(ONE_JOB_ONLY)]:
+            del kept_caches[token]
+        left = self.inputs, [*self.cells, *self.spaces.values()]
+        vars(self.namespaces).clear()
+        vars(self).clear()  # these refer to each other
+        return left
+
+    def fold(
+        self,
+        span: Span,
+        page: memoryview | None,
+        observers: Observers | None = None,
+        on_items: Callable[[], None] = lambda: None,
+    ) -> Any:
+        """With no page, one that is needed is fetched. `on_items` is called once the items are loaded."""
+        self.enter()
+        self.folder.ownership.loans.clear()
+        items = self._unused_items(*span, page)
+        on_items()
+        try:
+            return self.folder.fold(items, span[0], observers)
         finally:
-            if self.refusal:
-                raise NotSerializable(self.refusal)
+            if self.refusals and not isinstance(sys.exception(), NotSerializable):
+                raise NotSerializable(self.refusals[0])
 
     def variables(self) -> Variables:
         yield from ((name, self.roots[name]) for name in ("fn", "op"))
         yield from ((f"a {type(each).__name__} that the items share", each) for each in self.roots["items"])
-        yield from variables_of(
-            {space: globals_of(each) for space, each in self.modules.items()}, self.objects.values()
-        )
+        yield from self.namespaces.variables()
 
-    def _load_part(self, packet: Packet, view: Callable[[int], memoryview]) -> Any:
-        loader, regions = self._loader(packet, view, ())
-        roots = loader.load()
-        while type(entry := loader.load()) is list:
-            pass
-        self.objects |= entry
-        self._regions += regions
-        self.files += map(np.asarray, buffers_at(packet.files, regions.__getitem__))
+    def _unused_items(self, start: int, stop: int, page: memoryview | None) -> Sequence[Any]:
+        inline, per_page = self.manifest.inline_items, self.manifest.page_items
+        if isinstance(inline, range):
+            self.local = {}
+            return inline[start:stop]
+        first = start - start % per_page if per_page else 0
+        if not ranges.contains(self._unused, (start, stop)):
+            self._page, self._page_originals, self.page_files, self.page_overlaps = (), {}, [], []
+            try:
+                at_hand = inline or page
+                self._load_page(*(split(memoryview(at_hand)) if at_hand else self._ask("page", start // per_page)))
+            except BaseException as error:
+                note_place(error, f"loading item {start} or one near it")
+                raise
+            self._unused = [(first, first + len(self._page))]
+        items, self.local = self._page[start - first : stop - first], self._page_originals
+        self._unused = ranges.subtract(self._unused, [(start, stop)])
+        if not self._unused:
+            self._page, self._page_originals = (), {}
+        return items
+
+    def _load_page(self, packet: Packet, beside: list[memoryview]) -> None:
+        self.local, cells = {}, len(self.cells)
+        loader, regions = self._loader(packet, beside.__getitem__, beside.__getitem__, self.roots["items"])
+        self._page, self._page_originals = loader.load(), loader.load()
+        del self.cells[cells:]
+        self.page_files, self.page_overlaps = (_arrays_at(each, regions) for each in (packet.files, packet.overlapping))
+
+    def _load_part(self, packet: Packet, read: Callable[[int], memoryview], view: Callable[[int], memoryview]) -> Any:
+        loader, regions = self._loader(packet, read, view, ())
+        settings: list[Setting] = []
+        with self.namespaces.loading():
+            roots = loader.load()
+            while type(entry := loader.load()) is list:
+                settings += entry
+            self.objects |= entry[0]
+            self._regions += regions
+            self._parts += 1
+            self.assign(settings)
+        self._undo_the_callers_lazy_opens(entry[1])
+        self.files += _arrays_at(packet.files, regions)
         return roots
 
     def _loader(
-        self, packet: Packet, view: Callable[[int], memoryview], primed: Sequence[Any]
+        self,
+        packet: Packet,
+        read: Callable[[int], memoryview],
+        view: Callable[[int], memoryview],
+        primed: Sequence[Any],
     ) -> tuple[Loader, list[memoryview]]:
-        regions = [view(each) if isinstance(each, int) else memoryview(bytearray(each)) for each in packet.regions]
-        buffers = buffers_at(packet.places, lambda k: regions[k] if k >= 0 else self._regions[-1 - k])
-        stream = view(packet.stream) if isinstance(packet.stream, int) else packet.stream
-        return Loader(stream, buffers, self, ChainMap(self.local, self.objects), primed), regions
+        regions = [self._piece(each, view) for each in packet.regions]
+        buffers = buffers_at(
+            packet.places, lambda number: regions[number] if number >= 0 else self._regions[-1 - number]
+        )
+        frames = [each if isinstance(each, bytes) else read(each) for each in packet.frames]
+        return Loader(frames, buffers, self, ChainMap(self.local, self.objects), primed), regions
 
-    def ask_if_running(self, *question: Any) -> Any:
-        with contextlib.suppress(LookupError):
-            return self._ask(*question)[0]
+    def _piece(self, piece: Piece, beside: Callable[[int], memoryview]) -> memoryview:
+        return beside(piece) if isinstance(piece, int) else memoryview(bytearray(piece))
 
-    def new_module(self, space: Space) -> types.ModuleType:
-        if space not in self.modules:
-            self.modules[space] = module = _Module(str(space))
-            self.spaces[space] = globals_of(module)
-            self.spaces[space]["__builtins__"] = vars(builtins)
-            sys.modules.update({space: module} if isinstance(space, str) else {})
-        return self.modules[space]
+    # What only the driver has
 
-    def module(self, space: Space, is_by_value: bool) -> Any:
-        return self.new_module(space) if is_by_value else by_name(str(space))
+    def _fetch_file(self, module: str) -> None:
+        if bundle := self._ask_once("file", module):
+            finder.add(bundle)
 
-    def namespace(self, space: Space, is_by_value: bool = False) -> dict[str, Any]:
-        return globals_of(self.module(space, is_by_value or space in self.modules))
+    def _fetch_global(self, space: Space, name: str | None) -> None:
+        parts, names = self._ask_once("globals", space, name) or (0, [])
+        self._load_later_parts(parts)
+        held = self.namespace(space) if len(names) > 1 else {}
+        for each in filter(held.__contains__, names):  # into the caller's order
+            held[each] = held.pop(each)
 
-    def assign(self, settings: list[Setting]) -> None:
-        for space, name, value in settings:
-            if space is not None:
-                self.namespace(space, True)[name] = value
+    def _ask_once(self, *question: Any) -> Any:
+        if question not in self._asked:
+            with contextlib.suppress(LookupError):  # no task is running
+                answer = self._ask(*question)[0]
+                self._asked.add(question)
+                return answer
+        return None
+
+    def _load_later_parts(self, count: int) -> None:
+        while self._parts < count:
+            (packet, bundle, variables), beside = self._ask("part", self._parts)
+            finder.add(bundle)
+            new = {name: value for name, value in variables.items() if name not in self._variables}
+            self._variables |= new
+            LoadedJob._undo_variables = swap_variables(new) | LoadedJob._undo_variables
+            known = {name for name, _ in self.namespaces.variables()}
+            self._load_part(packet, beside.__getitem__, beside.__getitem__)
+            self.on_new_variables([each for each in self.namespaces.variables() if each[0] not in known])
+
+    # What pickles ask for
+
+    def original(self, token: int) -> Any:
+        if token not in self.objects:
+            self._load_later_parts(self._ask("parts", token)[0])
+        return self.objects[token]
+
+    def module(self, space: Space) -> types.ModuleType:
+        if isinstance(space, int):
+            self.spaces[space] = globals_of(self.namespaces.module(space))
+        return self.namespaces.module(space)
+
+    def namespace(self, space: Space) -> dict[str, Any]:
+        return globals_of(self.module(space))
+
+    def set_members(self, kind: type, members: dict[str, Any]) -> None:
+        if not self.namespaces.is_loading:
+            return super().set_members(kind, members)
+        complete_classes.add(kind)
+        return self.assign([(kind, name, value) for name, value in members.items()])
+
+    def cache(self, _: None, token: str, stamp: str, build: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+        kept = kept_caches.pop(token, None)
+        kept_caches[token] = kept if kept and kept[0] == stamp else (stamp, build(*arguments))
+        if len(kept_caches) > _MOST_KEPT_CACHES:
+            del kept_caches[next(iter(kept_caches))]
+        return kept_caches[token][1]
+
+    def unavailable(self, message: str) -> Unavailable:
+        return Unavailable(message, self.refusals)
+
+    def imported(self, module: str | None, trail: list[tuple[str, Any]], wanted: object, description: str) -> Any:
+        """What the worker's import has in the place of something that cannot be pickled."""
+        held: dict[str, Any] = {}
+        if module:
+            self.module(module)
+            held = namespaces.imported.get(module, {})
+        value, last_name = ABSENT, ""
+        for step, holder in trail:
+            if (value := held.get(step, ABSENT)) is None or value is ABSENT:
+                self._unset.append(
+                    (module or "", holder, step, f"{last_name}[" if step[0] == "[" else step.lstrip("."), value)
+                )
+                break
+            held, last_name = dict(steps_in(value)), step.lstrip(".")
+        if value is not ABSENT and resemblance(value) == wanted:
+            return value
+        return self.unavailable(
+            f"fn or op used {description}. A worker's import does not give the same one, so open it inside fn."
+        )
+
+    def _undo_the_callers_lazy_opens(self, filled: list[str]) -> None:
+        """If the job's own code opens something on first use, the worker opens its own."""
+        for module, holder, step, name, value in (each for each in self._unset if each[3] in filled):
+            if step[0] == "[" and isinstance(holder, dict):
+                for key in [key for key in holder if f"[{key!r}]" == step]:
+                    holder.pop(key) if value is ABSENT else holder.update({key: None})
+            elif target := holder if step[0] == "." else self.module(module):
+                with contextlib.suppress(AttributeError):
+                    delattr(target, name) if value is ABSENT else setattr(target, name, None)
+        self._unset.clear()
+
+
+def _arrays_at(places: list[Any], regions: list[memoryview]) -> list[Array]:
+    return [np.asarray(each) for each in buffers_at(places, regions.__getitem__)]
 
 
 @functools.cache

@@ -1,113 +1,172 @@
-"""`fn` may change what it captures, if no item's value depends on that.
+"""`fn` may change what it captures, if no item's value depends on that. This decides when to test it.
 
-A worker only reports a change. When the job is done, one audit maps some items in order and then in reverse.
+A test never maps an item that another worker may be running. So during the job a worker tests only its own items, and
+it reports each change to the driver, which has other items tested when the job is done.
 """
 
 import contextlib
+import pickle
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._core import ranges
 from treefold._core.tree import Span, length
 from treefold._errors import ImpureFunction
-from treefold._fold.compare import Summary, differences, summarize
+from treefold._fold.compare import Summary, summarize
+from treefold._fold.objects import ATOMS
 from treefold._ship.requests import Change
-from treefold._ship.snapshot import digest_of
-from treefold._ship.variables import Mark, quoted, take_marks
+from treefold._ship.variables import Mark, quoted
 from treefold._worker import generators
-from treefold._worker.importer import finder
 from treefold._worker.loaded import Ask, LoadedJob
+from treefold._worker.replays import SEED_FROM_THE_ITEM, Replayer, impure, tries
+from treefold._worker.watch import Watch
 
-_LONG_ITEM_S, _PASS_S, _TRIES, _TRIES_S = 1.0, 0.1, 48, 0.4
-_LOOKS_S, _LOOKS_SHARE = 0.05, 0.02
-"""Looks may take so many seconds, and after that this share of the time."""
+_TESTS_S, _TESTS_SHARE = 1.0, 0.05
+"""Tests may add so many seconds to a job, or this share of its time."""
+_FEWEST_AUDITED_CALLS = 3
+_SMALL_SHARE = 0.25
 
 
 class Guard:
-    def __init__(self, load: Callable[..., LoadedJob], ask: Ask) -> None:
-        self._load, self._ask = load, ask
+    """Maps spans so that their values cannot follow the schedule unnoticed."""
+
+    def __init__(self, replayer: Replayer, ask: Ask) -> None:
+        self._replayer, self._ask = replayer, ask
+        self._name = secrets.token_bytes(8)
         self._reported: set[str] = set()
-        self._began, self._spent_s = time.perf_counter(), 0.0
+        self._spent_s = self._item_s = 0.0
+        self._restores = self._restores_slowly = self._fills_a_cache = False
+        self._first_changes: list[dict[str, Mark]] = []
+        self._on_changed_state = self._drawing = 0
+        """How many items it has mapped on state that had changed, and how many spans with unseeded draws."""
         self._begin()
 
     def _begin(self) -> None:
-        self.job, self._marks = self._load(), dict[str, Mark]()
+        self.job = self._replayer.load()
+        self._watch = Watch(self.job) if self.job.manifest.check_fn else None
         self._mapped: ranges.Ranges = []
-        self._files = [*map(digest_of, self.job.files)]
-        self._is_stale, self._written = False, 0
-        if self.job.manifest.check_fn:
-            self.job.on_load = self._mark_new_variables
-            self._mark_new_variables()
 
-    def _mark_new_variables(self) -> None:
-        self._marks = self._take() | self._marks
-
-    def _take(self) -> dict[str, Mark]:
-        return take_marks(self.job.variables(), self.job.roots["scratch"])
-
-    def run(self, span: Span, work: Callable[[LoadedJob], Any], *, is_merge: bool) -> Any:
-        """An item is never mapped twice on one copy of the state, nor after a long one that changed it."""
-        has_lost_its_setup = self.job.roots["setup"] and finder.job is not self.job
-        if has_lost_its_setup or (not is_merge and (self._is_stale or ranges.intersect([span], self._mapped))):
-            self.job.close()
+    def _enter(self, span: Span | None = None) -> None:
+        """Make the job's state the process's. An item is never mapped twice on one copy of it."""
+        is_changed = bool(span and self._restores and self._watch and self._watch.changed)
+        if is_changed or self.job.has_lost_its_setup or (span and ranges.intersect([span], self._mapped)):
+            began = time.perf_counter()
+            self._replayer.discard(self.job)
+            del self.job, self._watch
             self._begin()
+            self._restores_slowly |= is_changed and time.perf_counter() - began > _SMALL_SHARE * self._item_s
         self.job.enter()
-        if not self.job.manifest.check_fn:
-            return work(self.job)
-        self._mapped = self._mapped if is_merge else ranges.union(self._mapped, [span])
-        states = {} if is_merge else generators.states()
-        began, value = time.perf_counter(), work(self.job)
-        change = Change([], False, span, max(time.perf_counter() - began, 1e-6) / length(span), 1 + is_merge)
-        now = states and generators.states()
-        for generator in (name for name in states if states[name] != now[name]):
-            self._report(change._replace(names=[f"the global generator of `{generator}`"], is_random=True), [])
-        written, self._written = self._written, sum(each.written_pages() for each in self.job.mappings)
-        has_time = self._spent_s < _LOOKS_S + _LOOKS_SHARE * (time.perf_counter() - self._began)
-        if has_time or self.job.files or written != self._written:
-            self._look(change)
+
+    def fold(self, span: Span, page: memoryview | None, observers: dict[int, Callable[[Any], object]]) -> Any:
+        self._enter(span)
+        self._mapped = ranges.union(self._mapped, [span])
+        if self._watch is None:
+            return self.job.fold(span, page, observers)
+        watch, last, kept = self._watch, (span[1] - 1, span[1]), list[Summary]()
+        was_unchanged = not watch.changed
+        if not was_unchanged and self._is_due(watch, length(span)):
+            observers.setdefault(last[0], lambda value: kept.append(summarize(value)))
+        generators.begin_span()
+        began = time.perf_counter()
+        value = self.job.fold(span, page, observers, watch.before_first_item)
+        item_s = (time.perf_counter() - began) / length(span)
+        self._item_s = item_s if was_unchanged else self._item_s
+        draws, new = generators.unseeded_draws(length(span)), watch.look(length(span))
+        # A cache that has proved slow to fill and quick to use is not filled once more for a test.
+        is_cached = self._fills_a_cache and item_s < _SMALL_SHARE * self._item_s
+        with self._testing():
+            if draws:
+                self._test_draws(draws, span, page, value)
+            if kept and not is_cached and self._replayer.differs(kept[0], lambda job: summarize(job.fold(last, page))):
+                raise impure(watch.changed, _generators_in(watch.changed))
+        if new and was_unchanged:
+            self._decide_on_restoring(new)
+        self._report(new, span[0])
         return value
 
-    def _look(self, change: Change) -> None:
-        began, now = time.perf_counter(), self._take()
-        self._spent_s += time.perf_counter() - began
-        names = sorted(name for name in now | self._marks if now.get(name) != self._marks.get(name))
-        if self._files != [*map(digest_of, self.job.files)]:
-            raise ImpureFunction(f"fn or op wrote to {quoted(names)}, a memory map of a file. Open it inside fn.")
-        is_random = any(now[name].is_a_generator for name in names if name in now)
-        self._is_stale |= bool(names) and change.item_s > _LONG_ITEM_S and not is_random
-        shown = [name for name in names if self._is_stale or (name in now and now[name].is_container)]
-        self._report(change._replace(names=[k for k in names if k not in self._reported], is_random=is_random), shown)
+    def merge(self, merge: Callable[[LoadedJob], Any]) -> Any:
+        """If `op` has changed something, one worker tests whether a merge gives the same value twice in a row."""
+        self._enter()
+        value = merge(self.job)
+        is_plain_sum = self.job.folder.op_name and type(value) in ATOMS
+        if self._watch and not is_plain_sum and (new := self._watch.look(1)):
+            self._report(new, 0)
+            with self._testing():
+                once = self._claim("merge", min(new)) and self._replayer.run(lambda job: summarize(merge(job)))
+                if once and self._replayer.differs(once, lambda job: summarize([merge(job), merge(job)][1])):
+                    raise impure(new, _generators_in(new))
+        return value
 
-    def _report(self, change: Change, shown: list[str]) -> None:
-        if not self._reported.issuperset(change.names):
-            self._reported.update(change.names)
-            warning = f"fn changed {quoted(shown)} in a worker, and the change does not come back to the caller."
-            warning += " Each item starts from the caller's value." * self._is_stale
-            self._ask("changed", change, not self._is_stale, bool(shown) * f"{warning} List work space in scratch=.")
+    def _is_due(self, watch: Watch, items: int) -> bool:
+        """One worker tests the 1st, 2nd, 4th, ... item that it maps on changed state, or the last of the same span."""
+        before, self._on_changed_state = self._on_changed_state, self._on_changed_state + items
+        is_doubled = before.bit_length() < self._on_changed_state.bit_length()
+        return is_doubled and (not before or self._can_afford(1)) and self._claim("repeat", min(watch.changed))
+
+    def _decide_on_restoring(self, change: dict[str, Mark]) -> None:
+        # Two items that build the same thing fill a cache, and restoring would have every item build it.
+        self._fills_a_cache |= change in self._first_changes and all(mark.size > 0 for mark in change.values())
+        self._first_changes.append(change)
+        is_long = self._item_s > self._allowance_s()
+        self._restores = is_long and not (_generators_in(change) or self._fills_a_cache or self._restores_slowly)
+
+    def _report(self, new: dict[str, Mark], start: int) -> None:
+        if not (new := {name: mark for name, mark in new.items() if name not in self._reported}):
+            return
+        self._reported.update(new)
+        manifest, drawn = self.job.manifest, _generators_in(new)
+        is_alone = manifest.item_count < 2 * manifest.workers  # so there may be no test during the job
+        share = 1 if is_alone else _SMALL_SHARE
+        is_audited = bool(drawn and is_alone) or _FEWEST_AUDITED_CALLS * self._item_s <= share * self._allowance_s()
+        is_untested = self._restores or (is_alone and not is_audited)
+        shown = [name for name, mark in new.items() if mark.is_container or is_untested]
+        change = Change(sorted(new), drawn, start, max(self._item_s, 1e-6))
+        self._ask("changed", change.names, is_audited, _warning(shown, is_untested), note=pickle.dumps(change))
+
+    def _test_draws(self, draws: generators.Draws, span: Span, page: memoryview | None, value: Any) -> None:
+        """Libraries draw for their own purposes, as `SVC.fit` does, so only a changed value is an error."""
+        before, self._drawing = self._drawing, self._drawing + 1
+        if before & self._drawing or (before and not self._can_afford(length(span))) or not self._claim("draws"):
+            return
+        actual, is_unseeded = summarize(value), not draws.was_ever_seeded
+        for seed in tries() if is_unseeded and not before else [before]:
+            if self._replayer.differs(
+                actual, lambda job: summarize(job.fold(span, page)), seed, if_it_raises=is_unseeded
+            ):
+                raise ImpureFunction(
+                    f"fn or op draws from the global generator of `{draws.generator}`. {SEED_FROM_THE_ITEM}"
+                )
+
+    @contextlib.contextmanager
+    def _testing(self) -> Iterator[None]:
+        began = time.perf_counter()
+        try:
+            yield
+        finally:
+            self._spent_s += time.perf_counter() - began
+            self.job.enter()
+
+    def _claim(self, *task: str) -> bool:
+        """Whether this worker is the first of the job's to ask for that task."""
+        return bool(self._ask("first", *task, note=self._name)[0] == self._name)
+
+    def _allowance_s(self) -> float:
+        manifest = self.job.manifest
+        return max(_TESTS_S, _TESTS_SHARE * self._item_s * manifest.item_count / manifest.workers)
+
+    def _can_afford(self, items: int) -> bool:
+        return self._spent_s + items * self._item_s <= self._allowance_s()
 
 
-def audit(change: Change, count: int, load: Callable[..., LoadedJob]) -> None:
-    def replay(indices: Sequence[int], seed: int = 0) -> Summary:
-        """The items' values on a new copy of the caller's state. An exception proves nothing."""
-        with contextlib.suppress(Exception), contextlib.closing(load(check_op=False)) as job:
-            generators.seed_all(seed)
-            values = {index: summarize(job.fold((index, index + change.width), None)) for index in indices}
-            return {f"{index}:{path}": part for index, value in values.items() for path, part in value.items()}
-        return {}
+def _generators_in(changed: dict[str, Mark]) -> list[str]:
+    return [name for name, mark in changed.items() if mark.holds_a_generator]
 
-    most = min(max(count // 2, 4), max(int(_PASS_S / change.item_s), 2), count)
-    start = min(change.span[0], count - most) // change.width * change.width
-    indices = range(start, start + most - change.width + 1, change.width)
-    expected, deadline = replay(indices), time.perf_counter() + _TRIES_S
-    for seed in range(1, 1 + (_TRIES if change.is_random else 1)):
-        order = [*indices[-1:]] * (seed - 1) + [*indices[::-1]]
-        paths = differences(expected, again) if expected and (again := replay(order, seed)) else set()
-        # What also differs between two equal runs, such as a timing, does not count.
-        if paths and paths - differences(expected, replay(indices)):
-            what = "draws from {}. Seed from the item" if change.is_random else "changes {}. Work on a copy"
-            raise ImpureFunction(f"fn or op {what.format(quoted(change.names))}, or values would follow the schedule.")
-        if time.perf_counter() > deadline:
-            break
-    generators.seed_all(secrets.randbits(32))
+
+def _warning(names: list[str], is_untested: bool) -> str:
+    untested = " Items take too long to test whether that matters, so each starts from the caller's value."
+    return bool(names) * (
+        f"fn changed {quoted(names)} in a worker, and the change does not come back to the caller."
+        f"{untested * is_untested} If it is work space or a memo, list it in scratch=."
+    )

@@ -1,9 +1,12 @@
 """Computes one job's spans and merges, as the caller's own process would."""
 
+import contextlib
 import functools
 import gc
+import inspect
 import pickle
 import reprlib
+import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -19,8 +22,11 @@ from treefold._ship.settings import arithmetic_can_raise, close_cached_files
 from treefold._values.encoding import Encoded, decode, encode
 from treefold._values.joined import join_lists
 from treefold._worker.inputs import Extent, Mapping, read_extents
-from treefold._worker.loaded import Ask, LoadedJob
-from treefold._worker.purity import Guard, audit
+from treefold._worker.loaded import Ask, LoadedJob, kept_caches
+from treefold._worker.purity import Guard
+from treefold._worker.replays import Replayer
+
+_RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 
 class _WithFirstValues(NamedTuple):
@@ -38,9 +44,10 @@ def _merge(operands: list[Callable[[], memoryview]], span: Span, job: LoadedJob)
         return partial.value
 
     job.local = {}
+    job.folder.ownership.loans.clear()
     stack = [load(0), load(1)]
     reset_float_state()
-    job.folder.merge_last_two(stack, (span[0], *children(span)[1]))
+    job.folder.merge_last_two(stack, (span[0], *children(span)[1]), [lambda: load(0), lambda: load(1)])
     return stack.pop()
 
 
@@ -50,48 +57,51 @@ class Runner:
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._buffers, self._ask = buffers[1:], ask
         self._guard: Guard | None = None
+        self._jobs: list[LoadedJob] = []
         self._mappings: list[Mapping] = []
+        self._holders: list[Any] = []
+        """These two are what closed copies of the job have left in use."""
         # Adding outside a worker would hide the exception that the caller has asked for.
         self._may_stripe = not arithmetic_can_raise(self._manifest.settings)
 
     def load(self) -> Guard:
-        self._guard = self._guard or Guard(self._load, self._ask)
+        self._guard = self._guard or Guard(Replayer(self._load, self._discard), self._ask)
         return self._guard
 
     def fold(self, span: Span, page: memoryview | None) -> Encoded:
         """The value of a span. `page` holds its items, unless the job has no pages."""
         if self._manifest.audited:
             for change in self._manifest.audited:
-                audit(change, self._manifest.item_count, self._load)
+                Replayer(self._load, self._discard).audit(change, self._manifest.item_count)
             return encode(None, None, Originals())
         verified = (index for index in self._manifest.verified if span[0] <= index < span[1])
         observers: dict[int, Callable[[Any], object]] = {
             each: functools.partial(self._verify, each) for each in verified
         }
         guard = self.load()
-        value = guard.run(span, lambda job: job.fold(span, page, observers), is_merge=False)
-        return self._encode(value, span, guard.job)
+        return self._encode(guard.fold(span, page, observers), span, guard.job)
 
     def merge(self, operands: list[Callable[[], memoryview]], span: Span) -> Encoded:
         """`op` of the encoded partials of the span's children. Each operand gives a copy-on-write view of one."""
         guard = self.load()
         if joined := join_lists(guard.job.folder.op_name, operands[0](), operands[1]()):
             return joined
-        value = guard.run(span, functools.partial(_merge, operands, span), is_merge=True)
-        return self._encode(value, span, guard.job)
+        return self._encode(guard.merge(functools.partial(_merge, operands, span)), span, guard.job)
 
     def capture(self, error: BaseException) -> bytes:
-        return capture(error, self._guard.job if self._guard else Originals())
+        return capture(error, self._jobs[0] if self._jobs else Originals())
 
     def close(self) -> bool:
         """Unload the job. False if user code has kept a reference to one of its inputs."""
-        if self._guard:
-            self._guard.job.close()
         self._guard = None
+        while self._jobs:
+            self._discard(self._jobs[-1])
         close_cached_files()
-        if any(mapping.is_in_use() for mapping in self._mappings):
-            gc.collect()
-        return not any(mapping.is_in_use() for mapping in self._mappings)
+        for step in (lambda: None, gc.collect, self._cut_leftovers):  # each is slower than the last, and seldom needed
+            step()
+            if not any(mapping.is_in_use() for mapping in self._mappings):
+                return True
+        return False
 
     def _encode(self, value: Any, span: Span, job: LoadedJob) -> Encoded:
         folder = job.folder
@@ -114,7 +124,25 @@ class Runner:
             )
 
     def _load(self, check_op: bool = True) -> LoadedJob:
-        job = LoadedJob(self._manifest, self._buffers, self._ask)
-        self._mappings = [each for each in self._mappings if each.is_in_use()] + job.mappings
+        self._jobs.append(job := LoadedJob(self._manifest, self._buffers, self._ask))
         job.start(check_op=check_op and self._manifest.check_op)
         return job
+
+    def _discard(self, job: LoadedJob) -> None:
+        self._jobs.remove(job)
+        inputs, holders = job.close()
+        self._mappings = [each for each in (*self._mappings, *inputs.mappings) if each.is_in_use()]
+        self._holders = holders if self._mappings else []
+
+    def _cut_leftovers(self) -> None:
+        """Many libraries keep an ImportError that they caught. Its traceback holds `fn`, and all that it captures."""
+        for obj in gc.get_objects():
+            if type(obj) is types.FrameType and not obj.f_code.co_flags & _RESUMABLE:
+                with contextlib.suppress(RuntimeError):  # it is still running
+                    obj.clear()
+        gc.collect()
+        if any(mapping.is_in_use() for mapping in self._mappings):
+            kept_caches.clear()
+            for holder in self._holders:
+                holder.clear() if type(holder) is dict else delattr(holder, "cell_contents")
+            gc.collect()

@@ -2,6 +2,7 @@
 
 import faulthandler
 import functools
+import gc
 import mmap
 import os
 import pickle
@@ -23,7 +24,9 @@ from .._libc import keep_freed_memory, prefault, return_freed_memory
 from .._report.output import apply_logging_levels, forward_logging
 from .._ship.packet import split
 from .._values.encoding import Encoded
-from . import files, importer
+from .._wire.protocol import ClearCache
+from . import files, generators, importer
+from .loaded import kept_caches
 from .protocol import (
     INLINE_BYTES,
     Answer,
@@ -69,13 +72,16 @@ class Worker:
         faulthandler.enable(all_threads=False)
         keep_freed_memory()
         forward_logging(lambda record: self._send(Log(record)))
-        for part in (files, importer):
+        for part in (files, generators, importer):
             part.install()
         while message := self._backlog.popleft() if self._backlog else self._receive():
             if isinstance(message, Load):
                 self._loads[message.job] = message
             elif isinstance(message, Compute):
                 self._compute(message)
+            elif isinstance(message, ClearCache):
+                kept_caches.clear_one(message.token)
+                gc.collect()  # so that files are closed, even those in cycles
             elif isinstance(message, Unload):
                 del self._loads[message.job]
                 runner = self._runners.pop(message.job, None)

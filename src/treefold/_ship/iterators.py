@@ -1,0 +1,229 @@
+"""Reads an iterator into a list of what each item was when it was drawn. segyio's iterators refill one buffer.
+
+An item that anything else can reach is saved as it is drawn. If it has changed by the end, the saved one is used.
+"""
+
+import collections
+import functools
+import gc
+import itertools
+import mmap
+import sys
+import tempfile
+import time
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from treefold._errors import InputChanged
+from treefold._fold.objects import is_immutable
+from treefold._fold.ownership import ONE_HOLDER, holds_only_private_parts
+from treefold._ship.arrays import LARGE_BYTES, extent_of, owner_of
+from treefold._ship.code import Shipment
+from treefold._ship.items import held_by_both
+from treefold._ship.snapshot import Snapshot, digest_of
+from treefold._ship.variables import changes, take_marks
+from treefold._values.arrays import Array, array_over, memory_order
+
+_STORED = (list, tuple, set, frozenset, dict, str, bytes, range, collections.deque, np.ndarray, np.memmap)
+_READERS: set[type] = {type(iter(each)) for each in ([0], (0,), {0}, {0: 0}, {0: 0}.values(), {0: 0}.items(), range(0))}
+_READERS |= {itertools.count, itertools.repeat, itertools.product, itertools.combinations}
+_INDEXER = type(iter(np.zeros(1)))
+_SPOOLED_IN_MEMORY_BYTES = 32 << 20
+_EXACT_S = 0.5
+"""Once so long has gone into reading one large object again and again, it is read in full only now and then."""
+_SHARE_OF_TIME = 0.1
+_ALWAYS_CHECKED_ITEMS = 256
+_PROBES = 2048
+
+
+def as_sequence(items: Iterable[Any], code: dict[str, Any]) -> Sequence[Any]:
+    """Something whose slices give what a loop over `items` would have seen. `code` is `fn` and `op`, by name."""
+    stored: Any = items
+    if type(items) in (range, tuple) or (
+        type(items) in (np.ndarray, np.memmap) and stored.ndim and stored.dtype != object
+    ):
+        return stored  # type: ignore[no-any-return]
+    iterator = iter(items)
+    if type(items) in _STORED or _runs_no_code(iterator):
+        return list(iterator)
+    with tempfile.SpooledTemporaryFile(_SPOOLED_IN_MEMORY_BYTES) as file:
+        return _Drawing(_Spool(file)).draw(iterator, code)
+
+
+def _runs_no_code(iterator: Any) -> bool:
+    if type(iterator) in (zip, enumerate, itertools.islice):
+        parts = [part for each in gc.get_referents(iterator) for part in (each if type(each) is tuple else [each])]
+        return all(_runs_no_code(part) for part in parts if isinstance(part, Iterator))
+    if type(iterator) is _INDEXER:
+        return all(type(each) in _STORED for each in gc.get_referents(iterator))
+    return type(iterator) in _READERS
+
+
+@dataclass
+class _Version:
+    """What some memory held when it was last drawn."""
+
+    digest: bytes
+    probe: bytes
+    spent_s: float = 0.0
+    assumed_of: Array | None = None
+    """Set if only the probe has been compared since the digest was taken."""
+    fetch: Callable[[], Array] | None = None
+
+
+class _Spool:
+    """Holds copies of arrays. Memory that recurs with the same content is held once."""
+
+    def __init__(self, file: Any) -> None:
+        self._file = file
+        self.versions: dict[object, _Version] = {}
+
+    def digest(self, array: Array) -> bytes:
+        if _is_a_read_only_file(array):
+            return repr(extent_of(array)).encode()
+        if array.nbytes < LARGE_BYTES:
+            return digest_of(array)
+        last, probe = self.versions.get(key := _key(array)), array.flat[:: array.size // _PROBES + 1].tobytes()
+        if last and last.spent_s > _EXACT_S and last.probe == probe:
+            last.assumed_of = array
+            return last.digest
+        began, digest = time.monotonic(), digest_of(array)
+        if last is None or last.digest != digest:
+            last = self.versions[key] = _Version(digest, probe)
+        last.spent_s, last.assumed_of = last.spent_s + time.monotonic() - began, None
+        return digest
+
+    def store(self, array: Array) -> Callable[[], Array]:
+        """Call it after `digest`."""
+        if _is_a_read_only_file(array):
+            return lambda: array
+        version = self.versions.get(_key(array)) if array.nbytes >= LARGE_BYTES else None
+        if version and version.fetch:
+            return version.fetch
+        order = memory_order(array)
+        fetch = functools.partial(self._read, self._file.seek(0, 2), array.nbytes, array.dtype, array.shape, order)
+        self._file.write((array.transpose(order) if order else array).ravel().view(np.uint8).data)
+        if version:
+            version.fetch = functools.cache(
+                functools.partial(self._unless_unchanged, weakref.ref(array), version, fetch)
+            )
+        return version.fetch if version and version.fetch else fetch
+
+    def assumptions_hold(self) -> bool:
+        assumed = [(each, each.assumed_of) for each in self.versions.values() if each.assumed_of is not None]
+        return all(digest_of(array) == version.digest for version, array in assumed)
+
+    def _unless_unchanged(
+        self, live: Callable[[], Array | None], version: _Version, fetch: Callable[[], Array]
+    ) -> Array:
+        return array if (array := live()) is not None and self.digest(array) == version.digest else fetch()
+
+    def _read(self, offset: int, nbytes: int, *layout: Any) -> Array:
+        self._file.seek(offset)
+        self._file.readinto(memory := np.empty(nbytes, np.uint8).data)
+        return array_over(memory, *layout)
+
+
+def _key(array: Array) -> object:
+    return extent_of(array), array.shape, array.dtype
+
+
+def _is_a_read_only_file(array: Array) -> bool:
+    """It may be far larger than memory, and is taken not to change."""
+    return not array.flags.writeable and isinstance(owner := owner_of(array), mmap.mmap) and memoryview(owner).readonly
+
+
+class _Arrays:
+    """A quicker `Snapshot`, for the usual item: an array, or a tuple of arrays and immutable values."""
+
+    frames = ()
+
+    def __init__(self, item: Any) -> None:
+        self._parts, self._is_tuple = (item, True) if type(item) is tuple else ((item,), False)
+
+    def digest(self, of_array: Callable[[Array], bytes]) -> bytes:
+        return b"".join([of_array(part) for part in self._parts if type(part) is np.ndarray])
+
+    def save(self, store: Callable[[Array], Callable[[], Array]]) -> Callable[[], Any]:
+        stored = [(store(part), True) if type(part) is np.ndarray else (part, False) for part in self._parts]
+        build: Any = tuple if self._is_tuple else next
+        return lambda: build(part() if is_array else part for part, is_array in stored)
+
+
+def _snapshot(item: Any, trusted: Sequence[Any]) -> Any:
+    parts = item if type(item) is tuple else (item,)
+    is_usual = all(part.dtype.kind in "biufc" if type(part) is np.ndarray else is_immutable(part) for part in parts)
+    return _Arrays(item) if is_usual else Snapshot(item, trusted)
+
+
+class _Drawing:
+    def __init__(self, spool: _Spool) -> None:
+        self._spool = spool
+        self._saved: list[tuple[int, Sequence[Any], bytes, Callable[[], Any]]] = []
+        self._trusted: tuple[Any, ...] = ()
+        """Objects with long pickles that have recurred unchanged. They are left out of each item."""
+        self._digests: dict[int, bytes] = {}
+        self._last_objects: dict[int, Any] = {}
+        self._pickling_s = 0.0
+
+    def draw(self, iterator: Iterator[Any], code: dict[str, Any]) -> list[Any]:
+        items = list(itertools.islice(iterator, 1))
+        if not items:
+            return items
+        self._save(items)
+        (shipment := Shipment()).add(code)
+        marks = take_marks([*code.items(), *shipment.reach.variables()])
+
+        def check() -> None:
+            for name in changes(marks, take_marks([*code.items(), *shipment.reach.variables()])):
+                if name.rpartition(".")[2] not in shipment.reach.drawing_names - shipment.reach.mapping_names:
+                    raise InputChanged(
+                        f"the iterator changed `{name}`, which fn uses. Items are all drawn before fn runs, so put "
+                        "the value in the item, as in `yield frequency, shot`."
+                    )
+            if not self._spool.assumptions_hold() or any(self._has_changed(each) for each in self._trusted):
+                raise InputChanged("the iterator changed a large object that many items hold. Yield a copy of it.")
+
+        check_at, checking_s = 0.0, 0.0
+        for item in iterator:
+            items.append(item)
+            del item
+            if not is_immutable(items[-1]) and not (
+                sys.getrefcount(items[-1]) == ONE_HOLDER and holds_only_private_parts(items[-1])
+            ):
+                self._save(items)
+            if (now := time.monotonic()) >= check_at:
+                check()
+                checking_s += (seconds := time.monotonic() - now)
+                check_at = now + seconds / _SHARE_OF_TIME * (
+                    checking_s > _EXACT_S / 2 or len(items) > _ALWAYS_CHECKED_ITEMS
+                )
+        check()
+        for index, trusted, digest, rebuild in self._saved:
+            if _snapshot(items[index], trusted).digest(self._spool.digest) != digest:
+                items[index] = rebuild()
+        return items
+
+    def _save(self, items: list[Any]) -> None:
+        began, snapshot = time.monotonic(), _snapshot(items[-1], self._trusted)
+        self._saved.append(
+            (len(items) - 1, self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store))
+        )
+        if sum(map(len, snapshot.frames)) >= LARGE_BYTES:
+            self._pickling_s += time.monotonic() - began
+            objects = snapshot.objects()
+            for each in held_by_both(items[-1], objects, self._last_objects, self._trusted):
+                is_long = sum(map(len, Snapshot(each).frames)) >= LARGE_BYTES
+                if is_long and not self._has_changed(each) and (self._pickling_s > _EXACT_S or is_immutable(each)):
+                    self._trusted += (each,)
+            self._last_objects = objects
+
+    def _has_changed(self, value: Any) -> bool:
+        """Since the first time that this was asked."""
+        return not is_immutable(value) and (digest := Snapshot(value).digest()) != self._digests.setdefault(
+            id(value), digest
+        )

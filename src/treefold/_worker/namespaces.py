@@ -1,0 +1,277 @@
+"""The user's modules and classes in a worker, which hold the values of one job at a time.
+
+After its import a module is emptied, so that no global can quietly have the import's value. A job puts in the globals
+that its code mentions, and fetches any other from its driver when it is first used.
+"""
+
+import builtins
+import contextlib
+import itertools
+import sys
+import threading
+import types
+from collections.abc import Callable, Iterator
+from typing import Any, ClassVar
+
+from treefold._ship.bytecode import mentions, nested_code
+from treefold._ship.identity import Space, globals_of
+from treefold._ship.packages import SCRIPT, SCRIPT_NAMES
+from treefold._ship.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, is_users_member, label
+from treefold._ship.variables import Variables
+
+ABSENT: Any = object()
+_WANT_NO_VALUES = ("dataclasses.", "numba.", "inspect.findsource")
+"""They ask for a module's `__dict__` only as a home for the functions that they make, or to find its file."""
+
+imported: dict[Space, dict[str, Any]] = {}
+"""What the import of each module gave."""
+_emptied: dict[str, tuple[types.ModuleType, dict[str, Any]]] = {}
+"""The modules that jobs fill, with what each holds between jobs."""
+_workers_own: dict[str, types.ModuleType] = {}
+"""The user's modules that the caller has not imported, and so has no values for."""
+_lock = threading.RLock()
+
+
+class _Module(types.ModuleType):
+    __slots__ = ()
+
+    def __getattr__(self, name: str) -> Any:
+        if (value := _missing(self, name)) is not ABSENT:
+            return value
+        if not name.startswith("__") and (fallback := _missing(self, "__getattr__")) is not ABSENT:
+            return fallback(name)
+        raise AttributeError(f"module {self.__name__!r} has no attribute {name!r}")
+
+    @property
+    def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
+        caller = sys._getframe(1)
+        if not f"{caller.f_globals.get('__name__')}.{caller.f_code.co_name}".startswith(_WANT_NO_VALUES):
+            _missing(self, None)
+        return globals_of(self)
+
+
+class _Builtins(dict[str, Any]):
+    """Python looks here for a global that a module lacks. That is slow, so only code that may need it gets these."""
+
+    def __init__(self, module: types.ModuleType) -> None:
+        super().__init__(vars(builtins), globals=self._globals)
+        self._module = module
+
+    def __missing__(self, name: str) -> Any:
+        value = _missing(self._module, name)
+        globals_of(self._module)["__builtins__"] = self  # for any function that this code goes on to define
+        return vars(builtins)[name] if value is ABSENT else value
+
+    def _globals(self) -> dict[str, Any]:
+        _missing(self._module, None)
+        return sys._getframe(1).f_globals
+
+
+def _missing(module: types.ModuleType, name: str | None) -> Any:
+    """The value of a global that the module does not hold. None asks for all of them."""
+    with _lock:
+        held, job = globals_of(module), Namespaces.current
+        space = job.space_of(module) if job else held["__name__"]
+        as_imported = imported.get(space, {})
+        if job and not job.is_loading and (not (name or "").startswith("__") or name in as_imported):
+            job.fetch(space, name)
+            as_imported = {}
+        value = held.get(name or "", as_imported.get(name or "", sys.modules.get(f"{space}.{name}", ABSENT)))
+        return value.resolve() if type(value).__name__ == "lazy_import" else value
+
+
+def adopt_script() -> None:
+    sys.modules.update(dict.fromkeys(SCRIPT_NAMES, script := _Module(SCRIPT)))
+    globals_of(script)["__builtins__"] = vars(builtins)
+    _emptied[SCRIPT] = script, dict(globals_of(script))
+
+
+_importing: set[str] = set()
+
+
+@contextlib.contextmanager
+def importing(module: types.ModuleType) -> Iterator[None]:
+    """Meanwhile, the caller's modules are as their imports left them, unless other threads of `fn` may need them."""
+    with _lock:  # which is not held meanwhile, since the module may wait for a thread of its own
+        job = Namespaces.current
+        others = [each for each in threading.enumerate() if not each.daemon and each is not threading.current_thread()]
+        if is_alone := not _importing and bool(job and (job.is_loading or not others)):
+            assert job
+            job.leave()
+            for name, (other, _) in _emptied.items():
+                globals_of(other).update(imported.get(name, {}))
+        _importing.add(module.__name__)
+    vars(module)["__builtins__"] = fallback = _Builtins(module)
+    try:
+        yield
+        for name in vars(module).keys() & fallback.keys() - MADE_BY_IMPORT:  # a global hides the builtin
+            del fallback[name]
+        _emptied[module.__name__] = module, {}
+        if Namespaces.current:
+            _empty(module.__name__)
+    finally:
+        with _lock:
+            _importing.discard(module.__name__)
+            if job and is_alone:
+                for name in _emptied:
+                    _empty(name)
+                job.enter()
+
+
+def _empty(name: str) -> None:
+    module, rest = _emptied[name]
+    held = globals_of(module)
+    if name != SCRIPT:
+        imported[name] = dict(held)
+        if can_be_emptied(module):
+            module.__class__ = _Module
+        rest |= {key: held[key] for key in held if key in MADE_BY_IMPORT or type(module) is not _Module}
+    held.clear()
+    held.update(rest)
+
+
+def note_workers_own(module: types.ModuleType, imports: set[str]) -> None:
+    _workers_own[module.__name__] = module
+    if Namespaces.current:
+        Namespaces.current.on_new_variables(list(_variables_of(module.__name__, module)))
+        if not imports.isdisjoint(_emptied):  # it may have read or changed this job's values
+            Namespaces.current.keep_workers_own_modules()
+
+
+class Namespaces:
+    """One job's values."""
+
+    current: ClassVar["Namespaces | None"] = None
+
+    def __init__(
+        self, fetch: Callable[[Space, str | None], None], on_new_variables: Callable[[Variables], None]
+    ) -> None:
+        self.fetch, self.on_new_variables = fetch, on_new_variables
+        self.is_loading = False
+        self._unnamed: dict[int, types.ModuleType] = {}
+        self._globals: dict[str, dict[str, Any]] = {}
+        self._members: dict[type, dict[str, Any]] = {}
+        """The job's while it is out, and those that they replaced while it is in."""
+        self._own_modules: dict[str, types.ModuleType] = {}
+        self._quick: list[dict[str, Any]] = []
+        self._any_name: set[int] = set()
+        self._stand_ins: set[tuple[Space, str]] = set()
+        """The globals that have the import's value until the job's own has loaded."""
+
+    def enter(self) -> None:
+        if Namespaces.current is not self:
+            if Namespaces.current:
+                Namespaces.current.leave()
+            for name, held in self._globals.items():
+                globals_of(_emptied[name][0]).update(held)
+            sys.modules.update(self._own_modules)
+            self._swap_members()
+            Namespaces.current = self
+
+    def leave(self) -> None:
+        if Namespaces.current is self:
+            Namespaces.current = None
+            for name, (module, rest) in _emptied.items():
+                self._globals[name] = dict(held := globals_of(module))
+                held.clear()
+                held.update(rest)
+            for name in self._own_modules:
+                sys.modules.pop(name, None)
+            self._swap_members()
+
+    @contextlib.contextmanager
+    def loading(self) -> Iterator[None]:
+        """Meanwhile, a global that has yet to be set has the import's value."""
+        was_loading, self.is_loading = self.is_loading, True
+        try:
+            yield
+        finally:
+            self.is_loading = was_loading
+            while self._quick and not was_loading:
+                if id(held := self._quick.pop()) not in self._any_name:
+                    held["__builtins__"] = vars(builtins)
+            while self._stand_ins and not was_loading:  # the caller has deleted it
+                space, name = self._stand_ins.pop()
+                globals_of(self.module(space)).pop(name, None)
+
+    def module(self, space: Space) -> types.ModuleType:
+        if isinstance(space, str):
+            return sys.modules.get(space) or __import__(space, fromlist=["__name__"])
+        if space not in self._unnamed:
+            self._unnamed[space] = _Module("<unnamed>")
+            globals_of(self._unnamed[space])["__builtins__"] = vars(builtins)
+        return self._unnamed[space]
+
+    def space_of(self, module: types.ModuleType) -> Space:
+        named = (name for name, (each, _) in _emptied.items() if each is module)
+        return next(named, None) or next((token for token, each in self._unnamed.items() if each is module), 0)
+
+    def function(self, code: types.CodeType, held: dict[str, Any], closure: Any) -> types.FunctionType:
+        """One of the job's. It and those that it defines get Python's own builtins, unless it calls `eval` or such."""
+        as_imported = imported.get(space := held.get("__name__", ""), {})
+        if self.is_loading and as_imported and globals_of(self.module(space)) is held:  # a `__reduce__` may name it
+            for name in (as_imported.keys() & mentions(code).globals) - held.keys():
+                held[name] = as_imported[name]
+                self._stand_ins.add((space, name))
+        modules = itertools.chain((each for each, _ in _emptied.values()), self._unnamed.values())
+        if mentions(code).reads_globals_by_name and (home := next((m for m in modules if globals_of(m) is held), None)):
+            held["__builtins__"] = _Builtins(home)
+            self._any_name.add(id(held))
+        elif type(slow := held.get("__builtins__")) is _Builtins:
+            held["__builtins__"] = vars(builtins)
+            function, held["__builtins__"] = types.FunctionType(code, held, closure=closure), slow
+            self._quick += [held] if nested_code(code) else []
+            return function
+        return types.FunctionType(code, held, closure=closure)
+
+    def keep_only(self, kind: type, names: list[str]) -> None:
+        """Remove what the caller has deleted from a class."""
+        extra = [name for name, value in vars(kind).items() if name not in names and is_users_member(kind, name, value)]
+        self.assign([(kind, name, ABSENT) for name in extra])
+
+    def assign(self, settings: list[Setting]) -> None:
+        for owner, name, value in settings:
+            if isinstance(owner, type):
+                self._members.setdefault(owner, dict(vars(owner)))
+                _set_member(owner, name, value)
+            elif owner is not None:
+                globals_of(self.module(owner))[name] = value
+                self._stand_ins.discard((owner, name))
+
+    def keep_workers_own_modules(self) -> None:
+        """This job has changed one of them, so other jobs must import their own."""
+        self._own_modules |= _workers_own
+        _workers_own.clear()
+
+    def is_in_a_workers_own_module(self, variable: str) -> bool:
+        return variable.startswith(tuple(f"{name}." for name in _workers_own))
+
+    def variables(self) -> Variables:
+        modules: dict[Any, Any] = {name: module for name, (module, _) in _emptied.items() if type(module) is _Module}
+        for space, module in (modules | _workers_own | self._own_modules | self._unnamed).items():
+            yield from _variables_of(space, module)
+        yield from class_variables(self._members)
+
+    def _swap_members(self) -> None:
+        for kind, wanted in self._members.items():
+            self._members[kind] = now = dict(vars(kind))
+            for name in now.keys() | wanted.keys():
+                _set_member(kind, name, wanted.get(name, ABSENT))
+
+
+def _variables_of(space: Space, module: types.ModuleType) -> Variables:
+    held = list(globals_of(module).items())
+    return ((label(space, name), value) for name, value in held if not name.startswith("__"))
+
+
+def _set_member(kind: type, name: str, value: Any) -> None:
+    """A metaclass of the user's may forbid this, but one that is compiled must be gone through."""
+    if vars(kind).get(name, ABSENT) is not value:
+        setter = next(
+            base for base in type(kind).__mro__ if type(vars(base).get("__setattr__")) is types.WrapperDescriptorType
+        )
+        if value is ABSENT:
+            with contextlib.suppress(AttributeError, TypeError):
+                vars(setter)["__delattr__"](kind, name)
+        else:
+            vars(setter)["__setattr__"](kind, name, value)

@@ -1,0 +1,84 @@
+"""Notices changes to one copy of a job's state."""
+
+import time
+
+import numpy as np
+
+from treefold._errors import ImpureFunction
+from treefold._ship.arrays import extent_of
+from treefold._ship.snapshot import Snapshot
+from treefold._ship.variables import Mark, Variables, changes, quoted, take_marks
+from treefold._values.arrays import Array
+from treefold._worker.loaded import LoadedJob
+
+_LOOKS_S, _LOOKS_SHARE, _QUICK_LOOK_S = 0.05, 0.02, 0.001
+"""Looks that are not quick may take so many seconds, and after that this share of the time."""
+_LOOKS_GROWTH = 16
+_OVERLAPPING_ITEMS = "memory that several items share"
+
+
+class Watch:
+    """It looks after every task, unless that would slow the job."""
+
+    def __init__(self, job: LoadedJob) -> None:
+        self._job, self._scratch = job, job.roots["scratch"]
+        arrays = Snapshot(self._scratch).arrays if self._scratch else []
+        self._scratch_arrays = [each for each, _ in arrays if isinstance(each, np.ndarray)]
+        self.changed: dict[str, Mark] = {}
+        self._marks = self._take(job.variables())
+        self._files = self._digests(job.files)
+        self._page: tuple[list[bytes], list[bytes]] = [], []
+        self._items = self._items_at_look = 0
+        self._look_at = self._spent_s = 0.0
+        job.on_new_variables = self._add
+
+    def before_first_item(self) -> None:
+        self._page = self._digests(self._job.page_files), self._digests(self._job.page_overlaps)
+
+    def look(self, items: int) -> dict[str, Mark]:
+        """The variables that have newly changed, after so many more items."""
+        job, began = self._job, time.perf_counter()
+        self._items += items
+        is_due = began >= self._look_at or self._items >= _LOOKS_GROWTH * self._items_at_look
+        new: dict[str, Mark] = {}
+        if job.inputs.scan(only_if_grown=not (is_due or job.files)) or is_due or self._wrote_to_a_file():
+            new = changes(self._marks, self._take(job.variables()), self.changed)
+            self._spent_s += (seconds := time.perf_counter() - began)
+            self._items_at_look = self._items
+            self._look_at = began + seconds / _LOOKS_SHARE * (seconds > _QUICK_LOOK_S and self._spent_s > _LOOKS_S)
+        if self._wrote_to_a_file():
+            raise ImpureFunction(
+                f"fn or op wrote to {quoted(new) or 'an item'}, a memory map of a file. Workers have copies, "
+                "so the file would stay as it is. Return the values, or open the file inside fn."
+            )
+        if _OVERLAPPING_ITEMS not in self.changed and self._digests(job.page_overlaps) != self._page[1]:
+            new[_OVERLAPPING_ITEMS] = Mark(None)
+        if any(map(job.namespaces.is_in_a_workers_own_module, new)):
+            job.namespaces.keep_workers_own_modules()
+        self.changed |= new
+        return new
+
+    def _wrote_to_a_file(self) -> bool:
+        return (
+            self._digests(self._job.files[: len(self._files)]) != self._files
+            or self._digests(self._job.page_files) != self._page[0]
+        )
+
+    def _add(self, variables: Variables) -> None:
+        self._marks |= self._take(variables)
+        self._files += self._digests(self._job.files[len(self._files) :])
+
+    def _take(self, variables: Variables) -> dict[str, Mark]:
+        return take_marks(variables, self._scratch, self._digest, self.changed)
+
+    def _digests(self, arrays: list[Array]) -> list[bytes]:
+        return [*map(self._digest, arrays)]
+
+    def _digest(self, array: Array) -> bytes:
+        is_scratch = any(_lies_in(array, each) for each in self._scratch_arrays)
+        return b"" if is_scratch else self._job.inputs.digest(array)
+
+
+def _lies_in(array: Array, other: Array) -> bool:
+    (start, stop, _), (low, high, _) = extent_of(array), extent_of(other)
+    return low <= start and stop <= high and (other.flags.forc or (start, array.strides) == (low, other.strides))
