@@ -75,6 +75,14 @@ GLOBALS = {
         globals().update({f"f{k}": scaled(k) for k in range(2000)})
         fn = lambda i: sum(function(i) for name, function in list(globals().items()) if name[1:].isdigit())
     """,
+    "nested function that calls itself": """
+        GAIN = 10
+        def make():
+            def depth(i):
+                return 1 + depth(i - 1) if i else GAIN
+            return depth
+        fn = make()
+    """,
     "class attribute": "class Rock:\n    speed = 1\nRock.speed = 10\nfn = lambda i: getattr(Rock(), 'SPEED'.lower())",
     "patched function": """
         # file: physics.py

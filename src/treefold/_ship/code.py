@@ -36,6 +36,7 @@ class ItemPickler(Pickler):
         super().__init__(primed)
         self.inlined: list[Array] | None = [] if inline else None
         self.reach = reach
+        self._needs: dict[types.FunctionType, Any] = {}
         self.noted: dict[int, Any] = {}
         """The objects here that compare by identity, by token."""
         self.buffer_owners: set[int] = set()
@@ -76,7 +77,8 @@ class ItemPickler(Pickler):
 
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
         space, settings = self.reach.add_code(function)
-        return Call(receive, "namespace", space), self.with_function(space, settings)
+        # A function whose closure holds itself is reduced twice, and pickle keeps only the second state.
+        return Call(receive, "namespace", space), self._needs.setdefault(function, self.with_function(space, settings))
 
     def with_function(self, space: str | int, settings: list[Setting]) -> Any:
         self.reach.pending += settings
