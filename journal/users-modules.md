@@ -63,11 +63,57 @@ so `open` and `os` are wrapped while a user's module imports. Compiled code gets
 
 ## Size
 
-The aim was to go from 4,022 lines to 3,000. The layer had 6,591 at `c5c4c5e`: `_ship` 3,505, `_worker` 1,923 and `_fold` 1,163. We expected rules to replace
-mechanisms, and they did replace the switches by size. But four things are new (the trial of `op`, promotion, fetching, newer Pythons' hints), and every
-program that 0.1.0 ran had to keep running with no option, which ruled out the short answer of refusing. Our estimate for cutting
-fetching (250), exact iterators (120), lent objects (130), the finer tests of `fn` (100) and smaller things was still about 5,000, and each cut
-brings back a wrong answer or a false error. A second set of 299 probes, written independently, added about 500 lines.
+The aim was to go from 4,022 lines to 3,000. `_ship`, `_fold` and `_worker` had 6,598 at `b4e9fce`. To learn what a smaller layer costs, we built one of
+4,016 lines, `66db248`, and reverted it. **The larger design stays**, because the smaller one gives wrong answers with no error, and refuses working programs.
+
+In the smaller design a worker does not import a module that the caller has loaded. Its functions and classes travel by value, as a script's do, and each job
+gets new ones. One snapshot serves iterators and `submit`, and one audit after the job is the only test of `fn`. That gave 4,558 lines, a state that was
+measured but not committed. The other 542 came from removing features one by one.
+
+| On Python 3.11 | `b4e9fce` | New design | With the cuts, `66db248` |
+|---|---|---|---|
+| Lines | 6,598 | 4,558 | 4,016 |
+| Failures in `tests/answers`, `tests/usercode` and `tests/test_contract.py`, of 2,393 | 0 | 32 | 88 |
+| Failures in 73 whole programs | 0 | 0, and one that is flaky at `b4e9fce` too | 3 false errors |
+| 12 new programs aimed at the smaller design: wrong answers, false errors | 0, 0 | 4, 6 | 3, 6 |
+| A warm tiny job in ms, three medians of nine | 10.9, 11.8, 12.5 | | 13.1, 11.3, 13.2 |
+| A sum of a million numbers on four workers | 0.14 s | | 0.43 s |
+
+The times are from ten cores of a busy AMD EPYC, so the tiny job's differ by no more than noise
+(`python -m benchmarks.one_machine --cases tiny --systems treefold --runs 9`).
+
+Of the 88 failures, 12 are one wrong answer, 2 are guards that no longer act, and 25 are false errors. In 24 `fn` is called again though it changes nothing,
+in 8 an error has another type or text, and 15 are about time or memory. Only 2 are bound to a removed mechanism. One more test file needed a removed helper.
+
+| Mechanism removed or replaced | Lines saved | What broke |
+|---|---|---|
+| Import and overlay, the catalogue of files and kept caches, by modules that travel by value | 1,112 | **Wrong:** an import's patch to a library is lost (66 for 198), and an array over a `bytearray` is a copy (0 for 66). False errors: pandas accessors, codecs, numba overloads, `__init_subclass__`, metaclasses with state, and files removed during a job. A captured lock is copied. Every job compiles its kernels again. |
+| The iterators' spool and the search for page sizes, by one snapshot and one survey | 324 | A few large items make every page tiny. An iterator's arrays are copied in memory, and a model may recur in each page. |
+| Tests of `fn` during the job, by the audit alone | 367 | **Wrong:** a dependence that begins at item 2,501 of 4,000 is missed. |
+| Lent objects, and folding numbers in blocks | 125 | **Wrong:** `op` gets a copy of a sentinel that has an attribute. Sums of numbers take two to three times as long. |
+| Shortcuts in pickling and packing | 112 | More copies of large pickles. |
+| Fetching, by sending a whole module when code names `getattr` or the like | 80 | `import_module` with a computed name is refused. Unused globals travel, secrets included. |
+| Taking what cannot be pickled from the import | 67 | A module with a `ctypes` library, an open file or a connection is refused. |
+| The proof that a container is private, by a copy | 73 | Every result but a plain array is copied. |
+| The trial of `op` on a large pair, and the sketch of `initial` | 60 | No test here. Up to eight large values are kept, and `initial` is sent whole. |
+| Counting seedings | 45 | An `fn` that seeds a global generator is audited, so some items are mapped again. |
+| Gathering sparse views | 33 | No test here. A column travels with its whole matrix. |
+| Limiting pools that `fn` loads, and comparing the builds of dependencies | 30 | The serial call may use more threads than a worker. |
+| An exception's outline, and names inside partials | 27 | Some exceptions, `RecursionError` among them, become `RemoteError`. |
+| The trial's test for overflow | 25 | No test here. A narrow integer type that overflows only on later items goes unnoticed. |
+| Hashing only written pages, and other shortcuts | 102 | Each worker hashes all of a model. |
+
+**Nothing could be kept at no cost.** These shortcuts in the larger design look like duplicates, so each was timed with and without:
+
+| Shortcut | Times as long without it |
+|---|---|
+| `iterators._Arrays`, on 20,000 refilled traces | 1.7 |
+| `variables._plain_parts` | 2.2 for a dict with text keys, 1.0 for a dict of tuples, 0.4 for a list of floats |
+| Tiny arrays inside a result's pickle; `any_overlap`'s first test | 1.7; 2.1 |
+| Numbers in blocks; `_is_fresh`; small arrays not added in place | 2.0; 1.5; 1.4 |
+
+The trial did find faults in the larger design, since it treats modules as that treats scripts. A script's nested function that calls itself lost its
+globals, which is mended. Two remain: a script's class fails to load if its base's `__init_subclass__` needs a keyword, and may if that reads a global.
 
 ## Cost
 
