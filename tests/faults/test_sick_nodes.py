@@ -1,0 +1,56 @@
+"""With default options, a job finishes beside nodes that are sick but not dead, and its report names them."""
+
+import contextlib
+import time
+from dataclasses import replace
+
+import pytest
+from stage import BULK, PHASES
+from traced_job import MB, TracedJob
+
+from testbed.sickness import IN_FN, LIFE_S, SICKNESSES, fail_if_sick
+
+HUNG_S = 90
+QUICK = TracedJob(items=128, item_s=0.1)
+BULKY = TracedJob(model_bytes=BULK // 4, partial_bytes=4 * MB, items=64, item_s=0.5)
+# The job, how many of four nodes are sick, and what the report says of them
+CASES = {
+    **{(sickness, when): (QUICK, 2, "sat out") for sickness in IN_FN for when in ("start", "map")},
+    **{(gray, when): (BULKY, 1, "lost") for gray in ("gray-out", "gray-in") for when in ("start", "map")},
+    ("restarting", "start"): (TracedJob(items=8, item_s=3), 2, "lost"),
+}
+
+
+@pytest.mark.parametrize(("sickness", "when"), CASES)
+def test_sick_nodes_are_named_and_the_others_finish(new_stage, sickness, when):
+    job, count, outcome = CASES[sickness, when]
+    stage = new_stage(workers=2)
+    sick, options = (
+        stage.hosts[-count:],
+        {"before_item": lambda trace, _: fail_if_sick(trace.folder), "timeout": HUNG_S},
+    )
+    if sickness == "restarting":
+        stage.ended.update(sick)
+
+    with contextlib.ExitStack() as cures:
+
+        def sicken():
+            for host in sick:
+                cures.callback(SICKNESSES[sickness](stage.cluster, host))
+                if sickness == "restarting":  # by turns, so that one of them always looks new and idle
+                    time.sleep(LIFE_S / 2)
+
+        if when == "start":
+            sicken()
+            stage.start(job, **options)
+        else:
+            with replace(PHASES[when], job=replace(job, gated=when == "map"))(stage, **options):
+                sicken()
+        report = stage.finish()
+
+    # A node that restarts is listed once for each life.
+    said = f"after {report.wall_s:.1f} s: {[(node.address, node.outcome, node.note) for node in report.nodes]}"
+    named = {node.address for node in report.nodes if node.outcome == outcome and node.note}
+    well = {node.address for node in report.nodes if node.outcome == "ok"}
+    assert named == set(map(stage.cluster.address, sick)), said
+    assert well - named == set(map(stage.cluster.address, stage.hosts[:-count])), said
