@@ -14,7 +14,26 @@ old nodes meet. The soak does, and its checker was written from the contract, ap
 - **Items sleep rather than compute.** A 30-minute soak of 8 nodes used 2 cores on average.
 - **Kernel counters need a job that runs alone.** With four drivers, a host's bytes cannot be put down to one job, so the
   last 15% runs one 64 MiB broadcast at a time, under the same faults.
-- **The checker is tested** with 39 planted violations, each of which must break its own promise and no other.
+- **The checker is tested** with 46 planted violations, each of which must break its own promise and no other.
+
+## Overlapping attempts and sick nodes
+
+Two copies of one item that share a scratch file give a wrong sum, and two nodes with a bad library ended a job. The soak passed
+all the while: its items left no trace, and its bad items failed on every node. Workers now record each attempt.
+
+A killed attempt writes no end, and the loser of a race is always killed. The ways to bound it:
+
+| Its end is taken to be | Effect |
+|---|---|
+| Its start plus the item's length | Accuses an engine that stops an item and then moves it, as it should. |
+| Its start | Sound, but blind whenever the earlier copy is the one that is killed. |
+| **Its last pulse, written every 50 ms** | Sound, and misses at most 50 ms. |
+
+Only the pulse was built. A fault excuses an overlap only if it was on one of the two nodes or the driver, and came first.
+Crashing and raising nodes excuse none, since they answer. Ordinary items are too short to be raced, so one job in 25 has one of 3 s.
+
+At b4e9fce, before the table of attempts, `python -m soak --minutes 2.5 --seed 1` broke both new promises: 8 of 396 repeated
+items overlapped with no excuse, and 60 of 132 calls that met a fault in workers ended with that fault's error.
 
 ## Runs
 
@@ -82,35 +101,6 @@ and only those two nodes needed it. Restarted nodes, which were skipped too, get
 `python -m soak --minutes 31 --seed 905117` at 9cc6e4d, judged by the checker of c4632dd. There were 27 drivers, and 22 or 23 of
 each of 15 faults. Of 6,972 calls, 5,559 gave a result, 850 of those after a fault hit them, and 1,323 were healthy. Another
 1,390 ended in the error or cancel that they were drawn for, and 23 died with their driver. The longest took 17.6 s. No log has a traceback.
-
-| Check | Cases | Verdict |
-|---|---|---|
-| `same_bits` | 5,559 | Kept |
-| `writable_result` | 5,559 | Kept |
-| `no_hang` | 6,999 | Kept |
-| `finishes` | 5,546 | Kept |
-| `goes_on_without_the_lost` | 12 | Kept |
-| `nodes_come_back` | 500 | Kept |
-| `errors_explain` | 742 | Kept |
-| `exception_named` | 283 | Kept |
-| `crash_named` | 275 | Kept |
-| `crash_tried_twice` | 62 | **Broken in 1** |
-| `refused_at_submit` | 195 | Kept |
-| `timeout_bounds` | 275 | Kept |
-| `cancel_stops` | 375 | Kept |
-| `model_once_by_report` | 43,404 | Kept |
-| `model_once_by_kernel` | 616 | Kept |
-| `driver_link_spared` | 1,299 | Kept |
-| `striped_if_elementwise` | 5,276 | Kept |
-| `only_changes_travel` | 2,217 | Kept |
-| `one_partial` | 4,536 | Kept |
-| `no_false_suspicion` | 1,323 | Kept |
-| `report_adds_up` | 5,557 | Kept |
-| `progress_ends` | 3,409 | Kept |
-| `progress_flows` | 371 | Kept |
-| `within_memory` | 62,206 | Kept |
-| `ended_jobs_are_freed` | 4,132 | Kept |
-| `nothing_left` | 8 | Kept |
 
 **The violation.** An item that has killed two workers gets its last try on another node. The first node, now idle, could steal it back
 or race it, and the third crash there failed the job. With an item that crashes on one of two nodes only, the job failed beside

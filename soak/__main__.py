@@ -4,11 +4,12 @@ import argparse
 import sys
 import tempfile
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from soak.check import check
-from soak.faults import Nemesis
+from soak.faults import KINDS, Nemesis
 from soak.history import AFTERMATH_S
 from soak.promises import FREED_S
 from soak.site import Site
@@ -18,10 +19,12 @@ METERED_SHARE = 0.15
 COUNTERS_S = 0.1
 
 
-def soak(folder: Path, minutes: float, seed: int, nodes: int, drivers: int, mbit: int, memory: str) -> None:
-    with ThreadPoolExecutor(1) as pool, Testbed(drivers + nodes, mbit) as bed:
-        site = Site(bed, drivers, folder, seed, memory)
-        nemesis = Nemesis(site, seed)
+def soak(
+    folder: Path, minutes: float, seed: int, nodes: int, drivers: int, mbit: int, memory: str, only: Sequence[str] = ()
+) -> None:
+    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(1) as pool, Testbed(drivers + nodes, mbit) as bed:
+        site = Site(bed, drivers, folder, seed, memory, scratch)
+        nemesis = Nemesis(site, seed, only)
         site.start_clients(range(drivers), 60 * minutes * (1 - METERED_SHARE))
         nemesis.run()
         site.wait_for_clients()
@@ -48,6 +51,7 @@ if __name__ == "__main__":
     parser.add_argument("--drivers", type=int, default=4)
     parser.add_argument("--mbit", type=int, default=400, help="slower links put more faults into transfers")
     parser.add_argument("--memory", default="1GB", help="of each node")
+    parser.add_argument("--only", nargs="+", default=(), choices=KINDS, metavar="FAULT", help=f"of: {', '.join(KINDS)}")
     parser.add_argument("--out", type=Path, metavar="FOLDER", help="a new folder for the records and logs")
     options = parser.parse_args()
     if options.nodes < 2 or options.drivers < 1:
@@ -57,5 +61,5 @@ if __name__ == "__main__":
     out = options.out or Path(tempfile.mkdtemp(prefix="soak-"))
     out.mkdir(parents=True, exist_ok=True)
     print(f"Records and logs are in {out}", flush=True)
-    soak(out.resolve(), options.minutes, options.seed, options.nodes, options.drivers, options.mbit, options.memory)
+    soak(out.resolve(), **{name: value for name, value in vars(options).items() if name != "out"})
     sys.exit(not check(sorted(out.glob("*.jsonl"))))

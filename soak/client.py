@@ -21,6 +21,7 @@ import numpy as np
 
 import treefold
 from soak import jobs, work
+from soak.attempts import attempt
 from soak.record import Recorder, fingerprint
 
 MOST_AT_ONCE = 3
@@ -31,8 +32,10 @@ BALLAST_BYTES = 256 * jobs.MIB
 
 
 class Client:
-    def __init__(self, cluster: treefold.Cluster, record: Recorder, seed: int, metered: bool) -> None:
-        self._cluster, self._record, self._metered = cluster, record, metered
+    def __init__(
+        self, cluster: treefold.Cluster, record: Recorder, seed: int, metered: bool, folder: str | None
+    ) -> None:
+        self._cluster, self._record, self._metered, self._folder = cluster, record, metered, folder
         self._rng = random.Random(seed)
         self._numbers = itertools.count()
         self._recipe: jobs.Spec | None = None
@@ -69,6 +72,7 @@ class Client:
     def _call(self, spec: jobs.Spec) -> list[threading.Thread]:
         """Returns the thread that waits for the job, if it is still running."""
         fn, op, items, initial = jobs.build(spec, self._model, add=treefold.add, window=treefold.Window)
+        fn = functools.partial(attempt, self._folder, spec, fn)
         if spec["trouble"] == "too large":  # pages that are never written cost this process nothing
             ballast = [np.zeros(BALLAST_BYTES, np.uint8) for _ in range(self._largest_node_bytes // BALLAST_BYTES + 1)]
             fn = functools.partial(work.hold, ballast, fn)
@@ -137,6 +141,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, required=True, help="how long to start new jobs")
     parser.add_argument("--seed", type=int, required=True, help="give each driver its own")
     parser.add_argument("--record", type=Path, required=True, metavar="FILE")
+    parser.add_argument("--attempts", metavar="FOLDER", help="a folder on every node, where workers record attempts")
     parser.add_argument("--min-nodes", type=int, default=1, help="wait for this many nodes first")
     parser.add_argument("--grace", type=float, default=180, help="seconds after which a last job counts as hung")
     parser.add_argument("--metered", action="store_true", help="only jobs that broadcast a new model, one at a time")
@@ -146,7 +151,7 @@ def main() -> None:
     with treefold.Cluster(options.cluster, min_nodes=options.min_nodes) as cluster:
         deadline, stop = time.monotonic() + options.seconds, threading.Event()
         faulthandler.dump_traceback_later(options.seconds + options.grace, exit=True)
-        client = Client(cluster, record, options.seed, options.metered)
+        client = Client(cluster, record, options.seed, options.metered, options.attempts)
         # A gap between ticks tells the checker that this process was not running.
         watchers = [_repeat(lambda: record("tick"), TICK_S, stop), _repeat(client.record_status, STATUS_S, stop)]
         while time.monotonic() < deadline:

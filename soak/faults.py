@@ -4,12 +4,13 @@ import contextlib
 import os
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import psutil
 
 from soak.site import Site
+from testbed.sickness import SICKNESSES
 
 LONG_EPISODE_S = (25.0, 70.0)
 
@@ -19,33 +20,19 @@ class Fault:
     nodes: list[int]
     undo: Callable[[], object] = lambda: None
     """Called after the network has been healed."""
-    restarts: bool = False
+    restarts: int = 0
+    """How often each of its nodes was started anew, at most."""
+    drivers: list[int] = field(default_factory=list)
+    """Those that it may keep from every node."""
     details: dict[str, object] = field(default_factory=dict)
 
 
 class Nemesis:
-    def __init__(self, site: Site, seed: int) -> None:
+    def __init__(self, site: Site, seed: int, only: Sequence[str] = ()) -> None:
         self._site, self._bed, self._rng = site, site.bed, random.Random(seed)
         self._spare_nodes: list[int] = []
         self._spare_drivers: list[int] = []
-        self._kinds: dict[str, Callable[[], Fault]] = {
-            "killed": lambda: self._kill(self._nodes(1)),
-            "many killed": lambda: self._kill(self._nodes(self._rng.choice([3, len(self._spare_nodes)]))),
-            "powered off": self._power_off,
-            "restarted": self._restart,
-            "terminated": self._terminate,
-            "paused": self._pause,
-            "isolated": self._isolate,
-            "partition": self._partition,
-            "only drivers reachable": self._cut_from_nodes,
-            "one-way loss": self._lose,
-            "slow link": self._slow_down,
-            "worker killed": self._kill_worker,
-            "driver paused": self._pause_driver,
-            "driver killed": self._kill_driver,
-        }
-        if os.geteuid() == 0:  # Linux lets nobody else rewrite packets
-            self._kinds["corruption"] = self._corrupt
+        self._kinds = list(only or KINDS)
         self._deck: list[str] = []
 
     def run(self) -> None:
@@ -64,9 +51,9 @@ class Nemesis:
         begun = []
         for _ in range(rng.randint(1, 3)):
             if self._spare_nodes and self._spare_drivers:
-                self._deck = self._deck or rng.sample(list(self._kinds), len(self._kinds))
+                self._deck = self._deck or rng.sample(self._kinds, len(self._kinds))
                 kind = self._deck.pop()
-                begun.append((kind, time.time(), self._kinds[kind]()))
+                begun.append((kind, time.time(), KINDS[kind](self)))
                 self._sleep(rng.uniform(0, 1.5))
         self._sleep(rng.uniform(*LONG_EPISODE_S) if rng.random() < 0.02 else rng.choice([0.2, 1, 2.5, 4, 8]))
         self._bed.heal()
@@ -74,7 +61,8 @@ class Nemesis:
             fault.undo()
         for kind, start, fault in begun:
             nodes = list(map(self._site.nodes.address, fault.nodes))
-            self._site.record("fault", kind=kind, start=start, nodes=nodes, restarts=fault.restarts, **fault.details)
+            facts = {"restarts": fault.restarts, "drivers": list(map(self._bed.hostname, fault.drivers))}
+            self._site.record("fault", kind=kind, start=start, nodes=nodes, **facts, **fault.details)
 
     def _sleep(self, seconds: float) -> None:
         time.sleep(max(min(seconds, self._site.seconds_left()), 0))
@@ -87,7 +75,7 @@ class Nemesis:
     def _kill(self, hosts: list[int]) -> Fault:
         for host in hosts:
             self._bed.kill(host)
-        return Fault(hosts, lambda: [self._site.nodes.start_node(host) for host in hosts], restarts=True)
+        return Fault(hosts, lambda: [self._site.nodes.start_node(host) for host in hosts], restarts=1)
 
     def _power_off(self) -> Fault:
         return self._kill(self._isolate().nodes)
@@ -95,13 +83,13 @@ class Nemesis:
     def _restart(self) -> Fault:
         fault = self._kill(self._nodes(1))
         fault.undo()
-        return Fault(fault.nodes, restarts=True)
+        return Fault(fault.nodes, restarts=1)
 
     def _terminate(self) -> Fault:
         (host,) = self._nodes(1)
         process = self._site.nodes.processes[host]
         process.terminate()
-        return Fault([host], lambda: (process.wait(timeout=60), self._site.nodes.start_node(host)), restarts=True)
+        return Fault([host], lambda: (process.wait(timeout=60), self._site.nodes.start_node(host)), restarts=1)
 
     def _pause(self) -> Fault:
         (host,) = self._nodes(1)
@@ -116,9 +104,9 @@ class Nemesis:
     def _partition(self) -> Fault:
         """Sometimes with a driver on the small side."""
         hosts = self._nodes(self._rng.randint(2, 4))
-        side = hosts + self._spare_drivers[: self._rng.randrange(2)]
-        self._cut(side, range(self._bed.hosts))
-        return Fault(hosts)
+        drivers = self._spare_drivers[: self._rng.randrange(2)]
+        self._cut(hosts + drivers, range(self._bed.hosts))
+        return Fault(hosts, drivers=drivers)
 
     def _cut_from_nodes(self) -> Fault:
         hosts = self._nodes(self._rng.randint(1, 2))
@@ -130,7 +118,7 @@ class Nemesis:
             for inside in side:
                 self._bed.cut(inside, outside)
 
-    def _one_way(self, harm: Callable[[int | None, int | None, float], None], rates: list[float]) -> Fault:
+    def _one_way(self, harm: Callable[[int | None, int | None, float], object], rates: list[float]) -> Fault:
         (host,) = self._nodes(1)
         other, rate = self._rng.choice([None, None, self._spare_drivers[0]]), self._rng.choice(rates)
         source, target = self._rng.sample([host, other], 2)
@@ -156,12 +144,57 @@ class Nemesis:
                 worker.kill()
         return Fault([host])
 
-    def _pause_driver(self) -> Fault:
+    def _sicken(self, sickness: str, most: int = 1, **details: float) -> Fault:
+        hosts = self._nodes(self._rng.randint(1, most))
+        cures = [SICKNESSES[sickness](self._site.nodes, host, **details) for host in hosts]
+        return Fault(hosts, lambda: [cure() for cure in cures], details=details)
+
+    def _keep_restarting(self) -> Fault:
+        began, life_s = time.monotonic(), self._rng.choice([1, 2, 4])
+        loop = self._sicken("restarting", most=2, life_s=life_s)
+
+        def undo() -> None:
+            loop.undo()
+            fault.restarts = 1 + int((time.monotonic() - began) / life_s)
+
+        fault = Fault(loop.nodes, undo, details=loop.details)
+        return fault
+
+    def _pause_driver(self, reset: bool = False) -> Fault:
         host = self._spare_drivers.pop()
         self._bed.pause(host)
-        return Fault([], lambda: self._bed.resume(host))
+        if reset:
+            self._bed.reset(host)
+        return Fault([], lambda: self._bed.resume(host), drivers=[host])
 
     def _kill_driver(self) -> Fault:
         host = self._spare_drivers.pop()
         self._bed.kill(host)
         return Fault([], lambda: self._site.start_client(host), details={"pid": self._site.clients[host].pid})
+
+
+KINDS: dict[str, Callable[[Nemesis], Fault]] = {
+    "killed": lambda self: self._kill(self._nodes(1)),
+    "many killed": lambda self: self._kill(self._nodes(self._rng.choice([3, len(self._spare_nodes)]))),
+    "powered off": Nemesis._power_off,
+    "restarted": Nemesis._restart,
+    "terminated": Nemesis._terminate,
+    "paused": Nemesis._pause,
+    "isolated": Nemesis._isolate,
+    "partition": Nemesis._partition,
+    "only drivers reachable": Nemesis._cut_from_nodes,
+    "one-way loss": Nemesis._lose,
+    "slow link": Nemesis._slow_down,
+    "worker killed": Nemesis._kill_worker,
+    "crashing": lambda self: self._sicken("crashing", most=3),
+    "raising": lambda self: self._sicken("raising", most=3),
+    "gray-out": lambda self: self._sicken("gray-out"),
+    "gray-in": lambda self: self._sicken("gray-in"),
+    "flapping": lambda self: self._sicken("flapping", cut_s=self._rng.choice([0.6, 1.2, 2.5])),
+    "restarting": Nemesis._keep_restarting,
+    "driver paused": Nemesis._pause_driver,
+    "driver paused and reset": lambda self: self._pause_driver(reset=True),
+    "driver killed": Nemesis._kill_driver,
+}
+if os.geteuid() == 0:  # Linux lets nobody else rewrite packets
+    KINDS["corruption"] = Nemesis._corrupt

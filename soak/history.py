@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
 from operator import itemgetter
+from typing import NamedTuple
 
 from soak.jobs import Spec
 from soak.record import Event
@@ -15,6 +16,14 @@ WAITED_FOR_MEMORY = "it waited for memory"
 HARMLESS_NOTES = ("", WAITED_FOR_MEMORY, "its link was slow")  # load alone can cause these
 STALL_S = 1.5
 AFTERMATH_S = 5.0  # connections are made again, and suspicion ends, some time after a fault does
+
+
+class Attempt(NamedTuple):
+    """One run of `fn`. If it was killed, `stop` is when it was last known to be alive."""
+
+    start: float
+    stop: float
+    host: str
 
 
 @dataclass
@@ -71,7 +80,11 @@ class History:
         self.by_driver: dict[str, list[Call]] = defaultdict(list)
         self._times: dict[str, list[float]] = defaultdict(list)
         calls: dict[tuple[str, int], Call] = {}
+        alive_at: dict[tuple[int, int, str, int, float], float] = {}
         for event in events:
+            if event["event"] == "attempt":  # there are millions, so only the last of each is kept
+                alive_at[tuple(event["name"])] = event["at"]
+                continue
             self.events[event["event"]].append(event)
             if "driver" in event:
                 self._times[event["driver"]].append(event["at"])
@@ -83,6 +96,10 @@ class History:
                 calls[event["driver"], event["call"]].later[event["event"]] = event
         self.calls = list(calls.values())
         self.faults = self.events["fault"]
+        self.attempts: dict[int, dict[int, list[Attempt]]] = defaultdict(lambda: defaultdict(list))
+        """By the job's seed, and by item."""
+        for (seed, item, host, _, start), stop in alive_at.items():
+            self.attempts[seed][item].append(Attempt(start, stop, host))
 
     @cached_property
     def succeeded(self) -> list[Call]:
@@ -91,9 +108,13 @@ class History:
     def last_seen(self, driver: str) -> float:
         return max(self._times[driver])
 
-    def was_killed(self, driver: str) -> bool:
+    def start_of(self, driver: str) -> Event:
         (start,) = (event for event in self.events["start"] if event["driver"] == driver)
-        return any(fault["kind"] == "driver killed" and fault["pid"] == start["pid"] for fault in self.faults)
+        return start
+
+    def was_killed(self, driver: str) -> bool:
+        pid = self.start_of(driver)["pid"]
+        return any(fault["kind"] == "driver killed" and fault["pid"] == pid for fault in self.faults)
 
     def stalled_s(self, driver: str, start: float, stop: float) -> float:
         """For how much of this time the driver's process was not running."""

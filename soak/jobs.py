@@ -95,6 +95,7 @@ def draw(rng: random.Random, last_model: Spec | None) -> Spec:
         "trouble": trouble,
         "bad_item": rng.randrange(count) if trouble in ("raises", "crashes") else None,
         "stop_after_s": _log_uniform(rng, 1, 2000) / 1000 if trouble in ("cancel", "timeout") else None,
+        "straggler": rng.randrange(count) if rng.random() < 0.04 else None,
         "metered": False,
     }
 
@@ -103,7 +104,7 @@ def draw_metered(rng: random.Random, last_model: Spec | None) -> Spec:
     """A job whose traffic is nearly all a new model, so that a host's byte counter shows how often that arrived."""
     model = {"seed": rng.getrandbits(48), "bytes": METERED_MODEL_BYTES, "edits": []}
     calm = {"trouble": "", "bad_item": None, "stop_after_s": None, "blocking": True}
-    small = {"kind": "hash", "count": 64, "item_words": 0, "item_s": 0.1, "slow_factor": 1}
+    small = {"kind": "hash", "count": 64, "item_words": 0, "item_s": 0.1, "slow_factor": 1, "straggler": None}
     return draw(rng, last_model) | calm | small | {"model": model, "metered": True}
 
 

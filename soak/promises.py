@@ -3,12 +3,13 @@
 import re
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from soak import reference
-from soak.history import AFTERMATH_S, WAITED_FOR_MEMORY, Call, History
+from soak.history import AFTERMATH_S, WAITED_FOR_MEMORY, Attempt, Call, History
 from soak.jobs import METERED_MODEL_BYTES, MIB
 from soak.record import Event
+from testbed.sickness import IN_FN, SICKNESSES
 
 Findings = Iterator[str]
 
@@ -18,7 +19,8 @@ FREED_S = 10.0
 REJOIN_S = 10.0
 NOTICED_S = 3.0  # silence is suspected after at most 2.5 s
 LASTING_S = 8.0
-NODE_LOSSES = ("killed", "many killed", "powered off", "terminated", "paused", "isolated")
+NODE_LOSSES = ("killed", "many killed", "powered off", "terminated", "paused", "isolated", *SICKNESSES)
+WORKER_FAULTS = ("worker killed", *IN_FN)  # under these a node still answers
 STRIPED_KINDS = ("striped", "maximum", "container", "window")
 LEAST_UPDATES_A_SECOND = 3
 CODE_BYTES = 64 << 10  # fn and op, which differ from job to job
@@ -45,6 +47,10 @@ def _ending(call: Call) -> str:
 
 def _ended_with(history: History, trouble: str) -> list[Call]:
     return [call for call in history.calls if call.spec["trouble"] == trouble and "end" in call.later]
+
+
+def _blames_an_item(call: Call) -> bool:
+    return call.raised("WorkerCrashed") or (call.raised("OSError") and not call.raised("JobError"))
 
 
 def _running_s(history: History, call: Call, since: float) -> float:
@@ -78,8 +84,42 @@ def no_hang(history: History) -> Findings:
 
 def finishes(history: History) -> Findings:
     for call in _ended_with(history, ""):
-        kills = sum(fault["kind"] == "worker killed" for fault in history.faults_during(call.start, call.stop))
-        yield _unless(call.result or (call.raised("WorkerCrashed") and kills >= 3), call, _ending(call))
+        if not _blames_an_item(call):
+            yield _unless(call.result, call, _ending(call))
+
+
+def sick_nodes_end_no_job(history: History) -> Findings:
+    """One node is always healthy, so only an item that crashes everywhere may be blamed."""
+    for call in (call for call in history.calls if "end" in call.later and call.spec["trouble"] != "crashes"):
+        kinds = {fault["kind"] for fault in history.faults_during(call.start, call.stop)}
+        if _blames_an_item(call) or kinds.intersection(WORKER_FAULTS):
+            yield _unless(not _blames_an_item(call), call, _ending(call))
+
+
+def _may_be_unheard(history: History, call: Call, hosts: set[str], at: float) -> bool:
+    """Whether the call's driver may have been out of touch with one of these hosts."""
+    nodes = {event["addresses"][host] for event in history.events["hosts"] for host in hosts}
+    driver = history.start_of(call.driver)["host"]
+    return bool(history.stalled_s(call.driver, at - AFTERMATH_S, at)) or any(
+        fault["kind"] not in WORKER_FAULTS and (nodes & set(fault["nodes"]) or driver in fault.get("drivers", ()))
+        for fault in history.faults_during(at, at)
+    )
+
+
+def _overlap(history: History, call: Call, item: int, first: Attempt, second: Attempt) -> str:
+    """Only a fault that began before the second attempt can have caused it."""
+    if first.stop <= second.start or _may_be_unheard(history, call, {first.host, second.host}, second.start):
+        return ""
+    began = f"item {item} began on {second.host} at {second.start:.3f}"
+    return f"{call}: {began}, but ran on {first.host} from {first.start:.3f} to {first.stop:.3f}"
+
+
+def attempts_never_overlap(history: History) -> Findings:
+    """Each item that was begun more than once is a case."""
+    for call in history.calls:
+        for item, attempts in history.attempts[call.spec["seed"]].items():
+            if len(attempts) > 1:
+                yield max(_overlap(history, call, item, *pair) for pair in combinations(sorted(attempts), 2))
 
 
 def goes_on_without_the_lost(history: History) -> Findings:
@@ -186,7 +226,7 @@ def model_once_by_kernel(history: History) -> Findings:
                 for each in dead
             )
             # A node whose restart ended before the call is one node, not two.
-            lives = 1 + sum(f["restarts"] and node in f["nodes"] and f["at"] >= call.start for f in faults)
+            lives = 1 + sum(f["restarts"] for f in faults if node in f["nodes"] and f["at"] >= call.start)
             yield _unless(count <= 1.1 * model * lives + lacked, call, f"{node} received {count / model:.2f} models")
 
 
@@ -344,6 +384,8 @@ PROMISES: list[Callable[[History], Findings]] = [
     writable_result,
     no_hang,
     finishes,
+    sick_nodes_end_no_job,
+    attempts_never_overlap,
     goes_on_without_the_lost,
     nodes_come_back,
     errors_explain,

@@ -32,7 +32,6 @@ def dense_window(data, offset, shape):
 
 def expected(spec: jobs.Spec) -> str:
     """The fingerprint of the job's result."""
-    spec = {**spec, "item_s": 0}
     job = jobs.build(spec, jobs.make_model(spec["model"]), add=add_leaves, window=dense_window)
     root = tree(job.fn, job.op, list(job.items))
     return fingerprint(job.op(job.initial["initial"], root) if job.initial else root)

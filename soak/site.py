@@ -19,10 +19,12 @@ SEED_NODES = 2
 
 
 class Site:
-    def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: str) -> None:
+    def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: str, scratch: str) -> None:
         self.bed, self.folder = bed, folder
         self.record = Recorder(folder / "faults.jsonl")
-        self.nodes = BedCluster(bed, folder, workers=WORKERS, memory=memory, hosts=range(drivers, bed.hosts))
+        hosts = range(drivers, bed.hosts)
+        self.nodes = BedCluster(bed, folder, workers=WORKERS, memory=memory, hosts=hosts, env={"TMPDIR": scratch})
+        self.record("hosts", addresses={bed.hostname(host): self.nodes.address(host) for host in hosts})
         self.nodes.driver.process.kill()  # it has seen every node join, and its host is a client's
         self.clients: dict[int, subprocess.Popen[bytes]] = {}
         self._seeds = itertools.count(seed * 10_000)
@@ -37,6 +39,7 @@ class Site:
         seed, addresses = next(self._seeds), ",".join(map(self.nodes.address, self.nodes.hosts[:SEED_NODES]))
         argv = [sys.executable, "-m", "soak.client", "--cluster", addresses, "--seed", seed, *self._options]
         argv += ["--seconds", max(self.seconds_left(), 0), "--record", self.folder / f"client{seed}.jsonl"]
+        argv += ["--attempts", self.folder]
         self.clients[host] = start_logged(self.bed, host, argv, self.folder / f"client{seed}.log", self.nodes.env)
 
     def seconds_left(self) -> float:

@@ -6,7 +6,6 @@ Floats are made from integers and then only added, compared and halved, so every
 import hashlib
 import os
 import signal
-import time
 
 import numpy as np
 
@@ -30,8 +29,6 @@ def floats(seed, count, dtype):
 def map_item(value_of, spec, model, item):
     """Between them, a job's items read every word of the model and of their own payloads."""
     index, payload = item if isinstance(item, tuple) else (item, model[:0])
-    if spec["item_s"]:
-        time.sleep(spec["item_s"] * (spec["slow_factor"] if index % 16 == 15 else 1))
     if index == spec["bad_item"]:
         if spec["trouble"] == "crashes":
             os.kill(os.getpid(), signal.SIGKILL)

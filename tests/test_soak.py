@@ -3,6 +3,7 @@
 import copy
 import functools
 import json
+import multiprocessing
 import random
 import subprocess
 import sys
@@ -13,13 +14,16 @@ import pytest
 
 from soak import jobs, reference
 from soak.__main__ import soak
+from soak.attempts import PULSE_S, attempt
 from soak.check import describe, judge
 from soak.history import History
 from soak.promises import PROMISES
 from soak.record import fingerprint, read
+from tests.memory.gauge import wait_until
 
 ROOT = Path(__file__).parent.parent
 NODE = "10.0.0.1:7420"
+HOSTS = {"host1": NODE, "host2": "10.0.0.2:7420", "host3": "10.0.0.3:7420"}
 MODEL_BYTES = 16 * jobs.MIB
 SPEC = {
     **jobs.draw(random.Random(0), None),
@@ -71,7 +75,10 @@ class SoundRecord:
     def __init__(self):
         self.events, self.now = [], 0
         self.add("start", host="host0", pid=7)
+        self.add("hosts", addresses=HOSTS)
         self.first, self.plain = self.call(received=MODEL_BYTES), self.call()
+        self.attempt("host1", 1.1, 1.2, "alive")
+        self.attempt("host2", 1.3, 1.4)
         place = "in map_item\nRaised by fn on item 3, on node 10.0.0.1:7420."
         self.raises = self.call(error("BadShot", traceback=place), trouble="raises", bad_item=3)
         self.crashes = self.call(error("WorkerCrashed", "item 3: signal 9"), trouble="crashes", bad_item=3)
@@ -101,6 +108,8 @@ class SoundRecord:
         self.delay_ending(self.last, 2)
         self.last["progress"]["updates"][:0] = [["map", 0]] * 20
         self.now += 3
+        self.add("fault", at=self.now + 1, kind="crashing", start=self.now, nodes=[NODE], restarts=0)
+        self.beside_the_sick = self.call()
         self.exit = self.add("exit")
 
     def add(self, event, **fields):
@@ -129,6 +138,19 @@ class SoundRecord:
             self.add("report", call=number, report=events["report"])
         self.now += 0.5
         return events
+
+    def attempt(self, host, start, stop, last="ended"):
+        """At item 3. All calls have one seed, so it counts for each of them."""
+        name = [SPEC["seed"], 3, host, 99, start]
+        self.events += [
+            {"event": "attempt", "at": at, "name": name, "state": state}
+            for at, state in [(start, "began"), (stop, last)]
+        ]
+
+    def fail(self, call, *types):
+        del call["end"]["result"]
+        call["end"]["error"] = error(types[0], "signal 9") | {"types": list(types)}
+        call["progress"]["updates"].pop()
 
     def without(self, *events):
         self.events = [event for event in self.events if event not in events]
@@ -160,7 +182,17 @@ PLANTED = {
     "no ending": ("no_hang", lambda r: r.without(r.raises["end"])),
     "a very late ending": ("no_hang", lambda r: r.delay_ending(r.raises, 200)),
     "a driver that never exits": ("no_hang", lambda r: r.without(r.exit)),
-    "a job given up": ("finishes", lambda r: r.crashes["call"]["spec"].update(trouble="")),
+    "a job given up": ("finishes", lambda r: r.fail(r.beside_the_sick, "NoNodesLeft", "JobError")),
+    "a crash with no cause": ("sick_nodes_end_no_job", lambda r: r.crashes["call"]["spec"].update(trouble="")),
+    "a node's crashes blamed": (
+        "sick_nodes_end_no_job",
+        lambda r: r.fail(r.beside_the_sick, "WorkerCrashed", "JobError"),
+    ),
+    "a node's mount blamed": ("sick_nodes_end_no_job", lambda r: r.fail(r.beside_the_sick, "OSError")),
+    "a second copy": ("attempts_never_overlap", lambda r: r.attempt("host3", 1.35, 1.45)),
+    "a second copy on one node": ("attempts_never_overlap", lambda r: r.attempt("host2", 1.35, 1.45)),
+    "a copy that was killed at once": ("attempts_never_overlap", lambda r: r.attempt("host3", 1.35, 1.35, "began")),
+    "a copy beside one that was killed": ("attempts_never_overlap", lambda r: r.attempt("host3", 1.15, 1.25)),
     "waiting for a lost node": ("goes_on_without_the_lost", lambda r: r.fault.update(start=r.now - 20, at=r.now - 12)),
     "a node never used again": ("nodes_come_back", lambda r: r.fault["nodes"].append("10.0.0.2:7420")),
     "a bare timeout": ("errors_explain", lambda r: r.timeout["end"]["error"].update(message="")),
@@ -211,6 +243,40 @@ def test_a_planted_violation_is_found(violation):
     assert not verdict.passed
 
 
+@pytest.mark.parametrize(
+    ("fault", "is_excused"),
+    [
+        ({"kind": "paused", "nodes": [HOSTS["host2"]]}, True),
+        ({"kind": "gray-out", "nodes": [HOSTS["host3"]]}, True),
+        ({"kind": "driver paused", "drivers": ["host0"]}, True),
+        ({"kind": "paused", "nodes": [NODE]}, False),
+        ({"kind": "driver paused", "drivers": ["host9"]}, False),
+        ({"kind": "crashing", "nodes": [HOSTS["host2"]]}, False),
+        ({"kind": "paused", "nodes": [HOSTS["host2"]], "start": 1.36}, False),
+        ({"kind": "paused", "nodes": [HOSTS["host2"]], "start": -9, "at": -4}, False),
+    ],
+    ids=str,
+)
+def test_only_silence_of_either_node_or_the_driver_excuses_an_overlap(fault, is_excused):
+    record = SoundRecord()
+    record.attempt("host3", 1.35, 1.45)
+    record.events.append({"event": "fault", "start": 0.5, "at": 2, "nodes": [], "restarts": 0, **fault})
+    assert ("attempts_never_overlap" not in record.verdict().broken) == is_excused
+
+
+def test_an_attempt_that_is_killed_is_recorded_up_to_its_death(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    spec = SPEC | {"straggler": 3}
+    worker = multiprocessing.get_context("spawn").Process(target=attempt, args=(tmp_path, spec, abs, 3))
+    worker.start()
+    wait_until(lambda: any(len(read(path)) > 2 for path in tmp_path.glob("*.jsonl")))
+    worker.kill()
+    worker.join()
+    events = read(next(tmp_path.glob("*.jsonl")))
+    ((start, stop, _),) = History(events).attempts[SPEC["seed"]][3]
+    assert start + PULSE_S < stop == events[-1]["at"]
+
+
 def test_a_killed_driver_needs_no_endings():
     record = SoundRecord()
     record.without(record.raises["end"], record.exit)
@@ -250,7 +316,7 @@ def test_a_run_where_little_succeeded_is_refused():
     for _ in range(30):
         record.call(error("JobTimeout", "0 of 7 items"), trouble="timeout", stop_after_s=0.4)
     verdict = record.verdict()
-    assert (verdict.broken, verdict.refusals) == ({}, ["only 25 of 60 calls gave a result"])
+    assert (verdict.broken, verdict.refusals) == ({}, ["only 26 of 61 calls gave a result"])
 
 
 @pytest.mark.parametrize(("result", "status"), [(RIGHT, 0), ("wrong", 1)], ids=["right", "wrong"])
