@@ -40,6 +40,7 @@ class Worker:
     loaded: dict[JobId, JobSpec] = field(default_factory=dict)
     killed: bool = False
     is_hung: bool = False
+    hung_at: float = 0.0
     item: int | None = None
     activity: int = 0
     storing: bool = False
@@ -54,7 +55,6 @@ class Workers:
         """The next task of each of these kinds crashes."""
         self.hanging: list[str] = []
         self.are_hung_unkillable = False
-        self.hangs = 0
         self._hung: list[tuple] = []
         self._unkilled: list[Worker] = []
 
@@ -122,7 +122,7 @@ class Workers:
         worker.is_hung, worker.item = task.kind in self.hanging, start if is_map else None
         if worker.is_hung:
             self.hanging.remove(task.kind)
-            self.hangs += 1
+            worker.hung_at = node.clock.now
             self._hung.append((worker, spec, operands))
             return
         seconds = spec.elapsed_s[stop] - spec.elapsed_s[start] if is_map else spec.merge_s

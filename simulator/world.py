@@ -5,7 +5,7 @@ from collections.abc import Callable
 from random import Random
 
 from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.stalls import BUSY_S
+from treefold._core.job.stalls import IDLE_S
 from treefold._core.messages import JobId
 from treefold._core.node.scheduler import FORGET_S
 
@@ -23,7 +23,6 @@ from .workers import Mishap
 
 LONGEST_S = 900.0
 """After the healing. One node could do any drawn scenario's work several times over in this long."""
-MOST_DOUBLINGS = 5
 TIDY_S = 3 * LAST_RETRY_S
 
 
@@ -63,9 +62,11 @@ class World:
         self.healed = True
         faults.heal(self, self.machines[:1])
         self.clock.run(LONGEST_S, until=self._all_ended)
-        # A task that hangs before any has finished is allowed ten minutes, and twice that on each further node.
-        for doublings in range(self._hung_tasks()):
-            self.clock.run(BUSY_S * 2**doublings, until=self._all_ended)
+        if not self._all_ended() and self._is_moving_hung_tasks():
+            for machine in self.machines:
+                if machine.host:
+                    machine.host.workers.release_hung()
+            self.clock.run(LONGEST_S, until=self._all_ended)
         if not self._all_ended():
             raise Violation(f"hang: {sorted(self.specs.keys() - self.ended.keys())} did not end")
 
@@ -112,11 +113,10 @@ class World:
         if not self.healed:
             faults.strike(self, fault)
 
-    def _hung_tasks(self) -> int:
-        """Nothing if none hangs now, and otherwise how many ever have."""
-        workers = [machine.host.workers for machine in self.machines if machine.host]
-        hangs_now = any(worker.is_hung and not worker.killed for each in workers for worker in each.processes.values())
-        return hangs_now * min(sum(each.hangs for each in workers), MOST_DOUBLINGS)
+    def _is_moving_hung_tasks(self) -> bool:
+        """A task that hangs on one node after another has its allowance doubled each time, past any limit."""
+        workers = [w for machine in self.machines if machine.host for w in machine.host.workers.processes.values()]
+        return any(w.is_hung and not w.killed and w.hung_at > self.scenario.heal_at + IDLE_S for w in workers)
 
     def _all_ended(self) -> bool:
         return len(self.ended) == len(self.specs)

@@ -137,7 +137,8 @@ class Assignment:
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
         """Let idle nodes have the items of one that cannot run them. It waits twice as long each time."""
-        if not member.is_blocked(overdue_s * 2 ** min(self._reliefs[member], MOST_DOUBLINGS)) or member.offered:
+        patience_s = overdue_s * 2 ** min(self._reliefs[member], MOST_DOUBLINGS)
+        if not member.is_blocked(patience_s) or member.offered or member.acknowledged != member.serial:
             return
         free = [other for other in idle if other is not member and other.has_free_slot and not other.is_doubted]
         fewest = min((self._reliefs[other] for other in free), default=0)
@@ -147,7 +148,7 @@ class Assignment:
             self._reliefs[member] += 1
             for node, span in spread(member.unstarted, self._count, self._loads(takers, now)):
                 self._offer([span], member, self._roster.members[node])
-        elif unmerged := ranges.subtract(member.unfinished, self._may_be_mapping()):
+        elif not member.outstanding and (unmerged := ranges.subtract(member.unfinished, self._may_be_mapping())):
             self._reliefs[member] += 1
             self._give_spares(unmerged, takers, now)
 

@@ -69,6 +69,7 @@ class _Record:
     """A node's."""
 
     acknowledged: int = 0
+    recalls: int = 0
     failures: int = 0
     recent: list[Attempt] = field(default_factory=list)
     """Its failures at items since it last mapped one."""
@@ -78,6 +79,10 @@ class _Record:
     """It has succeeded where another node failed."""
     stand_in: Member | None = None
     """Where its items were last retried. Neighbours that go to one node make one piece."""
+
+    def forgive(self, recalls: int) -> None:
+        if recalls != self.recalls:
+            self.recalls, self.recent, self.against = recalls, [], []
 
     @property
     def streak(self) -> int:
@@ -130,6 +135,7 @@ class Attempts:
                 self._records[member].acknowledged = failure.serial
                 self._enter(member, failure)
         if record := self._records.get(member):
+            record.forgive(member.recalls)
             self._is_due |= bool(record.recent)
             record.recent = [attempt for attempt in record.recent if not attempt.is_confirmed]
             has_only_failed = bool(record.recent) and not member.work.items and member.is_idle
@@ -200,6 +206,7 @@ class Attempts:
 
     def _set_the_sick_aside(self, now: float) -> None:
         for member, record in self._records.items():
+            record.forgive(member.recalls)
             if not member.live or not (record.recent or record.against):
                 continue
             member.is_ailing |= record.streak >= WAVES
@@ -231,6 +238,7 @@ class Attempts:
         failed_on = {attempt.member for attempt in work.failures}
         untried = [member for member in self._available if member not in failed_on]
         has_rival = any(m.live and not (work.tries_on(m) or self._has_a_past(m)) for m in untried)
+        has_rival &= len(work.failures) <= 2 * (self._retries + 1)  # or it may be too busy ever to try
         credible = [attempt for attempt in work.failures if self._is_credible(attempt, has_rival=has_rival)]
         if len(credible) <= self._retries:
             return True

@@ -75,10 +75,8 @@ class Health:
             roster.clear(member, Cause.SILENT, now)
         if (progress := (status.traffic.model_received, status.work.items, status.state)) != record.progress:
             record.progress, record.stuck_since = progress, None
-        if not any(task.stopping_s >= STOP_S for task in status.running):
-            roster.clear(member, Cause.UNSTOPPABLE, now)
-        elif roster.can_spare(member):
-            roster.mark(member, Cause.UNSTOPPABLE, now)
+        is_unstoppable = any(task.stopping_s >= STOP_S for task in status.running)
+        (roster.mark if is_unstoppable else roster.clear)(member, Cause.UNSTOPPABLE, now)
 
     def challenge(self, member: Member, now: float) -> None:
         """A transfer of its has timed out. If its link loses large packets, ballast will silence it altogether."""
@@ -96,14 +94,16 @@ class Health:
             return
         if record.stuck_since is None or record.stuck_since < progress_at:
             record.stuck_since = now
-        if now - record.stuck_since >= NO_DATA_S and self._roster.can_spare(member):
-            record.stuck_since = None
-            self._roster.mark(member, Cause.NO_DATA, now)
-        elif now - record.stuck_since >= NO_PROGRESS_S:
+        if now - record.stuck_since >= NO_PROGRESS_S and not self._roster.can_spare(member):
             self.error = NoProgress(
-                f"node {member.address} answers, but {what} has kept failing for {NO_PROGRESS_S:.0f} s, and no other"
+                f"node {member.address} answers, but {what} has kept failing for {NO_PROGRESS_S:.0f} s, and no better"
                 " node is left. A link that loses large packets, as with a wrong MTU, has this effect"
             )
+        elif now - record.stuck_since >= NO_DATA_S:
+            if not self._roster.can_spare(member):
+                self._roster.recall(self._roster.set_aside(), now)
+            if self._roster.can_spare(member):
+                self._roster.mark(member, Cause.NO_DATA, now)
 
     # Decisions
 

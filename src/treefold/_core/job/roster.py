@@ -53,14 +53,22 @@ class Roster:
     def can_spare(self, member: Member) -> bool:
         return any(other is not member and not other.is_doubted for other in self.live)
 
-    def recall_if_needed(self, now: float) -> None:
-        """The last node never sits out."""
-        if any(not member.is_ailing for member in self.live):
-            return
-        aside = [m for m in self.members.values() if m.causes and all(TERMS[c].recallable for c in m.causes)]
-        for member in [member for member in aside if not member.is_ailing] or ([] if self.live else aside):
+    def set_aside(self) -> list[Member]:
+        return [m for m in self.members.values() if m.causes and all(TERMS[cause].recallable for cause in m.causes)]
+
+    def recall(self, members: list[Member], now: float) -> None:
+        """Their troubles may have passed, so they start with a clean record."""
+        for member in members:
+            member.is_ailing, member.recalls = False, member.recalls + 1
             for cause in list(member.causes):
                 self.clear(member, cause, now)
+
+    def recall_if_needed(self, now: float) -> None:
+        """The last node never sits out."""
+        if not self.live:
+            self.recall([member for member in self.set_aside() if not member.is_ailing] or self.set_aside(), now)
+        elif all(member.is_ailing for member in self.live):
+            self.recall([member for member in self.set_aside() if not member.is_ailing], now)
 
     def give(self, member: Member, span: Span) -> None:
         member.give(span)

@@ -39,7 +39,7 @@ TERMS = {
     Cause.NO_DATA: Terms("lost", True, True, "it answered, but moved no data", "it moved no data for a while"),
     Cause.FLAPPING: Terms("lost", True, True, "it kept going silent", "it kept going silent for a while"),
     Cause.RESTARTING: Terms("lost", True, True, "it kept restarting", "it had kept restarting"),
-    Cause.UNSTOPPABLE: Terms("lost", True, True, "a worker could not be stopped", "a worker was slow to stop"),
+    Cause.UNSTOPPABLE: Terms("lost", True, False, "a worker could not be stopped", "a worker was slow to stop"),
     Cause.SILENT: Terms("lost", False, False, "it went silent{}", "it was silent for a while"),
     Cause.WAITING: Terms("ok", True, False, "it waited for memory", "it waited for memory"),
 }

@@ -32,6 +32,7 @@ from .tenant import Tenant
 RECONNECT_S = 2.0  # a connection may have been closed by corruption, and not by the driver's death
 MOST_OVERLAP_BYTES = 64 << 20
 SLOW_STORE_S = 1.0
+LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
 SILENT_S = 10.0
 FORGET_S = 86400.0
 
@@ -213,6 +214,8 @@ class Scheduler:
         for tenant in self.tenants.values():
             if tenant.admitted:
                 tenant.folding.stream_items()
+            elif tenant.state == "asked" and not tenant.unnamed_bytes and now - tenant.asked_at > LONGEST_ASKED_S:
+                tenant.state = "waiting"
             backlog = tenant.folding.backlog
             if not (tenant.folding.running or backlog.unstarted or backlog.queue or tenant.blocked_merge()):
                 tenant.progress_at = now
@@ -228,7 +231,7 @@ class Scheduler:
         cores = min(admit.threads, self.cores)
         folding = Folding(admit, self.cores // cores, self.usable, self.ledger, self._commands)
         sizes, worker_bytes = all_block_sizes(admit.buffer_sizes), WORKER_BYTES + admit.private_bytes
-        self.tenants[admit.job] = Tenant(driver, admit, sizes, cores, folding, worker_bytes, now)
+        self.tenants[admit.job] = Tenant(driver, admit, sizes, cores, folding, worker_bytes, now, now)
         current = {tenant.admit.environment for tenant in self.tenants.values() if tenant.driver == driver}
         self.crew.end_all(lambda worker: worker.driver == driver and worker.environment not in current)
 

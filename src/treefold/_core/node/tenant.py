@@ -22,6 +22,7 @@ class Tenant:
     folding: Folding
     worker_bytes: int
     """The most private memory that one of its tasks has been seen to need."""
+    asked_at: float
     progress_at: float
     state: Literal["asked", "waiting", "fetching", "ready", "failed", "ended"] = "asked"
     keys: list[BlockKey] = field(default_factory=list)
