@@ -11,6 +11,8 @@ from simulator.scenario import Fault
 from simulator.seeds import try_seed
 from simulator.world import World
 from treefold._core.job.assignment import Assignment
+from treefold._core.job.attempts import Attempt, Attempts
+from treefold._core.job.health import Health
 from treefold._core.messages import Admit
 from treefold._core.node.commands import Run
 from treefold._core.node.folding import Folding
@@ -83,6 +85,27 @@ def plant_a_lost_nodes_items_forgotten(patch):
     patch(Assignment, "cover_orphans", lambda self, live, now: self._laid_out or cover(self, live, now))
 
 
+def plant_a_steal_without_consent(patch):
+    hand_over = Assignment._hand_over
+
+    def give_regardless(self, offer):
+        hand_over(self, offer)
+        for span in offer.items:
+            self._roster.give(offer.taker, span)
+
+    patch(Assignment, "_hand_over", give_regardless)
+
+
+def plant_blame_on_one_witness(patch):
+    patch(Attempts, "_is_credible", lambda *_, **__: True)
+    patch(Attempt, "is_confirmed", True)
+
+
+def plant_trust_in_heartbeats(patch):
+    patch(Health, "challenge", lambda *_: None)
+    patch(Health, "dead_end", lambda *_: None)
+
+
 def plant_overspending(patch):
     patch(Room, "free_bytes", lambda self: 1 << 60)
     patch(Room, "stop_overflow", lambda self: None)
@@ -99,6 +122,9 @@ def plant_a_leak(patch):
         (plant_a_dropped_span, "wrong bits"),
         (plant_a_resend, "resend"),
         (plant_a_lost_nodes_items_forgotten, "hang"),
+        (plant_a_steal_without_consent, "overlap"),
+        (plant_blame_on_one_witness, "needless error"),
+        (plant_trust_in_heartbeats, "hang"),
         (plant_overspending, "memory"),
         (plant_a_leak, "left behind"),
     ],

@@ -2,13 +2,17 @@
 
 from dataclasses import replace
 
+import pytest
+
 from simulator.scale import healthy_job
 from simulator.scenario import MB, Fault
+from simulator.values import Violation
 from simulator.world import World
+from treefold._core.job.standing import Cause
 
 
-def play(scenario, *faults, **job):
-    world = World(replace(scenario, jobs=[replace(scenario.jobs[0], **job)], faults=list(faults), heal_at=600))
+def play(scenario, *faults, heal_at=600, **job):
+    world = World(replace(scenario, jobs=[replace(scenario.jobs[0], **job)], faults=list(faults), heal_at=heal_at))
     world.run_jobs()
     return world, world.ended["job0"].coordinator
 
@@ -43,3 +47,55 @@ def test_only_a_lost_nodes_items_are_mapped_again_and_by_all_survivors():
     _, coordinator = play(healthy_job(9, 2, 9 * 32, 0.1, "even"), kill, rebalance=False)
     counts = mapped(coordinator)
     assert counts[:5] + counts[6:] == [36] * 8
+
+
+def causes(coordinator):
+    return [member.cause for member in coordinator.members.values()]
+
+
+def test_a_long_item_is_left_alone():
+    costs = [0, 3000, *(3000 + 0.1 * item for item in range(1, 8))]
+    world, _ = play(healthy_job(2, 1, 8, 0.1, "even"), heal_at=4000, elapsed_s=costs)
+    assert world.clock.now < 3005
+
+
+def test_a_busy_item_is_stopped_once_the_rest_are_done_and_then_allowed_twice_as_long():
+    costs = [0, *(700 + 0.01 * item for item in range(200))]
+    world, _ = play(healthy_job(2, 1, 200, 0.1, "even"), heal_at=4000, elapsed_s=costs, partial_bytes=8)
+    assert 600 + 700 < world.clock.now < 600 + 700 + 10
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_an_idle_item_is_stopped_after_thirty_seconds_even_with_no_retries(nodes):
+    hang = Fault("hang_map", "map", 0.25, None, (0,), 0)
+    world, coordinator = play(healthy_job(nodes, 1, 8 * nodes, 0.1, "even"), hang, retries=0, partial_bytes=8)
+    assert 30 < world.clock.now < 35
+    assert causes(coordinator) == [None] * nodes
+
+
+def test_a_node_whose_worker_cannot_be_stopped_counts_as_lost():
+    stuck = Fault("unkillable", "map", 0.25, None, (1,), 0)
+    world, coordinator = play(healthy_job(3, 1, 24, 0.1, "even"), stuck, partial_bytes=8)
+    assert 40 < world.clock.now < 47
+    assert causes(coordinator) == [None, Cause.UNSTOPPABLE, None]
+
+
+def test_nodes_that_lose_all_their_workers_once_stay_in_the_job():
+    faults = [Fault("crash_always", "map", 0.35, 0.1, (0, 1, 2), 0)]
+    _, coordinator = play(healthy_job(4, 8, 512, 0.2, "even"), *faults, partial_bytes=8)
+    assert sum(member.work.crashes for member in coordinator.members.values()) >= 24
+    assert causes(coordinator) == [None] * 4
+
+
+def test_idle_nodes_that_fall_sick_do_not_convict_an_item():
+    """Item 0 is long, so the others have finished, and look well, when it fails."""
+    sick = Fault("crash_always", "map", 1.0, None, (0, 1, 2, 3, 4, 5, 6), 0)
+    costs = [0, 1.5, *(3 + 0.01 * item for item in range(15))]
+    world, coordinator = play(healthy_job(8, 1, 16, 0.1, "even"), sick, elapsed_s=costs, rebalance=False)
+    assert len({mishap.node for mishap in world.mishaps["job0"]}) > 3
+    assert causes(coordinator)[-1] is None
+
+
+def test_when_the_only_node_moves_no_data_the_job_fails_by_name():
+    with pytest.raises(Violation, match=r"NoProgress.*host0 answers, but fetching the result"):
+        play(healthy_job(1, 1, 4, 0.1, "even"), Fault("gray_out", "map", 0.0, None, (0,), 0))

@@ -1,0 +1,135 @@
+"""How often an item is tried, and that its attempts take turns."""
+
+import operator
+import os
+import time
+from collections import Counter
+
+import pytest
+
+import treefold
+
+BAD = 777
+
+
+def fail(how):
+    if how is treefold.WorkerCrashed:
+        os._exit(3)
+    raise how("no luck")
+
+
+class Log:
+    """A line for each call of fn, from any process."""
+
+    def __init__(self, path):
+        self.path = path
+        path.touch()
+
+    def note(self, item):
+        with self.path.open("a") as file:
+            file.write(f"{item} {os.getppid()} {os.getpid()}\n")
+
+    def calls(self, item=None):
+        rows = [tuple(map(int, line.split())) for line in self.path.read_text().splitlines()]
+        return [row for row in rows if item in (None, row[0])]
+
+
+@pytest.fixture
+def log(tmp_path):
+    return Log(tmp_path / "calls")
+
+
+@pytest.fixture(scope="module", params=[1, 4], ids=["one node", "four nodes"])
+def cluster(request):
+    with treefold.Cluster.local(nodes=request.param, workers=2, memory="1GB") as cluster:
+        yield cluster
+
+
+def failing(log, how, times):
+    def fn(item):
+        if item == BAD:
+            log.note(item)
+            if len(log.calls()) <= times:
+                fail(how)
+        return item
+
+    return fn
+
+
+@pytest.mark.parametrize("how", [treefold.WorkerCrashed, OSError, MemoryError])
+@pytest.mark.parametrize("retries", [0, 1, 2, 5])
+def test_an_item_gets_its_retries_each_in_a_fresh_worker(cluster, log, how, retries):
+    total = cluster.map_reduce(failing(log, how, retries), operator.add, range(4000), retries=retries)
+    assert total == sum(range(4000))
+    assert len({pid for _, _, pid in log.calls()}) == len(log.calls()) == retries + 1
+    assert {node.outcome for node in cluster.last_report.nodes} == {"ok"}
+
+
+@pytest.mark.parametrize("how", [treefold.WorkerCrashed, OSError, MemoryError])
+@pytest.mark.parametrize("retries", [0, 1, 2, 5])
+def test_a_bad_item_gets_no_more(cluster, log, how, retries):
+    with pytest.raises(how, match=f"item {BAD}"):
+        cluster.map_reduce(failing(log, how, 100), operator.add, range(4000), retries=retries)
+    assert len(log.calls()) == retries + 1
+    assert len({node for _, node, _ in log.calls()}) == min(retries + 1, len(cluster.last_report.nodes))
+    assert how.__name__ in cluster.last_report.error
+
+
+def test_other_exceptions_are_not_retried(cluster, log):
+    with pytest.raises(KeyError):
+        cluster.map_reduce(failing(log, KeyError, 1), operator.add, range(4000))
+    assert len(log.calls()) == 1
+    assert "failed after" in str(cluster.last_report)
+
+
+@pytest.mark.parametrize("count", [1, 3, 100_000])
+def test_a_mistyped_path_fails_without_trying_every_item(cluster, log, count):
+    def fn(item):
+        log.note(item)
+        return (log.path.parent / "no such file").read_bytes()
+
+    with pytest.raises(FileNotFoundError, match="no such file"):
+        cluster.map_reduce(fn, operator.add, range(count))
+    assert len(log.calls()) < 200
+
+
+def test_a_slow_item_runs_once_unless_it_may_be_raced(log):
+    def fn(item):
+        log.note(item)
+        time.sleep(5 if item == 0 else 0.01)
+        return item
+
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        assert cluster.map_reduce(fn, operator.add, range(8)) == 28
+        assert Counter(item for item, _, _ in log.calls()) == Counter(range(8))
+        assert cluster.map_reduce(fn, operator.add, range(8), speculate=True) == 28
+        assert len(log.calls(0)) == 3
+
+
+def test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is_not(log):
+    def fn(item):
+        earlier = log.calls(item)
+        log.note(item)
+        assert not any(os.path.exists(f"/proc/{pid}") for _, _, pid in earlier)
+        if item == 5 and not earlier:
+            time.sleep(1000)
+        for _ in range(70 * (item == 7)):
+            log.path.with_name("wavefield").write_text("step")
+            time.sleep(0.5)
+        return item
+
+    with treefold.Cluster.local(nodes=2, workers=2) as cluster:
+        # Item 7 ends after item 5 is stopped, so it does not lengthen the allowance.
+        assert cluster.map_reduce(fn, operator.add, [0, 5, 1, 7], retries=0, scratch=True) == 13
+    assert Counter(item for item, _, _ in log.calls()) == {0: 1, 1: 1, 5: 2, 7: 1}
+
+
+def test_a_timeout_counts_each_mapped_item_once(cluster):
+    with pytest.raises(treefold.JobTimeout, match="with 3 of 4 items mapped"):
+        cluster.map_reduce(lambda item: time.sleep(100 * (item == 3)) or item, operator.add, range(4), timeout=8)
+
+
+@pytest.mark.parametrize("option", [{"retries": -1}, {"retries": True}, {"retries": 1.5}, {"threads_per_worker": True}])
+def test_a_bad_option_is_refused_by_name(cluster, option):
+    with pytest.raises(ValueError, match=next(iter(option))):
+        cluster.submit(abs, operator.add, range(4), **option)
