@@ -138,7 +138,7 @@ class Assignment:
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
         """Let idle nodes have the items of one that cannot run them. It waits twice as long each time."""
         patience_s = overdue_s * 2 ** min(self._reliefs[member], MOST_DOUBLINGS)
-        if not member.is_blocked(patience_s) or member.offered or member.acknowledged != member.serial:
+        if not member.is_blocked(patience_s) or member.offered or not self._roster.is_up_to_date(member):
             return
         free = [other for other in idle if other is not member and other.has_free_slot and not other.is_doubted]
         fewest = min((self._reliefs[other] for other in free), default=0)

@@ -12,7 +12,7 @@ from .. import ranges
 from ..messages import FailedAttempt, Probe, Rulings, Running, Status
 from ..ranges import Ranges
 from ..tree import Span
-from .member import Member
+from .member import BLOCKED_S, Member
 from .roster import Roster
 from .stalls import Stalls
 from .standing import Cause
@@ -23,7 +23,6 @@ SICK_SHARE = 0.25
 """Of its attempts, for a node that fails only now and then."""
 SILENT_S = 10.0
 """How long a verdict waits for a node that has gone silent."""
-BLOCKED_S = 60.0
 RETRY_S = 1.0
 """Between tries on ailing nodes, while a better one is awaited."""
 

@@ -14,6 +14,8 @@ from .standing import TERMS, Cause
 PATIENCE_S = 1.5
 """How long a node or a transfer may be silent. It doubles after a false alarm."""
 MOST_PATIENCE_S = 30.0
+BLOCKED_S = 60.0
+"""A node that has been able to start nothing for so long is not waited for."""
 BALLAST = bytes(16 << 10)  # more than a jumbo frame
 
 Doing = Literal["broadcast", "map", "redo", "reduce", "silent"] | None

@@ -26,7 +26,7 @@ class Collect:
 
 class Reduction:
     def __init__(self, admit: Admit, roster: Roster) -> None:
-        self._count, self._members, self._touched = admit.count, roster.members, roster.touched
+        self._count, self._roster, self._members = admit.count, roster, roster.members
         self.rounds = 0
         self.reducing_since: float | None = None
         self.holders: dict[Span, NodeId] = {}
@@ -82,7 +82,7 @@ class Reduction:
             for member in live
             if member.longest_running_s >= overdue_s
             and member.round
-            and member.acknowledged == member.serial
+            and self._roster.is_up_to_date(member)
             and not member.pieces.keys() >= set(member.round.merges)
         }
         others = {member.id for member in live if member.state == "ready"} - stuck
@@ -149,5 +149,5 @@ class Reduction:
         for member in self._members.values():
             if member.round or member.id in parts:
                 member.round = parts.get(member.id)
-                self._touched.add(member.id)
+                self._roster.touched.add(member.id)
         return Collect(parts[DRIVER], form)

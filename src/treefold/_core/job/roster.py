@@ -3,7 +3,7 @@
 from ..messages import NodeId
 from ..ranges import Ranges
 from ..tree import Span
-from .member import Member
+from .member import BLOCKED_S, Member
 from .standing import TERMS, Cause
 
 
@@ -19,6 +19,7 @@ class Roster:
         self.has_loose_items = False
         """Some may be in no live node's hands."""
         self._live: list[Member] | None = None
+        self._recalled_at = float("-inf")
 
     @property
     def live(self) -> list[Member]:
@@ -50,6 +51,10 @@ class Roster:
         self.changed, self._live = True, None
         member.note_activity(now)
 
+    def is_up_to_date(self, member: Member) -> bool:
+        """Whether its last status reflects all that the driver wants of it."""
+        return member.acknowledged == member.serial and member.id not in self.touched
+
     def can_spare(self, member: Member) -> bool:
         return any(other is not member and not other.is_doubted for other in self.live)
 
@@ -64,11 +69,17 @@ class Roster:
                 self.clear(member, cause, now)
 
     def recall_if_needed(self, now: float) -> None:
-        """The last node never sits out."""
+        """The last node never sits out, nor do others while every better one is kept from working."""
+        working = (not (member.is_ailing or member.is_blocked(BLOCKED_S)) for member in self.live)
+        if any(working):
+            return
         if not self.live:
             self.recall([member for member in self.set_aside() if not member.is_ailing] or self.set_aside(), now)
         elif all(member.is_ailing for member in self.live):
             self.recall([member for member in self.set_aside() if not member.is_ailing], now)
+        elif now - self._recalled_at > BLOCKED_S:
+            self._recalled_at = now
+            self.recall(self.set_aside() + [member for member in self.live if member.is_ailing], now)
 
     def give(self, member: Member, span: Span) -> None:
         member.give(span)
