@@ -2,6 +2,8 @@
 
 import contextlib
 import operator
+import os
+import signal
 
 import numpy as np
 import pytest
@@ -10,32 +12,53 @@ import treefold
 from tests.memory.gauge import MB, WatchedNode, own_growth_bytes, wait_until
 from tests.memory.workloads import distinct_model
 from tests.sharing.gates import Gates
-from treefold._driver.lane import FEWEST_AT_ONCE
+from treefold._core.job import coordinator
+from treefold._core.node.scheduler import JOBS_AT_EASE
+from treefold._driver.lane import USUALLY_AT_ONCE
 
 
 @contextlib.contextmanager
 def full_lane(node, folder):
     """Jobs that are submitted in the block have to wait until its end."""
     gates = Gates(folder)
-    jobs = [node.cluster.submit(gates.enter, operator.add, range(2)) for _ in range(FEWEST_AT_ONCE)]
-    wait_until(lambda: len(node.status()["jobs"]) == FEWEST_AT_ONCE)
+    jobs = [node.cluster.submit(gates.enter, operator.add, range(2)) for _ in range(USUALLY_AT_ONCE)]
+    wait_until(lambda: len(node.status()["jobs"]) == USUALLY_AT_ONCE)
     yield
     gates.open_all()
-    assert [job.result() for job in jobs] == [1] * FEWEST_AT_ONCE
+    assert [job.result() for job in jobs] == [1] * USUALLY_AT_ONCE
 
 
 def test_a_flood_of_jobs_waits_in_the_caller(tmp_path):
     with WatchedNode(workers=2) as node:
         with full_lane(node, tmp_path):
             jobs = [node.cluster.submit(lambda item, k=k: item + k, operator.add, range(4)) for k in range(300)]
-            assert len(node.status()["jobs"]) == FEWEST_AT_ONCE
+            assert len(node.status()["jobs"]) == USUALLY_AT_ONCE
         assert [job.result() for job in jobs] == [6 + 4 * k for k in range(300)]
         assert {entry.note for job in jobs for entry in job.report.nodes} == {""}
 
 
+def test_many_callers_floods_share_the_places_on_a_node(tmp_path):
+    gates = Gates(tmp_path)
+    with WatchedNode(workers=2) as node, contextlib.ExitStack() as stack:
+        callers = [stack.enter_context(contextlib.closing(node.connect())) for _ in range(8)]
+        jobs = [caller.submit(gates.enter, operator.add, range(1)) for _ in range(20) for caller in callers]
+        wait_until(lambda: len(node.status()["jobs"]) >= JOBS_AT_EASE)
+        assert len(node.status()["jobs"]) <= 2 * JOBS_AT_EASE
+        gates.open_all()
+        assert [job.result() for job in jobs] == [0] * 160
+
+
+def test_waiting_jobs_fail_with_the_first_when_no_node_is_left(tmp_path, monkeypatch):
+    monkeypatch.setattr(coordinator, "REFUSED_S", 1.0)
+    with WatchedNode(workers=1) as node:
+        jobs = [node.cluster.submit(Gates(tmp_path).enter, operator.add, range(1), timeout=20) for _ in range(400)]
+        os.kill(node.pid, signal.SIGKILL)
+        assert {type(job.exception()) for job in jobs} == {treefold.NoNodesLeft}
+
+
 def test_a_waiting_job_can_time_out_be_cancelled_and_be_closed(tmp_path):
     with WatchedNode(workers=2) as node:
-        for _ in range(FEWEST_AT_ONCE):
+        for _ in range(USUALLY_AT_ONCE):
             node.cluster.submit(Gates(tmp_path).enter, operator.add, range(2))
         late, cancelled, closed = (node.cluster.submit(abs, operator.add, range(5), timeout=s) for s in (0.2, 99, 99))
         with pytest.raises(treefold.JobTimeout, match="earlier jobs"):
@@ -49,7 +72,7 @@ def test_a_waiting_job_can_time_out_be_cancelled_and_be_closed(tmp_path):
 def test_a_blocking_call_does_not_wait_for_submitted_jobs_to_end(tmp_path):
     gates = Gates(tmp_path)
     with WatchedNode(workers=2) as node:
-        for _ in range(FEWEST_AT_ONCE + 1):
+        for _ in range(USUALLY_AT_ONCE + 1):
             node.cluster.submit(gates.enter, operator.add, range(1, 100_000))
         gates.open(range(1, 1000))
         assert node.cluster.map_reduce(abs, operator.add, range(2), timeout=30) == 1

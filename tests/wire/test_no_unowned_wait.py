@@ -5,6 +5,7 @@ import logging
 import operator
 import sys
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -50,9 +51,9 @@ def test_a_header_of_any_size_is_summed(cluster, key_length):
 
 
 @pytest.mark.parametrize("side", [2 * 10**6, 10**9, 10**12])
-def test_a_mistyped_shape_is_refused_before_any_round(cluster, bystander, side):
+def test_a_mistyped_shape_is_refused_after_the_first_items(cluster, bystander, side):
     window = treefold.Window(np.ones((2, 2)), (0, 0), (side, side))
-    job = cluster.submit(lambda _: window, operator.add, range(8), timeout=20)
+    job = cluster.submit(lambda _: time.sleep(0.1) or window, operator.add, range(10_000), timeout=20)
     with pytest.raises(treefold.OutOfMemory, match="Window"):
         job.result()
     assert job.report.rounds == 0

@@ -162,6 +162,8 @@ class Work(Struct, array_like=True):
     partial_bytes: int = 0
     crashes: int = 0
     peak_memory: int = 0
+    dense_bytes: int = 0
+    """The largest partial, with its Windows filled in. The result will be no smaller."""
     merges: int = 0
     last_mapped: int = 0
     """The highest number of a map task that has succeeded. A node numbers its tasks as they begin."""
@@ -235,6 +237,8 @@ class Status(Message):
     awaits_items: bool = False
     is_adding: bool = False
     """Merges that need no worker are not among `running`."""
+    most_jobs: int = 0
+    """How many of this driver's jobs it would have at once."""
     ballast: bytes = b""
 
 

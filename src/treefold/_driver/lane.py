@@ -2,32 +2,41 @@
 
 from collections import OrderedDict
 from collections.abc import Callable
+from typing import Any
 
 from .._core.messages import JobId
+from .job import Job, fail
 
-FEWEST_AT_ONCE = 16
+ALWAYS_AT_ONCE = 2  # however many jobs other drivers have on the nodes
+USUALLY_AT_ONCE = 16
 MOST_HEARTBEATS = 1024  # one for each job on each node
 
 
-def most_at_once(nodes: int, workers: int) -> int:
-    """Enough for jobs of one item to fill the workers, if the driver can hear them all."""
-    return max(FEWEST_AT_ONCE, min(workers, MOST_HEARTBEATS // max(nodes, 1)))
+def most_at_once(nodes: int, workers: int, welcome: int) -> int:
+    """Enough for jobs of one item to fill the workers, if the driver can hear them all and the nodes `welcome` them."""
+    useful = max(USUALLY_AT_ONCE, min(workers, MOST_HEARTBEATS // max(nodes, 1)))
+    return max(ALWAYS_AT_ONCE, min(useful, welcome))
 
 
 class Lane:
     def __init__(self) -> None:
-        self.waiting: OrderedDict[JobId, Callable[[], None]] = OrderedDict()
-        """What starts each."""
-        self.running: set[JobId] = set()
+        self.waiting: OrderedDict[JobId, tuple[Job[Any], Callable[[], None]]] = OrderedDict()
+        """Each with the function that starts it."""
+        self._running: set[JobId] = set()
 
     def advance(self, most: int) -> None:
-        while self.waiting and len(self.running) < most:
-            job, begin = self.waiting.popitem(last=False)
-            self.running.add(job)
+        while self.waiting and len(self._running) < most:
+            job_id, (_, begin) = self.waiting.popitem(last=False)
+            self._running.add(job_id)
             begin()
 
-    def leave(self, job: JobId) -> None:
+    def leave(self, job_id: JobId) -> None:
         """One that was waiting is started all the same, so that it ends, and reports, as any other does."""
-        self.running.discard(job)
-        if begin := self.waiting.pop(job, None):
-            begin()
+        self._running.discard(job_id)
+        if job_id in self.waiting:
+            self.waiting.pop(job_id)[1]()
+
+    def fail_waiting(self, make_error: Callable[[], BaseException]) -> None:
+        for job_id, (job, _) in list(self.waiting.items()):
+            fail(job, make_error())
+            self.leave(job_id)

@@ -222,7 +222,10 @@ class Run:
         now = time.monotonic()
         self._timer = self._loop.call_later(TICK_S, self._decide)
         if not self.ended:  # otherwise its audit is running
-            self._command(now)
+            try:
+                self._command(now)
+            except Exception as error:  # left to the loop's handler, it would end the other jobs too
+                self.fail(error)
         if self._updates:
             phase = reporting.phase(self.coordinator)
             if phase != self._last_update[0] or now - self._last_update[1] >= PROGRESS_S:

@@ -10,7 +10,7 @@ from typing import Any
 
 from .._core.job.coordinator import ASSUMED_LINK_RATE
 from .._core.messages import JobId, Names, NodeId, Peer, Ping, Status
-from .._errors import JobTimeout, NotSerializable
+from .._errors import JobTimeout, NoNodesLeft, NotSerializable
 from .._report.output import OutputPrinter
 from .._ship.caches import clear_listeners
 from .._wire.channel import Channel
@@ -51,6 +51,7 @@ class Session:
         self._loop.set_exception_handler(self._fail_on_bug)
         self.runs: dict[JobId, Run] = {}
         self._submitted, self._awaited = Lane(), Lane()
+        self._welcome_jobs = 0
         self._early_names: dict[JobId, list[Names]] = {}
         self.link_rate = ASSUMED_LINK_RATE
         self.pool = Pool(self._connect)
@@ -70,7 +71,8 @@ class Session:
         clear_listeners.discard(self)
         self._timer.cancel()
         for lane in (self._submitted, self._awaited):
-            lane.advance(len(lane.running) + len(lane.waiting))
+            for job in list(lane.waiting):
+                lane.leave(job)
         for run in list(self.runs.values()):
             run.close()
         self.links.close()
@@ -101,7 +103,7 @@ class Session:
 
         timer = None if deadline is None else self._loop.call_at(deadline, time_out)
         self._early_names[job_id] = []
-        (self._submitted if is_submitted else self._awaited).waiting[job_id] = begin
+        (self._submitted if is_submitted else self._awaited).waiting[job_id] = job, begin
         self._advance()
 
     def named(self, names: Names) -> None:
@@ -116,13 +118,17 @@ class Session:
             lane.leave(job)
         if run := self.runs.get(job):
             run.end()
+            if run.job.done() and not run.job.cancelled() and isinstance(error := run.job.exception(), NoNodesLeft):
+                for lane in (self._submitted, self._awaited):  # or each would wait its own minute in turn
+                    lane.fail_waiting(lambda: NoNodesLeft(*error.args))
         self._advance()
 
     def _advance(self) -> None:
-        links = self.links.by_node.values()
-        most = most_at_once(len(links), sum(link.facts.workers for link in links))
-        for lane in (self._submitted, self._awaited):
-            lane.advance(most)
+        for lane in (self._awaited, self._submitted):
+            if lane.waiting:
+                links = self.links.by_node.values()
+                workers = sum(link.facts.workers for link in links)
+                lane.advance(most_at_once(len(links), workers, self._welcome_jobs))
 
     def run_closed(self, run: Run) -> None:
         del self.runs[run.id]
@@ -178,8 +184,11 @@ class Session:
             case Status() if message.job in self.runs:
                 with _failing(run := self.runs[message.job]):
                     if message.state != "ended":  # before a round is planned, in which nodes would go through it all
-                        check_room_for(max((form.dense_bytes for _, form in message.pieces), default=0))
+                        check_room_for(message.work.dense_bytes)
                     run.heard(node, message)
+                before, self._welcome_jobs = self._welcome_jobs, message.most_jobs
+                if message.most_jobs > before:
+                    self._advance()
             case Undeliverable(job, why) if job in self.runs:
                 self.runs[job].fail(NotSerializable(f"between the caller and node {address}, {why}"))
             case Undeliverable("", why):

@@ -1,5 +1,8 @@
 """Which task starts next on a node's cores."""
 
+import heapq
+from collections import Counter
+
 from .commands import Command, Run
 from .crew import Crew
 from .folding import Step
@@ -23,21 +26,23 @@ class Dispatch:
 
     def share_cores(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
         """Each free core goes to the job that has the fewest."""
-        cores = dict.fromkeys(ready, 0)
-        for worker in self._crew.busy.values():
-            if worker.tenant and worker.tenant in cores:
-                cores[worker.tenant] += worker.tenant.cores
-        candidates, free = list(ready), self._free_cores()
+        if (free := self._free_cores()) <= 0:
+            return
+        held = Counter(worker.tenant for worker in self._crew.busy.values())
+        candidates = [
+            (held.get(tenant, 0) * tenant.cores, tenant.served_at, position, tenant)
+            for position, tenant in enumerate(ready)
+            if tenant.folding.backlog.queue
+        ]
+        heapq.heapify(candidates)
         while candidates and free > 0:
-            tenant = min(candidates, key=lambda tenant: (cores[tenant], tenant.served_at))
+            cores, _, position, tenant = heapq.heappop(candidates)
             step = tenant.folding.next_map()
             if step and free >= tenant.cores and self._start(tenant, step, silent, now):
-                cores[tenant] += tenant.cores
+                heapq.heappush(candidates, (cores + tenant.cores, now, position, tenant))
                 free -= tenant.cores
-            elif step and not cores[tenant]:
+            elif step and not cores:
                 break  # if others went on, what it needs might never be free at once
-            else:
-                candidates.remove(tenant)
 
     def _free_cores(self) -> int:
         return self._cores - sum(worker.tenant.cores for worker in self._crew.busy.values() if worker.tenant)

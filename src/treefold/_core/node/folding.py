@@ -85,6 +85,7 @@ class Folding:
         self.work.busy_s += seconds
         self.work.longest_task_s = max(self.work.longest_task_s, seconds)
         self.work.partial_bytes = max(self.work.partial_bytes, form.nbytes)
+        self.work.dense_bytes = max(self.work.dense_bytes, form.dense_bytes)
         if step.kind == "map":
             self._measure(step.span, form, seconds)
             self.work.last_mapped = max(self.work.last_mapped, task.id)

@@ -35,6 +35,7 @@ SLOW_STORE_S = 1.0
 LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
 SILENT_S = 10.0
 FORGET_S = 86400.0
+JOBS_AT_EASE = 32  # with many more, a node's time goes on switching between them
 
 
 class Scheduler:
@@ -310,4 +311,10 @@ class Scheduler:
                 running.append(Running(task.span, now - since, task.kind == "map"))
         if blocked := tenant.blocked_merge():  # to the driver it is as good as hung
             running.append(Running(blocked, now - tenant.progress_at, is_map=False))
-        return tenant.status(running, now)
+        return tenant.status(running, self._most_jobs(tenant.driver), now)
+
+    def _most_jobs(self, driver: DriverId) -> int:
+        """Those that it has here, and its share of the vacancies, which all drivers may take up at once."""
+        vacancies = max(JOBS_AT_EASE, 4 * self.cores) - len(self.tenants)
+        own = sum(tenant.driver == driver for tenant in self.tenants.values())
+        return own + vacancies // len(self._heard_at) + (vacancies > 0)

@@ -73,7 +73,7 @@ class Tenant:
             self.state == "ready" and not folding.running,
         )
 
-    def status(self, running: list[Running], now: float) -> Status:
+    def status(self, running: list[Running], most_jobs: int, now: float) -> Status:
         folding, backlog = self.folding, self.folding.backlog
         # Items that are still running cost at least what they have taken so far.
         so_far_s = sum(task.age_s / length(task.span) for task in running) / len(running) if running else 0.0
@@ -102,5 +102,6 @@ class Tenant:
             work=folding.work,
             awaits_items=folding.awaits_items(),
             is_adding=any(step.kind == "add" for step in folding.running.values()),
+            most_jobs=most_jobs,
             ballast=self.orders.ballast if self.orders else b"",
         )
