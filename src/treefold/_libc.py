@@ -10,7 +10,7 @@ import numpy as np
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = (ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_int64)
-_MAP_FIXED, MAP_NORESERVE = 0x10, 0x4000
+_MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _PR_SET_PDEATHSIG = 1
 _MFD_CLOEXEC = 1
 _PUNCH_HOLE_KEEP_SIZE = 3
@@ -40,11 +40,28 @@ def prefault(view: memoryview) -> None:
     _libc.madvise(ctypes.c_void_p(np.asarray(view).ctypes.data), ctypes.c_size_t(len(view)), _MADV_POPULATE_WRITE)
 
 
-def map_privately(address: int, fd: int, offset: int, nbytes: int) -> None:
-    """Put a copy-on-write mapping of a file in the place of memory that is mapped already."""
-    flags = mmap.MAP_PRIVATE | _MAP_FIXED | MAP_NORESERVE
+def whole_pages(nbytes: int) -> int:
+    return -(-nbytes // mmap.PAGESIZE) * mmap.PAGESIZE
+
+
+def reserve(nbytes: int) -> tuple[mmap.mmap, int]:
+    """Private zeros that cost nothing until they are written, and their address."""
+    region = mmap.mmap(-1, nbytes, mmap.MAP_PRIVATE | _MAP_NORESERVE)
+    return region, ctypes.addressof(ctypes.c_char.from_buffer(region))
+
+
+def map_over(address: int, fd: int, offset: int, nbytes: int, *, shared: bool) -> None:
+    """Put a mapping of a file in the place of memory that is mapped already. If not shared, it is copy-on-write."""
+    flags = (mmap.MAP_SHARED if shared else mmap.MAP_PRIVATE) | _MAP_FIXED | _MAP_NORESERVE
     if _libc.mmap(address, nbytes, mmap.PROT_READ | mmap.PROT_WRITE, flags, fd, offset) == -1:
-        raise OSError(ctypes.get_errno(), f"cannot map an input: {os.strerror(ctypes.get_errno())}")
+        raise OSError(ctypes.get_errno(), f"cannot map shared memory: {os.strerror(ctypes.get_errno())}")
+
+
+def map_file(fd: int, offset: int, nbytes: int, *, shared: bool) -> mmap.mmap:
+    """Python's own would hold a descriptor for each mapping."""
+    region, address = reserve(nbytes)
+    map_over(address, fd, offset, nbytes, shared=shared)
+    return region
 
 
 def flush_c_streams() -> None:

@@ -1,5 +1,6 @@
 """This process's software, processor and limits. A driver compares the first two with its nodes'."""
 
+import contextlib
 import functools
 import hashlib
 import importlib.metadata
@@ -59,6 +60,19 @@ def raise_descriptor_limit() -> None:
     """The usual 1,024 are too few for a connection to each of a thousand nodes."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+def limit(kind: int) -> int:
+    """One of `ulimit`'s, or `sys.maxsize` if there is none."""
+    soft, _ = resource.getrlimit(kind)
+    return sys.maxsize if soft == resource.RLIM_INFINITY else soft
+
+
+def free_address_space() -> int:
+    if (most := limit(resource.RLIMIT_AS)) < sys.maxsize:
+        with contextlib.suppress(OSError):  # no descriptor is free
+            return most - int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+    return most
 
 
 def processor() -> str:

@@ -31,7 +31,7 @@ def test_lost_chunks_are_sent_again_while_the_flow_is_held_back():
     # Nobody pulls the odd chunks, so the even ones are held back after two periods.
     flows = [Flow((0, 1), phases, Peer("other")) for phases in (1, 2)]
     plan, scope = Round(1, 32 << 10, 2, 0, 1.5, pieces=[(0, 1)], outbound=flows), Scope()
-    striped = StripedRound("job", plan, {(0, 1): piece}, None, scope, Traffic(), None)
+    striped = StripedRound("job", plan, {(0, 1): piece}, None, scope, Traffic(), None, in_background)
 
     def pull(first):
         channel = Recorder()

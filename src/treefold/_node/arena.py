@@ -1,7 +1,12 @@
 """Shared memory, as ranges of a few large sparse files that workers inherit. They vanish with their last process."""
 
+import bisect
+import errno
+import fcntl
+import itertools
 import mmap
 import os
+import resource
 import tempfile
 import threading
 import time
@@ -14,11 +19,20 @@ from typing import IO
 import numpy as np
 
 from .._core.tree import floor_power_of_two
-from .._libc import memfd_create, punch_hole
-from .._worker.protocol import INLINE_BYTES, Extent
+from .._libc import map_file, memfd_create, punch_hole, whole_pages
+from .._machine import free_address_space, limit
+from .._sizes import format_size
+from .._worker.protocol import INLINE_BYTES, MOST_FILES, Extent
 
-WINDOW_BYTES = 1 << 30  # one mapping serves many segments, because mappings and descriptors are limited
+SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a process may have only 65,530
+LARGEST_FILE_BYTES = 1 << 43
+SPARE_ADDRESS_BYTES = 128 << 20  # for the node's own heap and threads
 POOL_S = 30.0
+_serials = itertools.count(1)
+
+
+class NoRoom(Exception):
+    """The system has refused. It is no `OSError`, which a transfer would take for the network's."""
 
 
 @dataclass(frozen=True)
@@ -28,45 +42,111 @@ class Segment:
     view: memoryview
     extent: Extent | None = None
     """None for a small value that is not in shared memory."""
+    serial: int = 0
+    """The same for two segments if their pages are."""
 
 
 @dataclass(frozen=True)
 class _Range:
-    window: mmap.mmap
-    window_offset: int
-    offset: int
+    start: int
+    """Counted through all of the arena's files."""
     nbytes: int
+    view: memoryview
+    serial: int
 
 
-def _file_on_disk() -> IO[bytes]:
-    folder = os.environ.get("TMPDIR") or "/var/tmp"  # /tmp is often memory
-    try:
-        return tempfile.TemporaryFile(dir=folder)
-    except OSError as error:
-        raise OSError(f"a node cannot write to {folder} ({error.strerror}): set $TMPDIR to a folder on disk") from None
+class Gaps:
+    """Free space. The smallest gap that fits is used, and neighbours join."""
+
+    def __init__(self) -> None:
+        self._by_size: list[tuple[int, int]] = []
+        self._stop_of: dict[int, int] = {}
+        self._start_of: dict[int, int] = {}
+
+    def take(self, nbytes: int) -> int | None:
+        if (index := bisect.bisect(self._by_size, (nbytes, -1))) == len(self._by_size):
+            return None
+        start, stop = self._remove(self._by_size[index][1])
+        if start + nbytes < stop:
+            self.give(start + nbytes, stop)
+        return start
+
+    def give(self, start: int, stop: int) -> None:
+        if start in self._start_of:
+            start = self._remove(self._start_of[start])[0]
+        if stop in self._stop_of:
+            stop = self._remove(stop)[1]
+        self._stop_of[start], self._start_of[stop] = stop, start
+        bisect.insort(self._by_size, (stop - start, start))
+
+    def _remove(self, start: int) -> tuple[int, int]:
+        stop = self._stop_of.pop(start)
+        del self._start_of[stop], self._by_size[bisect.bisect_left(self._by_size, (stop - start, start))]
+        return start, stop
+
+
+def _file_bytes() -> int:
+    return min(limit(resource.RLIMIT_FSIZE), LARGEST_FILE_BYTES) // mmap.PAGESIZE * mmap.PAGESIZE
+
+
+def _file_count(memory: int) -> int:
+    """One, unless `ulimit -f` keeps files small."""
+    return min(-(-2 * memory // max(_file_bytes(), 1)), MOST_FILES)
+
+
+def most_shared_bytes(memory: int) -> int:
+    """What `ulimit -f` and `ulimit -v` leave for shared memory."""
+    return min(_file_count(memory) * _file_bytes(), free_address_space() - SPARE_ADDRESS_BYTES)
+
+
+def _new_file(on_disk: bool) -> IO[bytes]:
+    file: IO[bytes]
+    if on_disk:
+        folder = os.environ.get("TMPDIR") or "/var/tmp"  # /tmp is often memory
+        try:
+            file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
+        except OSError as error:
+            if error.errno in (errno.EMFILE, errno.ENFILE):
+                raise
+            reason = f"a node cannot write to {folder} ({error.strerror}): set $TMPDIR to a folder on disk"
+            raise OSError(reason) from None
+    else:
+        file = open(memfd_create("treefold"), "r+b")  # noqa: SIM115
+        file.truncate(_file_bytes())
+    fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)  # so that a stray write() of fn's lands beyond every value
+    return file
 
 
 class Arena:
-    """One file. No offset is ever used for two ranges, so a mapping that a worker has kept cannot go stale."""
-
-    def __init__(self, number: int, chores: Executor, *, on_disk: bool, pooled: bool = False) -> None:
-        self._number, self._chores, self._on_disk, self._pooled = number, chores, on_disk, pooled
-        self.file = _file_on_disk() if on_disk else open(memfd_create("treefold"), "r+b")  # noqa: SIM115
-        weakref.finalize(self, self.file.close)
-        self._lock = threading.Lock()
-        self._window: mmap.mmap | None = None
-        self._window_offset = self._top = self._end = 0
+    def __init__(self, first: int, count: int, chores: Executor, *, on_disk: bool, pooled: bool = False) -> None:
+        """A worker knows its `count` files by the numbers from `first` on."""
+        self._first, self._chores, self._on_disk, self._pooled = first, chores, on_disk, pooled
+        self.files: list[IO[bytes]] = []
+        weakref.finalize(self, lambda files: [file.close() for file in files], self.files)
+        self._file_bytes, self._gaps = _file_bytes(), Gaps()
+        self._stride = (self._file_bytes // SLAB_BYTES + 1) * SLAB_BYTES  # so that no gap or slab lies in two files
+        for number in range(count):
+            self.files.append(_new_file(on_disk))
+            self._gaps.give(number * self._stride, number * self._stride + self._file_bytes)
+        self._lock, self._punching = threading.Lock(), threading.Lock()
+        self._slabs: weakref.WeakValueDictionary[int, mmap.mmap] = weakref.WeakValueDictionary()
         self._freed: deque[tuple[_Range, float]] = deque()  # a finalizer may run anywhere, so it takes no lock
+        self._unwanted: deque[_Range] = deque()
         self._pool: list[tuple[_Range, float]] = []
 
     def allocate(self, nbytes: int) -> Segment:
         step = max(floor_power_of_two(nbytes) // 32, mmap.PAGESIZE)
-        rounded = -(-nbytes // step) * step if self._pooled else -(-nbytes // mmap.PAGESIZE) * mmap.PAGESIZE
-        with self._lock:
-            place = self._reuse(rounded) or self._extend(rounded)
-        owner = np.frombuffer(place.window, np.uint8, nbytes, place.offset - place.window_offset)
+        rounded = -(-nbytes // step) * step if self._pooled else whole_pages(nbytes)
+        try:
+            place = self._reuse(rounded) or self._new_range(rounded)
+        except NoRoom:
+            self.trim(0)
+            self._punch()
+            place = self._new_range(rounded)
+        owner = np.frombuffer(place.view, np.uint8, nbytes)
         weakref.finalize(owner, self._release, place).atexit = False
-        return Segment(owner.data, (self._number, place.offset, nbytes))
+        file, offset = divmod(place.start, self._stride)
+        return Segment(owner.data, (self._first + file, offset, nbytes), place.serial)
 
     def trim(self, most_bytes: int) -> int:
         """Give back pooled ranges beyond `most_bytes`, and old ones. Returns the bytes that stay pooled."""
@@ -81,10 +161,24 @@ class Arena:
         if self._pooled:
             self._freed.append((place, time.monotonic()))
         else:
-            self._chores.submit(self._punch, place)
+            self._give_back(place)
 
-    def _punch(self, place: _Range) -> None:
-        punch_hole(self.file.fileno(), place.offset, place.nbytes)
+    def _give_back(self, place: _Range) -> None:
+        self._unwanted.append(place)
+        self._chores.submit(self._punch)
+
+    def _punch(self) -> None:
+        with self._punching:
+            while self._unwanted:
+                place = self._unwanted.popleft()
+                self._free(place.start, place.nbytes)
+                del place  # which unmaps it
+
+    def _free(self, start: int, nbytes: int) -> None:
+        file, offset = divmod(start, self._stride)
+        punch_hole(self.files[file].fileno(), offset, nbytes)
+        with self._lock:
+            self._gaps.give(start, start + nbytes)
 
     def _pooled_bytes(self) -> int:
         while self._freed:
@@ -94,41 +188,71 @@ class Arena:
     def _trim(self, most_bytes: int) -> int:
         pooled = self._pooled_bytes()
         while self._pool and (pooled > most_bytes or time.monotonic() - self._pool[0][1] > POOL_S):
-            place, _ = self._pool.pop(0)
-            pooled -= place.nbytes
-            self._chores.submit(self._punch, place)
+            pooled -= self._pool[0][0].nbytes
+            self._give_back(self._pool.pop(0)[0])
         return pooled
 
     def _reuse(self, nbytes: int) -> _Range | None:
-        pooled = self._pooled_bytes()
-        for index in reversed(range(len(self._pool))):
-            if self._pool[index][0].nbytes == nbytes:
-                return self._pool.pop(index)[0]
-        self._trim(pooled - nbytes)  # so that pooling never raises the peak
-        return None
+        with self._lock:
+            pooled = self._pooled_bytes()
+            for index in reversed(range(len(self._pool))):
+                if self._pool[index][0].nbytes == nbytes:
+                    return self._pool.pop(index)[0]
+            self._trim(pooled - nbytes)  # so that pooling never raises the peak
+            return None
 
-    def _extend(self, nbytes: int) -> _Range:
-        if self._window is None or self._top + nbytes > self._end:
-            size = max(nbytes, WINDOW_BYTES)
-            os.ftruncate(self.file.fileno(), self._end + size)
-            self._window = mmap.mmap(self.file.fileno(), size, offset=self._end)
-            self._window_offset, self._top, self._end = self._end, self._end, self._end + size
-        if self._on_disk:
-            os.posix_fallocate(self.file.fileno(), self._top, nbytes)  # a full disk is then an error, not a SIGBUS
-        self._top += nbytes
-        return _Range(self._window, self._window_offset, self._top - nbytes, nbytes)
+    def _new_range(self, nbytes: int) -> _Range:
+        with self._lock:
+            start = self._gaps.take(nbytes)
+        if start is None:
+            most = format_size(self._file_bytes)
+            raise NoRoom(f"{format_size(nbytes)} more do not fit in its files, which `ulimit -f` keeps to {most} each")
+        try:
+            if self._on_disk:
+                self._reserve_disk(start, nbytes)
+            slab, offset = divmod(start, SLAB_BYTES)
+            if offset + nbytes > SLAB_BYTES:
+                return _Range(start, nbytes, memoryview(self._map(start, nbytes)), next(_serials))
+            if (mapping := self._slabs.get(slab)) is None:
+                mapping = self._slabs[slab] = self._map(start - offset, SLAB_BYTES)
+            return _Range(start, nbytes, memoryview(mapping)[offset : offset + nbytes], next(_serials))
+        except NoRoom:
+            self._free(start, nbytes)
+            raise
+
+    def _reserve_disk(self, start: int, nbytes: int) -> None:
+        """A full disk is then an error, and not a SIGBUS."""
+        file, offset = divmod(start, self._stride)
+        try:
+            os.posix_fallocate(self.files[file].fileno(), offset, nbytes)
+        except OSError as error:
+            raise NoRoom(f"its memory is full, and so is the folder for temporary files ($TMPDIR): {error}") from None
+
+    def _map(self, start: int, nbytes: int) -> mmap.mmap:
+        if nbytes + SPARE_ADDRESS_BYTES > free_address_space():
+            most = format_size(limit(resource.RLIMIT_AS))
+            raise NoRoom(
+                f"{format_size(nbytes)} more do not fit in its address space, which `ulimit -v` keeps to {most}"
+            )
+        file, offset = divmod(start, self._stride)
+        try:
+            return map_file(self.files[file].fileno(), offset, nbytes, shared=True)
+        except OSError as error:
+            raise NoRoom(f"it cannot map {format_size(nbytes)} more: {error}") from None
 
 
 class Storage:
-    """Memory, and disk for when that is short. A worker knows them as files `first` and `first + 1`."""
+    """Memory, and disk for when that is short. A worker gets the blocks' files, and then its driver's values'."""
 
-    def __init__(self, first: int, chores: Executor, *, pooled: bool) -> None:
-        self.memory = Arena(first, chores, on_disk=False, pooled=pooled)
-        self.disk = Arena(first + 1, chores, on_disk=True)
+    def __init__(self, memory: int, chores: Executor, *, for_values: bool) -> None:
+        count = _file_count(memory)
+        first = 2 * count * for_values
+        self.memory = Arena(first, count, chores, on_disk=False, pooled=for_values)
+        self.disk = Arena(first + count, count, chores, on_disk=True)
 
     @property
     def fds(self) -> list[int]:
-        return [self.memory.file.fileno(), self.disk.file.fileno()]
+        return [file.fileno() for file in (*self.memory.files, *self.disk.files)]
 
     def allocate_value(self, nbytes: int, on_disk: bool) -> Segment:
         if nbytes <= INLINE_BYTES:

@@ -20,6 +20,11 @@ class Block:
         self.claimed: set[int] = set()
         """Asked for, by whichever job."""
         self.verified = False
+        self.disputed = False
+        """It came with the wrong bytes. Any job's source may have sent those, so each job now asks its own driver."""
+
+    def matches(self, data: memoryview) -> bool:
+        return blake3(data).digest(DIGEST_BYTES) == self.key[0]
 
     def tree_of(self, offset: int) -> int:
         return self.offsets.index(offset) % 2
@@ -34,9 +39,9 @@ class Listener(Protocol):
 
 
 class BlockStore:
-    def __init__(self, chores: Executor) -> None:
+    def __init__(self, memory: int, chores: Executor) -> None:
         self._chores = chores
-        self._storage = Storage(0, chores, pooled=False)
+        self._storage = Storage(memory, chores, for_values=False)
         self.read_only_fds = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY) for fd in self._storage.fds]
         self.changed = threading.Condition()
         """Guards every block, and the fetches' own state."""
@@ -54,9 +59,12 @@ class BlockStore:
             self._chores.submit(_prefault_all, large)  # ahead of the threads that receive
         return [self._blocks[key] for key in keys]
 
+    def held(self, keys: list[BlockKey]) -> list[Block]:
+        return [self._blocks[key] for key in keys if key in self._blocks]
+
     def evict(self, keys: list[BlockKey]) -> None:
         for key in keys:
-            del self._blocks[key]
+            self._blocks.pop(key, None)  # there may have been no room for it
 
     def arrived(self, block: Block, offset: int, segment: Segment) -> None:
         """A claimed chunk has been written to `segment`. It can be forwarded at once."""
@@ -68,23 +76,26 @@ class BlockStore:
             complete = not block.missing
             self.changed.notify_all()
         if complete:
-            self._verify(block)
+            # The link is checked already. This catches a caller that changed its array after it was hashed.
+            self._checked(block, block.matches(block.segment.view))
+
+    def mend(self, block: Block, right: memoryview) -> None:
+        with self.changed:
+            if block.disputed:
+                block.segment.view[:] = right
+                self._checked(block, True)
 
     def spill(self, block: Block) -> None:
-        missing_before = set(block.missing)
+        was_verified = block.verified
         copy = self._storage.copy_to_disk(block.segment)
         with self.changed:
             old, block.segment = block.segment, copy
-            if missing_before or not block.verified:  # chunks may have come during the copy
+            if not was_verified:  # chunks may have come during the copy
                 copy.view[:] = old.view
 
-    def _verify(self, block: Block) -> None:
-        """The link is checked already. This catches a caller that changed its array after it was hashed."""
-        intact = blake3(block.segment.view).digest(DIGEST_BYTES) == block.key[0]
+    def _checked(self, block: Block, intact: bool) -> None:
         with self.changed:
-            block.verified = intact
-            if not intact:
-                block.missing = set(block.offsets)
+            block.verified, block.disputed = intact, not intact
             for listener in list(self.listeners):
                 listener.block_checked(block)
             self.changed.notify_all()

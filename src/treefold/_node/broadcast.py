@@ -2,7 +2,7 @@
 
 import heapq
 import time
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable
 
 from .._core.blocks import TREES
@@ -10,7 +10,7 @@ from .._core.job.member import MOST_PATIENCE_S, PATIENCE_S
 from .._core.messages import Peer, Traffic
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
-from .._wire.pool import Pool, Scope, in_background
+from .._wire.pool import Pool, Scope
 from .._wire.protocol import Chunk, Later, PullChunks
 from .block_store import Block, BlockStore
 
@@ -18,7 +18,6 @@ BATCH = 2
 MOST_ASKED = 6  # chunks: enough to fill a link, and all that a broken connection can lose
 STARVED_S = 0.1
 """A source says "later" after this long. The chunk is then free for another job, whose source may have it."""
-MOST_MISMATCHES = 4
 
 Place = tuple[int, int]
 """A block's number in the job, and an offset in it."""
@@ -34,16 +33,16 @@ class Broadcast:
         scope: Scope,
         traffic: Traffic,
         *,
+        start: Callable[..., None],
         on_ready: Callable[[], None],
-        on_changed: Callable[[], None],
+        on_disputed: Callable[[int, Block], None],
         on_unreachable: Callable[[Peer], None],
     ) -> None:
         self._job, self._block_count, self._store, self._pool = job, block_count, store, pool
-        self._scope, self._traffic = scope, traffic
-        self._on_ready, self._on_changed, self._on_unreachable = on_ready, on_changed, on_unreachable
+        self._scope, self._traffic, self._start = scope, traffic, start
+        self._on_ready, self._on_disputed, self._on_unreachable = on_ready, on_disputed, on_unreachable
         self.blocks: list[Block] = []
         self._unverified: dict[Block, int] = {}
-        self._mismatches: Counter[Block] = Counter()
         self._lacking: tuple[list[Place], list[Place]] = ([], [])  # a heap for each tree
         self._asked_by_children: tuple[dict[Place, None], dict[Place, None]] = ({}, {})
         self._fetched_early: set[Place] = set()
@@ -81,9 +80,6 @@ class Broadcast:
         if block.verified:
             del self._unverified[block]
         else:
-            self._mismatches[block] += 1
-            if self._mismatches[block] >= MOST_MISMATCHES:
-                self._on_changed()
             self._want(block)
         self._advance()
 
@@ -112,9 +108,11 @@ class Broadcast:
                     self._asked_by_children[self.blocks[number].tree_of(offset)][number, offset] = None
 
     def _has(self, number: int, offset: int) -> bool:
-        return number < len(self.blocks) and offset not in self.blocks[number].missing
+        return number < len(self.blocks) and not (offset in self.blocks[number].missing or self.blocks[number].disputed)
 
     def _want(self, block: Block) -> None:
+        if block.disputed:
+            self._on_disputed(self._unverified[block], block)
         for offset in block.missing:
             heapq.heappush(self._lacking[block.tree_of(offset)], (self._unverified[block], offset))
 
@@ -126,7 +124,7 @@ class Broadcast:
             if source and self._lacking[tree] and (tree, source) not in self._pulling:
                 self._pulling.add((tree, source))
                 self._traffic.trees[tree].done = False
-                in_background(self._pull, tree, source)
+                self._start(self._pull, tree, source)
         self._store.changed.notify_all()
 
     def _pull(self, tree: int, source: Peer) -> None:
@@ -145,6 +143,9 @@ class Broadcast:
                 if fruitless > 2 or isinstance(error, TimeoutError):
                     self._on_unreachable(source)
                 self._scope.cancelled.wait(min(0.01 * 4 ** min(fruitless - 1, 4), 1))
+            except BaseException:
+                self._release(tree, asked)  # other jobs may need them
+                raise
 
     def _keeps_pulling(self, tree: int, source: Peer) -> bool:
         with self._store.changed:

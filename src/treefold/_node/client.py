@@ -1,27 +1,31 @@
 """One driver as a node sees it. It outlasts any one connection."""
 
 import asyncio
+import functools
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import Executor
 
+from .._core.job.member import MOST_PATIENCE_S
 from .._core.messages import DRIVER, DriverId, Message, Peer
 from .._wire.channel import Channel
 from .._wire.control import Control
 from .._wire.handshake import Credentials
-from .._wire.pool import Pool, dial_node
+from .._wire.pool import Cancelled, Pool, Scope, dial_node
 from .._wire.protocol import Dial, Logged, Output, Relay
 from .arena import Storage
 
 OUTPUT_RATE = 256 << 10  # bytes a second
 OUTPUT_BURST = 1 << 20
+DRIVER_PATIENCE_S = MOST_PATIENCE_S / 4
+MOST_ERRORS, RETRY_S = 100, 0.1
 
 
 class Client:
-    def __init__(self, driver: DriverId, owner: str, keys: Credentials, chores: Executor) -> None:
-        self.id, self.owner, self._keys = driver, owner, keys
+    def __init__(self, driver: DriverId, owner: str, keys: Credentials, memory: int, chores: Executor) -> None:
+        self.id, self.owner, self._keys, self._memory, self._chores = driver, owner, keys, memory, chores
         self.control: Control | None = None
-        self.storage = Storage(2, chores, pooled=True)
         self.pool = Pool(self._connect)
         self._loop = asyncio.get_running_loop()
         self.heard_at = 0.0
@@ -31,6 +35,14 @@ class Client:
         self._closed = False
         self._output_paid_at = 0.0
         self._dropping = False
+
+    @functools.cached_property
+    def storage(self) -> Storage:
+        """Its first job makes this, and fails if that does."""
+        return Storage(self._memory, self._chores, for_values=True)
+
+    def trim(self, most_bytes: int) -> int:
+        return self.storage.memory.trim(most_bytes) if "storage" in vars(self) else 0
 
     def reconnected(self, control: Control) -> None:
         earlier, self.control = self.control, control
@@ -56,6 +68,20 @@ class Client:
         elif not was_dropping:
             self.send(Output(2, "treefold: workers are printing too fast, so some of their output is dropped\n"))
 
+    def keep_trying(self, fetch: Callable[[], object], scope: Scope) -> None:
+        """Silence may be a pause or a partition, and is waited out. Errors from a driver that is there are not."""
+        errors = 0
+        while True:
+            try:
+                fetch()
+                return
+            except OSError as error:
+                errors = errors + 1 if self.control and not isinstance(error, TimeoutError) else 0
+                if scope.cancelled.wait(RETRY_S):
+                    raise Cancelled from None
+                if errors == MOST_ERRORS:
+                    raise
+
     def offer(self, channel: Channel) -> None:
         with self._dial_changed:
             if self._closed:
@@ -69,7 +95,8 @@ class Client:
         if self.control:
             self.control.abort()
         self.pool.close()
-        self.storage.memory.close()
+        if "storage" in vars(self):
+            self.storage.memory.close()
         with self._dial_changed:
             self._closed = True
             while self._dialled:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import ipaddress
 import logging
 import os
@@ -42,6 +43,8 @@ from .runtime import Runtime
 
 MOST_STRANGERS = 1024
 """Connections that have yet to prove the key. Beyond this, the oldest is dropped."""
+ACCEPT_AGAIN_S = 0.1
+STACK_BYTES = 1 << 20  # the usual 8 MiB a thread count against `ulimit -v`, and a node runs no user code
 _DECODER: msgspec.msgpack.Decoder[DriverSays] = msgspec.msgpack.Decoder(DriverSays)
 _log = logging.getLogger("treefold.node")
 
@@ -59,6 +62,7 @@ def run_node(
 ) -> None:
     """Serve until SIGTERM or SIGINT, or until `stop_fd` reaches its end."""
     raise_descriptor_limit()
+    threading.stack_size(STACK_BYTES)
     seeds = [join_address(*split_address(seed)) for seed in join]
     host, port = split_address(listen)
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
@@ -125,7 +129,7 @@ class _Node:
         for seed in seeds:
             self._membership.join(seed)
         self._listener.setblocking(False)
-        self._loop.add_reader(self._listener, self._accept)
+        self._listen()
         return self._membership.address or join_address(socket.gethostname(), self._port)
 
     def close(self) -> None:
@@ -143,14 +147,33 @@ class _Node:
             self._membership.address = join_address(host, self._port)
         return self._membership.address or join_address(host, self._port)
 
+    def _listen(self) -> None:
+        if self._listener.fileno() >= 0:
+            self._loop.add_reader(self._listener, self._accept)
+
     def _accept(self) -> None:
-        with contextlib.suppress(OSError):  # it gave up, or there are no descriptors left for now
-            plain, _ = self._listener.accept()
-            if len(self._strangers) >= MOST_STRANGERS:
-                self._dismiss(next(iter(self._strangers)), cut_off=True)
-            handle = plain.dup()  # TLS takes the original over
-            self._strangers[handle] = None
-            in_background(self._greet, plain, handle)
+        try:
+            with contextlib.ExitStack() as undo:
+                plain = undo.enter_context(self._listener.accept()[0])
+                if len(self._strangers) >= MOST_STRANGERS:
+                    self._dismiss(next(iter(self._strangers)), cut_off=True)
+                handle = undo.enter_context(plain.dup())  # TLS takes the original over
+                in_background(self._serve_connection, plain, handle)
+                self._strangers[handle] = None
+                undo.pop_all()
+        except (OSError, RuntimeError) as error:
+            if getattr(error, "errno", None) in (errno.EAGAIN, errno.ECONNABORTED):  # it gave up
+                return
+            # No descriptor or thread is left for now. The other end will dial again.
+            self._runtime.end_idle_workers()
+            self._loop.remove_reader(self._listener)
+            self._loop.call_later(ACCEPT_AGAIN_S, self._listen)
+
+    def _serve_connection(self, plain: socket.socket, handle: socket.socket) -> None:
+        try:
+            self._greet(plain, handle)
+        except Exception:
+            _log.exception("dropped a connection")
 
     def _dismiss(self, handle: socket.socket, *, cut_off: bool = False) -> None:
         self._strangers.pop(handle, None)
@@ -195,7 +218,7 @@ class _Node:
 
         def opened() -> None:
             if driver not in runtime.clients:
-                runtime.clients[driver] = Client(driver, hello.owner, self._keys, runtime.chores)
+                runtime.clients[driver] = Client(driver, hello.owner, self._keys, self._memory, runtime.chores)
             runtime.clients[driver].reconnected(control)
             runtime.scheduler.driver_connected(driver, self._loop.time())
 

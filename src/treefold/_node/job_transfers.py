@@ -1,35 +1,38 @@
 """Everything that moves over the network for one job on one node. Transfers run on threads of their own."""
 
+import functools
+import itertools
 import threading
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Protocol, TypeVar
 
-from .._core.blocks import all_block_sizes
-from .._core.job.member import MOST_PATIENCE_S
+from .._core.blocks import block_sizes
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
 from .._core.tree import Span
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
-from .._wire.pool import Cancelled, Scope, in_background
+from .._wire.pool import Cancelled, Scope
 from .._wire.protocol import Later, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
 from .._wire.streams import KEEPALIVE_S, PASSING_ERRORS, pull_value, send_value
+from .._worker.protocol import Load
 from .arena import Segment
 from .block_store import BlockStore
 from .broadcast import Broadcast
-from .client import Client
+from .client import DRIVER_PATIENCE_S, Client
+from .disputes import Disputes
 from .striped_round import StripedRound
 
 MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
-DRIVER_PATIENCE_S = MOST_PATIENCE_S / 4
 Found = TypeVar("Found")
 
 
 class Events(Protocol):
     """These may be called from any thread."""
 
+    def start(self, job: JobId, work: Callable[..., object], *args: object) -> None: ...
     def inputs_ready(self, job: JobId) -> None: ...
     def place_fetched(self, job: JobId, value: ValueId, nbytes: int) -> bool | None: ...
     def fetched(self, job: JobId, value: ValueId, segment: Segment) -> None: ...
@@ -49,6 +52,8 @@ class JobTransfers:
     ) -> None:
         self.admit, self.client, self._traffic, self._values, self._events = admit, client, traffic, values, events
         job = self._job = admit.job
+        self._storage, self._start = client.storage, functools.partial(events.start, job)
+        self._block_counts = [len(block_sizes(size)) for size in admit.buffer_sizes]
         self._scope, self._round_scope = Scope(), Scope()
         self._changed = threading.Condition()
         self._pieces: dict[Span, ValueId] = {}
@@ -56,17 +61,28 @@ class JobTransfers:
         self._answers: dict[bytes, Future[Segment]] = {}
         self._damage: Counter[NodeId] = Counter()
         changed = Failure("changed", "an input kept arriving with other bytes than it had when the call began")
+        disputes = Disputes(
+            job, store, client, self._scope, traffic, self._start, lambda: events.job_failed(job, changed)
+        )
         self.broadcast = Broadcast(
             job,
-            len(all_block_sizes(admit.buffer_sizes)),
+            sum(self._block_counts),
             store,
             client.pool,
             self._scope,
             traffic,
+            start=self._start,
             on_ready=lambda: events.inputs_ready(job),
-            on_changed=lambda: events.job_failed(job, changed),
+            on_disputed=disputes.add,
             on_unreachable=lambda peer: events.transfer_broke(job, peer.id, 0, True),
         )
+
+    def load(self) -> tuple[Load, list[Segment]]:
+        """What tells a worker where the inputs are, and what keeps them there."""
+        segments = [block.segment for block in self.broadcast.blocks]
+        extents = (segment.extent for segment in segments if segment.extent)
+        inputs = [list(itertools.islice(extents, count)) for count in self._block_counts]
+        return Load(self._job, inputs, self.admit.log_levels), segments
 
     def publish(self, span: Span, value: ValueId) -> None:
         with self._changed:
@@ -74,34 +90,33 @@ class JobTransfers:
             self._changed.notify_all()
 
     def set_round(self, plan: Round | None) -> None:
-        self._round_scope.cancel()
-        self._round_scope, striped = Scope(), None
+        with self._changed:
+            self._round_scope.cancel()
+            self._round_scope, self._striped = Scope(), None
         # A node that has had to start the job afresh lacks its pieces, and the driver is about to learn that.
         if plan and plan.chunk_bytes and all(span in self._pieces for span in plan.pieces):
             pieces = {span: self._values[self._pieces[span]].view for span in plan.pieces}
-            striped = StripedRound(
-                self._job,
-                plan,
-                pieces,
-                self.client.pool,
-                self._round_scope,
-                self._traffic,
-                lambda peer, error: self._flow_broke(plan.id, peer, error),
-            )
+            self._start(self._join_round, plan, pieces, self._round_scope)
+
+    def _join_round(self, plan: Round, pieces: dict[Span, memoryview], scope: Scope) -> None:
+        """Not on the loop, because it takes a while if the values are huge."""
+        on_broken = functools.partial(self._flow_broke, plan.id)
+        striped = StripedRound(self._job, plan, pieces, self.client.pool, scope, self._traffic, on_broken, self._start)
         with self._changed:
-            self._striped = striped
-            self._changed.notify_all()
+            if scope is self._round_scope:
+                self._striped = striped
+                self._changed.notify_all()
 
     def fetch_page(self, command: FetchPage) -> None:
-        in_background(self._fetch_page, command)
+        self._start(self._fetch_page, command)
 
     def fetch_piece(self, command: FetchPiece) -> None:
-        in_background(self._fetch_piece, command, self._round_scope)
+        self._start(self._fetch_piece, command, self._round_scope)
 
     def ask_the_driver(self, question: bytes, note: bytes) -> Future[Segment]:
         if question not in self._answers:
             self._answers[question] = answer = Future[Segment]()
-            in_background(self._fetch_answer, PullAnswer(self._job, question, note), answer)
+            self._start(self._fetch_answer, PullAnswer(self._job, question, note), answer)
         return self._answers[question]
 
     def serve(self, channel: Channel, request: PullChunks | PullPiece | PullStripes) -> None:
@@ -136,28 +151,21 @@ class JobTransfers:
 
     def _fetch_page(self, command: FetchPage) -> None:
         request = PullPage(self._job, command.page)
-        self._keep_trying(lambda: self._fetch(command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope))
+        fetch = functools.partial(self._fetch, command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope)
+        self.client.keep_trying(fetch, self._scope)
 
     def _fetch_answer(self, request: PullAnswer, answer: Future[Segment]) -> None:
         placed: list[Segment] = []
 
         def allocate(nbytes: int) -> memoryview:
-            placed.append(self._allocate(nbytes, on_disk=True))  # which the ledger need not count
+            placed.append(self._storage.allocate_value(nbytes, on_disk=True))  # which the ledger need not count
             return placed[-1].view
 
         def fetch() -> None:
             pull_value(self.client.pool, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, allocate)
             answer.set_result(placed[-1])
 
-        self._keep_trying(fetch)
-
-    def _keep_trying(self, fetch: Callable[[], object]) -> None:
-        while not self._scope.cancelled.is_set():
-            try:
-                fetch()
-                return
-            except OSError:
-                self._scope.cancelled.wait(0.1)
+        self.client.keep_trying(fetch, self._scope)
 
     def _fetch_piece(self, command: FetchPiece, scope: Scope) -> None:
         try:
@@ -176,25 +184,14 @@ class JobTransfers:
         def allocate(nbytes: int) -> memoryview:
             if (on_disk := self._events.place_fetched(self._job, value, nbytes)) is None:
                 raise Cancelled
-            placed.append(self._allocate(nbytes, on_disk))
+            placed.append(self._storage.allocate_value(nbytes, on_disk))
             return placed[0].view
 
         nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate))
         self._events.fetched(self._job, value, placed[0])
         return nbytes
 
-    def _allocate(self, nbytes: int, on_disk: bool) -> Segment:
-        try:
-            return self.client.storage.allocate_value(nbytes, on_disk)
-        except OSError as error:
-            self._events.job_failed(self._job, no_disk(error))
-            raise
-
     def _flow_broke(self, round_id: int, peer: Peer, error: OSError) -> None:
         self._damage[peer.id] += isinstance(error, BadFrame)
         passing = isinstance(error, PASSING_ERRORS)
         self._events.transfer_broke(self._job, peer.id, round_id, not passing or self._damage[peer.id] >= MOST_DAMAGE)
-
-
-def no_disk(error: OSError) -> Failure:
-    return Failure("memory", f"its memory is full, and so is the folder for temporary files ($TMPDIR): {error}")

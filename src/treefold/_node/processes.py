@@ -2,15 +2,16 @@
 
 import asyncio
 import contextlib
+import json
 import os
-import shutil
 import signal
 import socket
 import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import Executor
+from typing import Any
 
 import msgspec
 
@@ -20,9 +21,26 @@ from .._core.node.ledger import WORKER_BYTES
 from .._fold.position import POSITION_BYTES, item_at
 from .._libc import memfd_create
 from .._machine import THREAD_VARIABLES
-from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output
-from .._worker.protocol import LENGTH, Exited, Fork, Forked, FromWorker, Kill, Log, framed
+from .._worker.protocol import (
+    INLINE_BYTES,
+    LENGTH,
+    LONGEST_MESSAGE_BYTES,
+    LONGEST_RECORD_BYTES,
+    MARK,
+    Ask,
+    Computed,
+    Exited,
+    Fork,
+    Forked,
+    FromWorker,
+    Kill,
+    Need,
+    NotForked,
+    Unloaded,
+    framed,
+)
+from .._worker.tempfolder import new_parent, sweep, sweep_all
 from .arena import Segment
 from .client import Client
 from .footprint import family_bytes, own_bytes
@@ -30,14 +48,23 @@ from .footprint import family_bytes, own_bytes
 LONGEST_LINE = 64 << 10
 TAIL_BYTES = 2000
 IDLE_MEASURE_S = 0.5
+EXIT_S = 1.0  # from a dying worker's end of the socket closing until the zygote has said so
+RECORDS_A_READ = 512  # more than the socket holds
+_RECORD_FIELDS: dict[str, Any] = {"name": str, "levelno": int, "msg": str, "exc_text": str | None}
 _DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 
 
 class WorkerProcess:
+    """User code can write anything to a worker's sockets, so what comes is checked. Nonsense costs the worker."""
+
     def __init__(
-        self, worker: WorkerId, client: Client, on_message: Callable[["WorkerProcess", FromWorker], None]
+        self,
+        worker: WorkerId,
+        client: Client,
+        on_message: Callable[["WorkerProcess", FromWorker], None],
+        kill: Callable[[WorkerId], None],
     ) -> None:
-        self.id, self.client, self._on_message = worker, client, on_message
+        self.id, self.client, self._on_message, self._kill = worker, client, on_message, kill
         self.pid = self.inherited_bytes = self._private_bytes = 0
         self._measure_at = 0.0
         self.task: Task | None = None
@@ -46,19 +73,31 @@ class WorkerProcess:
         self.loaded: dict[JobId, list[Segment]] = {}
         """Holding these keeps their memory valid for as long as the worker may read it."""
         self.unloading: set[JobId] = set()
+        self._needs: Task | None = None
+        self._offence = ""
         self._loop = asyncio.get_running_loop()
-        self._socket, its_socket = socket.socketpair()
-        self._socket.setblocking(False)
-        (out, its_out), (error, its_error) = os.pipe(), os.pipe()
-        self._position = memfd_create("treefold-position")
-        os.ftruncate(self._position, POSITION_BYTES)
-        self.its_fds = [its_socket.detach(), its_out, its_error, os.dup(self._position)]
+        with contextlib.ExitStack() as undo:
+
+            def held(fd: int) -> int:
+                undo.callback(os.close, fd)
+                return fd
+
+            self._socket, its_socket = map(undo.enter_context, socket.socketpair())
+            self._logs, its_logs = map(undo.enter_context, socket.socketpair(type=socket.SOCK_DGRAM))
+            (out, its_out), (error, its_error) = [*map(held, os.pipe())], [*map(held, os.pipe())]
+            self._position = held(memfd_create("treefold-position"))
+            os.ftruncate(self._position, POSITION_BYTES)
+            its_position = os.dup(self._position)
+            undo.pop_all()
+        self.its_fds = [its_socket.detach(), its_out, its_error, its_logs.detach(), its_position]
         self.last_item: int | None = None
         """The item that it was on when it exited."""
         self._pipes = {1: out, 2: error}
         self._unfinished_lines = {1: b"", 2: b""}
         self._received, self._unsent, self._tail = bytearray(), bytearray(), b""
-        self._loop.add_reader(self._socket, self._read)
+        for each, read in ((self._socket, self._read), (self._logs, self._read_logs)):
+            each.setblocking(False)
+            self._loop.add_reader(each, read)
         for stream, pipe in self._pipes.items():
             os.set_blocking(pipe, False)
             self._loop.add_reader(pipe, self._read_output, stream)
@@ -84,18 +123,21 @@ class WorkerProcess:
         """So that what a task printed reaches the driver before its result does."""
         for stream in self._pipes:
             self._read_output(stream, flush=True)
+        self._read_logs()
 
     def close(self, code: int) -> str:
         """Says how it ended."""
         self.flush_output()
         self._loop.remove_writer(self._socket)
-        for fd in (self._socket.detach(), *self._pipes.values()):
+        for fd in (self._socket.detach(), self._logs.detach(), *self._pipes.values()):
             self._loop.remove_reader(fd)
             os.close(fd)
         self.storing, self.loaded, self.last_item = None, {}, self.item()
         os.close(self._position)
         how = f"exited with status {code}" if code >= 0 else f"died of signal {-code} ({signal.strsignal(-code)})"
-        if code == -signal.SIGKILL:
+        if self._offence:
+            how = self._offence
+        elif code == -signal.SIGKILL:
             how += ", as when the kernel runs out of memory"
         return f"{how}. It last wrote:\n{self._tail.decode(errors='replace')}" if self._tail else how
 
@@ -115,17 +157,60 @@ class WorkerProcess:
             data = b""
         if not data:
             self._loop.remove_reader(self._socket)
+            self._loop.call_later(EXIT_S, self._expel, "closed its socket to the node")
         self._received += data
-        while len(self._received) >= LENGTH.size:
-            if len(self._received) < (end := LENGTH.size + LENGTH.unpack_from(self._received)[0]):
+        start = LENGTH.size + len(MARK)
+        while len(self._received) >= start and not self._offence:
+            end = LENGTH.size + LENGTH.unpack_from(self._received)[0]
+            try:
+                if self._received[LENGTH.size : start] != MARK or end > LONGEST_MESSAGE_BYTES:
+                    raise ValueError
+                if len(self._received) < end:
+                    return
+                message = _DECODER.decode(self._received[start:end])
+            except (ValueError, msgspec.DecodeError, RecursionError):
+                self._expel("sent its node bytes that are no message, as when fn writes to a descriptor not its own")
                 return
-            message = _DECODER.decode(self._received[LENGTH.size : end])
             del self._received[:end]
-            if isinstance(message, Log):
-                self.client.forward(Logged(message.record))
-            else:
+            if self._is_in_turn(message):
                 self._measure_at = 0.0
                 self._on_message(self, message)
+            else:
+                self._expel(f"sent its node a message out of turn ({type(message).__name__})")
+
+    def _is_in_turn(self, message: FromWorker) -> bool:
+        if isinstance(message, Unloaded):
+            return message.job in self.unloading
+        if isinstance(message, Ask):
+            return self.task is not None and message.job in self.loaded
+        if isinstance(message, Computed) and not 0 <= message.seconds < float("inf"):
+            return False
+        if isinstance(message, Computed) and self.storing:
+            return message.inline is None and message.form.nbytes == len(self.storing[1].view)
+        if self.task is None or self.storing or self.task is self._needs:
+            return False
+        if isinstance(message, Need):
+            self._needs = self.task
+            return message.nbytes > INLINE_BYTES
+        return not isinstance(message, Computed) or 0 < len(message.inline or b"") == message.form.nbytes
+
+    def _expel(self, offence: str) -> None:
+        """It ends as if it had crashed."""
+        if self._socket.fileno() >= 0:
+            self._offence = self._offence or offence
+            self._loop.remove_reader(self._socket)
+            self._kill(self.id)
+
+    def _read_logs(self) -> None:
+        for _ in range(RECORDS_A_READ):
+            try:
+                record = self._logs.recv(LONGEST_RECORD_BYTES)
+            except OSError:
+                return
+            with contextlib.suppress(ValueError, TypeError, LookupError, RecursionError):
+                fields = json.loads(record)
+                if all(isinstance(fields[name], kind) for name, kind in _RECORD_FIELDS.items()):
+                    self.client.forward(Logged(record))
 
     def _read_output(self, stream: int, flush: bool = False) -> None:
         data = b""
@@ -142,45 +227,61 @@ class WorkerProcess:
 
 
 class Nursery:
-    """Starts and kills workers through the zygote, and replaces the zygote if it dies."""
+    """Starts and kills workers through the zygote, and replaces a dead zygote when the next worker is needed."""
 
-    def __init__(self, block_fds: list[int], on_exit: Callable[[WorkerProcess, str], None]) -> None:
-        self._block_fds, self._on_exit = block_fds, on_exit
+    def __init__(
+        self,
+        block_fds: list[int],
+        chores: Executor,
+        on_exit: Callable[[WorkerProcess, str], None],
+        on_refused: Callable[[WorkerProcess, OSError], None],
+    ) -> None:
+        self._block_fds, self._chores, self._on_exit, self._on_refused = block_fds, chores, on_exit, on_refused
         self._loop = asyncio.get_running_loop()
         self.processes: dict[WorkerId, WorkerProcess] = {}
         self._start_zygote()
 
     def start(self, process: WorkerProcess) -> None:
+        try:
+            if self._zygote.returncode is not None:
+                self._start_zygote()
+            self._tell(Fork(process.id), [*process.its_fds, *self._block_fds, *process.client.storage.fds])
+        except OSError:
+            process.close(0)
+            raise
+        finally:
+            for fd in process.its_fds:
+                os.close(fd)
         self.processes[process.id] = process
-        self._tell(Fork(process.id), [*process.its_fds, *self._block_fds, *process.client.storage.fds])
-        for fd in process.its_fds:
-            os.close(fd)
 
     def kill(self, worker: WorkerId) -> None:
         self._tell(Kill(worker), [])
 
     def close(self) -> None:
         """The zygote ends its workers when its socket closes."""
-        self._loop.remove_reader(self._socket)
-        self._socket.close()
-        self._zygote.wait()
-        self._folder.cleanup()
+        if self._zygote.returncode is None:
+            self._loop.remove_reader(self._socket)
+            self._socket.close()
+            self._zygote.wait()
 
     def _start_zygote(self) -> None:
-        self._socket, its_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        self._folder = tempfile.TemporaryDirectory(prefix="treefold-", ignore_cleanup_errors=True)
         # Thread counts and the order of sets change results' bits, so they are the same in every worker.
         pinned = dict.fromkeys(THREAD_VARIABLES, "1") | {"PYTHONHASHSEED": "0"}
         environment = {name: value for name, value in os.environ.items() if name != "TREEFOLD_KEY"} | pinned
-        with its_socket:
+        self._socket, its_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with its_socket, contextlib.ExitStack() as undo:
+            undo.enter_context(self._socket)
+            self._folder = new_parent()
+            undo.callback(sweep_all, self._folder)
             self._zygote = subprocess.Popen(
-                [sys.executable, "-P", "-m", "treefold._worker.zygote", str(its_socket.fileno()), self._folder.name],
+                [sys.executable, "-P", "-m", "treefold._worker.zygote", str(its_socket.fileno()), self._folder],
                 env=environment,
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[its_socket.fileno()],
                 start_new_session=True,
             )
+            undo.pop_all()
         self._loop.add_reader(self._socket, self._read)
 
     def _tell(self, message: Fork | Kill, fds: list[int]) -> None:
@@ -193,27 +294,31 @@ class Nursery:
         except ConnectionError:
             data = b""
         if not data:
-            self._replace_zygote()
+            self._zygote_died()
             return
-        message = msgspec.msgpack.decode(data, type=Forked | Exited)
+        message = msgspec.msgpack.decode(data, type=Forked | NotForked | Exited)
         if isinstance(message, Forked):
             process = self.processes[message.worker]
             process.pid, process.inherited_bytes = message.pid, own_bytes(self._zygote.pid)
+        elif isinstance(message, NotForked):
+            process = self.processes.pop(message.worker)
+            process.close(0)
+            self._on_refused(process, OSError(message.errno, os.strerror(message.errno)))
         else:
             self._exited(message.worker, message.code)
 
-    def _replace_zygote(self) -> None:
+    def _zygote_died(self) -> None:
         self.close()
         # Its workers have been sent SIGKILL. Until they are gone, they may still write to their results.
         deadline = time.monotonic() + 1
         while time.monotonic() < deadline and any(own_bytes(p.pid) for p in self.processes.values()):
             time.sleep(0.001)
-        self._start_zygote()
         for worker in list(self.processes):
             self._exited(worker, -signal.SIGKILL)
+        self._chores.submit(sweep_all, self._folder)
 
     def _exited(self, worker: WorkerId, code: int) -> None:
         process = self.processes.pop(worker)
         self._on_exit(process, process.close(code))
         # Not in the zygote, where a busy disk would hold up the killing of a worker that is filling the memory.
-        in_background(shutil.rmtree, f"{self._folder.name}/{worker}", True)
+        self._chores.submit(sweep, f"{self._folder}/{worker}")

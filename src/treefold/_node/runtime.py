@@ -1,16 +1,18 @@
-"""Carries out the scheduler's commands, and tells it what came of them. It runs on the node's event loop."""
+"""Carries out the scheduler's commands, and tells it what came of them. It runs on the node's event loop.
+
+Whatever is done for one job, on the loop or on a thread, has that job as its owner. An exception fails only the owner.
+"""
 
 import asyncio
 import contextlib
-import itertools
+import logging
 import threading
 import time
-from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 
-from .._core.blocks import block_sizes
 from .._core.form import Form
-from .._core.messages import DriverId, Failure, JobId, NodeId, ToNode
+from .._core.messages import DriverId, Failure, Goodbye, JobId, NodeId, Ping, ToNode
 from .._core.node import commands as do
 from .._core.node.commands import Task, ValueId, WorkerId
 from .._core.node.crew import SAMPLE_S
@@ -18,19 +20,22 @@ from .._core.node.scheduler import Scheduler
 from .._libc import return_freed_memory, share_one_heap
 from .._values.stripes import combine_in_place
 from .._wire.channel import Channel
-from .._wire.pool import in_background
+from .._wire.pool import Cancelled, in_background
 from .._wire.protocol import ClearCache, Later, PullChunks, PullPiece, PullStripes
-from .._worker.protocol import Answer, Ask, Compute, Computed, FromWorker, Load, Need, Raised, Store, Unload, Unloaded
-from .arena import Segment
+from .._worker.protocol import Answer, Ask, Compute, Computed, FromWorker, Need, Raised, Store, Unload, Unloaded
+from .arena import NoRoom, Segment, most_shared_bytes
 from .block_store import Block, BlockStore
 from .broadcast import STARVED_S
 from .client import Client
 from .footprint import activity
-from .job_transfers import JobTransfers, no_disk
+from .job_transfers import JobTransfers
 from .processes import Nursery, WorkerProcess
+from .threads import Threads
 
 SOONEST_TICK_S, BUSY_TICK_S, IDLE_TICK_S = 0.005, 0.05, 0.5
 TRIM_S = 5.0
+START_AGAIN_S = 0.2
+_log = logging.getLogger("treefold.node")
 
 
 class Runtime:
@@ -38,12 +43,14 @@ class Runtime:
         share_one_heap()
         self.scheduler = Scheduler(workers, memory)
         self.clients: dict[DriverId, Client] = {}
-        self.chores = ThreadPoolExecutor(4, "treefold-chore")
+        self.chores = Threads(4, "treefold-chore")
         self._loop = asyncio.get_running_loop()
-        self._adders = ThreadPoolExecutor(workers, "treefold-add")
-        self._slice_adders = ThreadPoolExecutor(workers, "treefold-slice")  # the last merges come one at a time
-        self._store = BlockStore(self.chores)
-        self._nursery = Nursery(self._store.read_only_fds, self._worker_exited)
+        self._adders = Threads(workers, "treefold-add")
+        self._slice_adders = Threads(workers, "treefold-slice")  # the last merges come one at a time
+        self._store = BlockStore(memory, self.chores)
+        self.scheduler.ledger.most_bytes = most_shared_bytes(memory)
+        sweeper = Threads(2, "treefold-sweep")  # a slow disk must not hold up the giving back of memory
+        self._nursery = Nursery(self._store.read_only_fds, sweeper, self._worker_exited, self._worker_refused)
         self._jobs: dict[JobId, JobTransfers] = {}
         self._job_opened = threading.Condition()
         self._values: dict[ValueId, Segment] = {}
@@ -59,8 +66,12 @@ class Runtime:
         self._nursery.close()
 
     def heard(self, driver: DriverId, message: ToNode) -> None:
-        self.scheduler.heard(driver, message, time.monotonic())
+        with self._owned_by(None if isinstance(message, Ping | Goodbye) else message.job):
+            self.scheduler.heard(driver, message, time.monotonic())
         self._decide_soon()
+
+    def end_idle_workers(self) -> None:
+        self._post(None, self.scheduler.room.end_idle_workers)
 
     def clear_cache(self, driver: DriverId, message: ClearCache) -> None:
         for process in self._nursery.processes.values():
@@ -75,18 +86,47 @@ class Runtime:
             with self._job_opened:
                 job = self._job_opened.wait_for(lambda: self._jobs.get(request.job), STARVED_S)
             if job:
-                return job.serve(channel, request)
+                return self._serve(job, channel, request)
             for _ in request.chunks if isinstance(request, PullChunks) else [None]:
                 channel.send(Later())
             if isinstance(request, PullChunks):
                 return None
 
+    def _serve(self, job: JobTransfers, channel: Channel, request: PullChunks | PullPiece | PullStripes) -> None:
+        try:
+            job.serve(channel, request)
+        except OSError:  # the other end mends that
+            raise
+        except Exception as error:
+            self._blame(request.job, error)
+            raise Cancelled from None
+
+    def start(self, job: JobId, work: Callable[..., object], *args: object) -> None:
+        """On a thread of its own."""
+
+        def try_again(refusal: str) -> None:
+            if job in self._jobs and self._make_do(job, Failure("broken", refusal)):
+                self._loop.call_later(START_AGAIN_S, self.start, job, work, *args)
+
+        try:
+            in_background(self._work_for, job, work, *args)
+        except RuntimeError as error:
+            refusal = f"it cannot start a thread ({error}): see `ulimit -u` and `ulimit -v`"
+            self._post(job, lambda: try_again(refusal))
+
     def inputs_ready(self, job: JobId) -> None:
-        self._post(lambda: self.scheduler.inputs_ready(job, time.monotonic()))
+        self._post(job, lambda: self.scheduler.inputs_ready(job, time.monotonic()))
 
     def place_fetched(self, job: JobId, value: ValueId, nbytes: int) -> bool | None:
         on_disk: Future[bool | None] = Future()
-        self._post(lambda: on_disk.set_result(self.scheduler.place_fetched(job, value, nbytes)))
+
+        def place() -> None:
+            try:
+                on_disk.set_result(self.scheduler.place_fetched(job, value, nbytes))
+            except Exception as error:
+                on_disk.set_exception(error)
+
+        self._post(job, place)
         return on_disk.result()
 
     def fetched(self, job: JobId, value: ValueId, segment: Segment) -> None:
@@ -94,30 +134,54 @@ class Runtime:
             if self.scheduler.fetched(job, value, len(segment.view)):
                 self._values[value] = segment
 
-        self._post(keep)
+        self._post(job, keep)
 
     def transfer_broke(self, job: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None:
-        self._post(lambda: self.scheduler.transfer_broke(job, peer, round_id, unreachable))
+        self._post(job, lambda: self.scheduler.transfer_broke(job, peer, round_id, unreachable))
 
     def job_failed(self, job: JobId, failure: Failure) -> None:
-        self._post(lambda: self.scheduler.job_failed(job, failure))
+        self._post(None, lambda: self.scheduler.job_failed(job, failure))
 
-    def _post(self, event: Callable[[], None]) -> None:
+    def _post(self, owner: JobId | None, event: Callable[[], object]) -> None:
         def deliver() -> None:
-            event()
+            self._work_for(owner, event)
             self._decide_soon()
 
         with contextlib.suppress(RuntimeError):  # the node is stopping
             self._loop.call_soon_threadsafe(deliver)
 
-    def _off_loop(self, executor: ThreadPoolExecutor, work: Callable[..., None], *args: object) -> None:
-        """An exception there reaches the loop's handler, where an executor would only keep it."""
+    # Owners
 
-        def check(done: Future[None]) -> None:
-            if done.exception():
-                self._post(done.result)
+    @contextlib.contextmanager
+    def _owned_by(self, job: JobId | None) -> Iterator[None]:
+        """With no job, the fault is the node's own, and stops it."""
+        try:
+            yield
+        except Exception as error:
+            if job is None:
+                raise
+            self._blame(job, error)
 
-        executor.submit(work, *args).add_done_callback(check)
+    def _work_for(self, job: JobId | None, work: Callable[..., object], *args: object) -> None:
+        with self._owned_by(job):
+            work(*args)
+
+    def _blame(self, job: JobId, error: Exception) -> None:
+        if isinstance(error, NoRoom | MemoryError):
+            self.job_failed(job, Failure("memory", str(error) or "its own process ran out of memory"))
+        elif not isinstance(error, Cancelled):
+            _log.warning("job %s failed here", job, exc_info=error)
+            self.job_failed(job, Failure("broken", f"{type(error).__name__}: {error}"))
+
+    def _make_do(self, job: JobId, failure: Failure, worker: WorkerId | None = None) -> bool:
+        """The system has refused something. False if fewer workers cannot help, and so the job has failed here."""
+        may_help = job in self._jobs and self.scheduler.room.make_do(job)
+        if job in self._jobs and not may_help:
+            self.scheduler.job_failed(job, failure)
+        if worker is not None and worker in self.scheduler.crew.workers:
+            self.scheduler.retire(worker)
+        self._decide_soon()
+        return may_help
 
     # Deciding
 
@@ -129,10 +193,13 @@ class Runtime:
     def _decide(self) -> None:
         self._due = False
         for command in self.scheduler.decide(time.monotonic()):
-            self._carry_out(command)
-        spare = self.scheduler.room.free_bytes() // 2  # workers may grow into the rest before they are next measured
+            with self._owned_by(_owner_of(command)):
+                self._carry_out(command)
+        ledger = self.scheduler.ledger
+        # Workers may grow into the other half before they are next measured.
+        spare = min(self.scheduler.room.free_bytes(), ledger.most_bytes // 2 - ledger.used_bytes) // 2
         for client in self.clients.values():
-            spare -= client.storage.memory.trim(spare)
+            spare -= client.trim(spare)
         if self._timer.when() > (due := self._loop.time() + self._tick_s()):
             self._timer.cancel()
             self._timer = self._loop.call_at(due, self._tick)
@@ -165,7 +232,7 @@ class Runtime:
                     client.send(status)
             case do.Run(task, None):
                 operands = (self._values[operand] for operand in task.operands)
-                self._off_loop(self._adders, self._add, task, self._forms[task.operands[0]], *operands)
+                self._adders.submit(self._work_for, task.job, self._add, task, self._forms[task.operands[0]], *operands)
             case do.Run(task, int(worker)):
                 self._run(task, worker)
             case do.Discard(values, blocks):
@@ -190,13 +257,19 @@ class Runtime:
                 self._jobs[job_id].publish(span, value)
             case do.SetRound(job_id, plan):
                 self._jobs[job_id].set_round(plan)
-            case do.EndWorker(worker):
+            case do.EndWorker(worker) if worker in self._nursery.processes:
                 self._nursery.kill(worker)
-            case do.Spill(values, blocks):
-                owned = [(value, self._jobs[job_id], self._values[value]) for job_id, value in values]
-                self._off_loop(self.chores, self._spill, owned, self._store.get(blocks))
+            case do.EndWorker(worker) if worker in self.scheduler.crew.workers:
+                self.scheduler.worker_exited(worker, None, "never started", time.monotonic())
+                self._decide_soon()
+            case do.Spill(values, blocks, job_id):
+                kept = ((job, each) for job, each in values if job in self._jobs and each in self._values)
+                held = [(each, self._jobs[job], self._values[each]) for job, each in kept]
+                self.chores.submit(self._spill, job_id, held, self._store.held(blocks))
             case do.Close(job_id):
-                self._jobs.pop(job_id).close()
+                self.scheduler.room.most_workers.pop(job_id, None)
+                if closed := self._jobs.pop(job_id, None):  # it may have failed to open
+                    closed.close()
                 for process in self._nursery.processes.values():
                     self._unload_ended_jobs(process)
             case do.ForgetDriver(driver):
@@ -208,13 +281,15 @@ class Runtime:
     def _run(self, task: Task, worker: WorkerId) -> None:
         job = self._jobs[task.job]
         if worker not in self._nursery.processes:
-            self._nursery.start(WorkerProcess(worker, job.client, self._worker_said))
+            try:
+                self._nursery.start(WorkerProcess(worker, job.client, self._worker_said, self._nursery.kill))
+            except OSError as error:
+                self._make_do(task.job, _no_worker(error), worker)
+                return
         process = self._nursery.processes[worker]
         if task.job not in process.loaded:
-            process.loaded[task.job] = [block.segment for block in job.broadcast.blocks]
-            extents = (segment.extent for segment in process.loaded[task.job] if segment.extent)
-            inputs = [list(itertools.islice(extents, len(block_sizes(size)))) for size in job.admit.buffer_sizes]
-            process.send(Load(task.job, inputs, job.admit.log_levels))
+            load, process.loaded[task.job] = job.load()
+            process.send(load)
         process.task = task
         operands = [self._values[operand] for operand in task.operands]
         process.send(Compute(task.job, task.span, [operand.extent or bytearray(operand.view) for operand in operands]))
@@ -227,12 +302,16 @@ class Runtime:
                 del process.loaded[message.job]
             else:
                 self.scheduler.retire(process.id)
-        elif isinstance(message, Ask):
-            self._pass_on(process, message)
-        elif isinstance(message, Need):
-            self._place_result(process, message.nbytes)
-        elif isinstance(message, Computed | Raised):
-            self._task_ended(process, message)
+        else:
+            task = process.storing[0] if process.storing and isinstance(message, Computed) else process.task
+            assert task
+            with self._owned_by(task.job):
+                if isinstance(message, Ask):
+                    self._pass_on(process, message)
+                elif isinstance(message, Need):
+                    self._place_result(process, task, message.nbytes)
+                else:
+                    self._task_ended(process, message)
         self._decide_soon()
 
     def _pass_on(self, process: WorkerProcess, ask: Ask) -> None:
@@ -242,30 +321,33 @@ class Runtime:
 
         if job := self._jobs.get(ask.job):  # otherwise the worker is being ended
             answer = job.ask_the_driver(ask.question, ask.note)
-            answer.add_done_callback(lambda done: self._post(lambda: reply(done.result())))
+            answer.add_done_callback(lambda done: self._post(ask.job, lambda: reply(done.result())))
 
-    def _place_result(self, process: WorkerProcess, nbytes: int) -> None:
-        on_disk, task = self.scheduler.place_result(process.id, nbytes), process.task
-        if on_disk is None or task is None:
+    def _place_result(self, process: WorkerProcess, task: Task, nbytes: int) -> None:
+        if (on_disk := self.scheduler.place_result(process.id, nbytes)) is None:
             return
+
+        def allocate() -> Segment | None:
+            try:
+                return process.client.storage.allocate_value(nbytes, on_disk)
+            except NoRoom as error:
+                failure = Failure("memory", f"there is no room for the value of {task.describe()}: {error}")
+                self._post(task.job, lambda: self._make_do(task.job, failure, process.id))
+                return None
 
         def store(result: Segment, *, overlap: bool = False) -> None:
             assert result.extent
             process.storing = (task, result)
-            process.send(Store(result.extent, overlap))
+            process.send(Store(result.extent, result.serial, overlap))
 
         def allocate_on_disk() -> None:
-            try:
-                result = process.client.storage.allocate_value(nbytes, on_disk=True)
-                self._post(lambda: store(result))
-            except OSError as error:
-                self.job_failed(task.job, no_disk(error))
+            if result := allocate():
+                self._post(task.job, lambda: store(result))
 
-        if on_disk:
-            in_background(allocate_on_disk)  # while the loop waited for a disk, nobody would stop a growing worker
-        else:
-            overlap = self.scheduler.store_in_background(process.id, time.monotonic())
-            store(process.client.storage.allocate_value(nbytes, on_disk=False), overlap=overlap)
+        if on_disk:  # while the loop waited for a disk, nobody would stop a growing worker
+            self.start(task.job, allocate_on_disk)
+        elif result := allocate():
+            store(result, overlap=self.scheduler.store_in_background(process.id, time.monotonic()))
 
     def _task_ended(self, process: WorkerProcess, message: Computed | Raised) -> None:
         process.flush_output()
@@ -276,6 +358,8 @@ class Runtime:
             process.task = None
         if isinstance(message, Raised):
             self.scheduler.task_raised(process.id, process.item(), message.exception, message.passing, time.monotonic())
+            if message.left_files:  # they go with the worker, whose libraries may count on them
+                self.scheduler.retire(process.id)
         else:
             result = result or Segment(memoryview(message.inline or b""))
             self._task_done(task, process.id, result, message.form, message.seconds)
@@ -295,24 +379,51 @@ class Runtime:
         self.scheduler.worker_exited(process.id, process.last_item, how, time.monotonic())
         self._decide_soon()
 
+    def _worker_refused(self, process: WorkerProcess, error: OSError) -> None:
+        assert process.task
+        self._make_do(process.task.job, _no_worker(error), process.id)
+
     def _add(self, task: Task, form: Form, left: Segment, right: Segment) -> None:
         began = time.monotonic()
         combine_in_place(left.view, right.view, self._slice_adders.map)
         seconds = time.monotonic() - began
-        self._post(lambda: self._task_done(task, None, left, form, seconds))
+        self._post(task.job, lambda: self._task_done(task, None, left, form, seconds))
 
-    def _spill(self, values: list[tuple[ValueId, JobTransfers, Segment]], blocks: list[Block]) -> None:
+    def _spill(self, needy: JobId, values: list[tuple[ValueId, JobTransfers, Segment]], blocks: list[Block]) -> None:
         def swap(value: ValueId, copy: Segment) -> None:
             if value in self._values:
                 self._values[value] = copy
 
+        def settle() -> None:
+            self.scheduler.ledger.unspill([value for value, _, _ in values], [block.key for block in blocks])
+            self.scheduler.spilled()
+
         try:
             while values:
-                value, job, segment = values.pop()
+                value, job, segment = values[-1]
                 self._loop.call_soon_threadsafe(swap, value, job.client.storage.copy_to_disk(segment))
-            for block in blocks:
-                self._store.spill(block)
-        except OSError as error:
-            for job_id in list(self._jobs):  # the ledger now counts less than there is, for all of them
-                self.job_failed(job_id, no_disk(error))
-        self._post(self.scheduler.spilled)
+                values.pop()
+            while blocks:
+                self._store.spill(blocks[-1])
+                blocks.pop()
+        except Exception as error:  # before `settle`, or the same spill would be tried again
+            self._blame(needy, error)
+        self._post(None, settle)
+
+
+def _owner_of(command: do.Command) -> JobId | None:
+    match command:
+        case do.Discard() | do.EndWorker() | do.ForgetDriver():
+            return None
+        case do.Report():
+            return command.status.job
+        case do.Open():
+            return command.admit.job
+        case do.Run():
+            return command.task.job
+        case _:
+            return command.job
+
+
+def _no_worker(error: OSError) -> Failure:
+    return Failure("broken", f"it cannot start a worker ({error.strerror}): see `ulimit -u` and `ulimit -n`")

@@ -14,7 +14,7 @@ from .._core.tree import Span, children
 from .._values.stripes import Stripes
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
-from .._wire.pool import Pool, Scope, in_background
+from .._wire.pool import Pool, Scope
 from .._wire.protocol import Chunk, Done, Later, PullStripes, Ready
 from .._wire.streams import KEEPALIVE_S, new_buffer, pull_stripes
 
@@ -48,6 +48,7 @@ class StripedRound:
         scope: Scope,
         traffic: Traffic,
         on_broken: Callable[[Peer, OSError], None],
+        start: Callable[..., None],
     ) -> None:
         self._job, self.plan, self._pool, self._scope = job, plan, pool, scope
         self._traffic, self._on_broken = traffic, on_broken
@@ -59,7 +60,7 @@ class StripedRound:
         for flow in plan.inbound:
             inbox = _Inbox()
             self._inboxes[flow.span].update({p: inbox for p in range(plan.period) if flow.phases >> p & 1})
-            in_background(self._receive, flow, inbox)
+            start(self._receive, flow, inbox)
 
     def serve(self, channel: Channel, request: PullStripes) -> None:
         if not (outbox := self._outboxes.get((request.span, request.phases))):

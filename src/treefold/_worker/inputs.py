@@ -1,14 +1,17 @@
 """A job's large inputs in a worker: one copy a node, writable, with writes kept private and visible."""
 
+import bisect
+import itertools
 import mmap
 import os
 import resource
 import sys
+import weakref
 
 import numpy as np
 from blake3 import blake3
 
-from treefold._libc import MAP_NORESERVE, map_privately
+from treefold._libc import map_over, reserve, whole_pages
 from treefold._ship.arrays import extent_of
 from treefold._ship.snapshot import digest_of
 from treefold._values.arrays import Array
@@ -18,7 +21,9 @@ Extent = tuple[int, int, int]
 
 _PAGE = mmap.PAGESIZE
 _PAGES_A_READ = 8192
+_BYTES_A_READ = 1 << 20
 _HELD_ONLY_HERE = 2
+_MOST_RUNS = 50_000  # Linux allows a process 65,530 mappings
 
 
 def read_extents(extents: list[Extent]) -> bytes:
@@ -26,16 +31,42 @@ def read_extents(extents: list[Extent]) -> bytes:
     return b"".join(os.pread(fd, nbytes, offset) for fd, offset, nbytes in extents)
 
 
+def _runs(extents: list[Extent]) -> list[Extent]:
+    """In whole pages, and with neighbours joined."""
+    runs: list[Extent] = []
+    for fd, offset, nbytes in extents:
+        before = runs.pop()[2] if runs and runs[-1][0] == fd and sum(runs[-1][1:]) == offset else 0
+        runs.append((fd, offset - before, before + whole_pages(nbytes)))
+    return runs
+
+
 class Mapping:
+    """Extents in a row, each beginning on a page."""
+
+    _mapped_runs = 0
+
     def __init__(self, extents: list[Extent]) -> None:
-        self.extents, self.nbytes = extents, sum(nbytes for _, _, nbytes in extents)
-        self._region = mmap.mmap(-1, self.nbytes, mmap.MAP_PRIVATE | MAP_NORESERVE)
-        self.address = address = extent_of(np.frombuffer(self._region, np.uint8))[0]
-        for fd, offset, nbytes in extents:
-            map_privately(address, fd, offset, nbytes)
-            address += nbytes
+        self._runs = _runs(extents)
+        self._starts = [0, *itertools.accumulate(nbytes for _, _, nbytes in self._runs)]
+        self.nbytes = self._starts[-1] - -extents[-1][2] % _PAGE
+        self._region, self.address = reserve(self.nbytes)
+        by_size = sorted(zip(self._starts, self._runs, strict=False), key=lambda each: -each[1][2])
+        count = min(len(by_size), max(_MOST_RUNS - Mapping._mapped_runs, 0))
+        for start, run in by_size[:count]:
+            map_over(self.address + start, *run, shared=False)
+        Mapping._count(count)
+        weakref.finalize(self._region, Mapping._count, -count)
+        for start, (fd, offset, nbytes) in by_size[count:]:
+            for at in range(0, nbytes, _BYTES_A_READ):
+                data = os.pread(fd, min(_BYTES_A_READ, nbytes - at, self.nbytes - start - at), offset + at)
+                if data != bytes(len(data)):
+                    self._region[start + at : start + at + len(data)] = data
         self.written: Array = np.zeros(0, int)
         """The numbers of the pages that this process had written to at the last scan."""
+
+    @staticmethod
+    def _count(runs: int) -> None:
+        Mapping._mapped_runs += runs
 
     def view(self) -> memoryview:
         return memoryview(self._region)
@@ -57,11 +88,16 @@ class Mapping:
         pages = self.written[slice(*np.searchsorted(self.written, (start // _PAGE, -(-stop // _PAGE))))]
         if not len(pages):
             return b""
-        now, original = (np.frombuffer(each.view(), np.uint8) for each in (self, Mapping(self.extents)))
+        first, last = (bisect.bisect(self._starts, page * _PAGE) - 1 for page in pages[[0, -1]].tolist())
+        extents, low, high = self._runs[first : last + 1], int(pages[0]) * _PAGE, (int(pages[-1]) + 1) * _PAGE
+        extents[-1] = *extents[-1][:2], high - self._starts[last]
+        fd, offset, nbytes = extents[0]
+        extents[0] = fd, offset + low - self._starts[first], nbytes - low + self._starts[first]
+        now, original = (np.frombuffer(each.view(), np.uint8) for each in (self, Mapping(extents)))
         runs = np.split(pages, np.flatnonzero(np.diff(pages) > 1) + 1)
         hasher, differs = blake3(), False
         for run in (slice(max(each[0] * _PAGE, start), min((each[-1] + 1) * _PAGE, stop)) for each in runs):
-            if (digest := digest_of(now[run])) != digest_of(original[run]):
+            if (digest := digest_of(now[run])) != digest_of(original[run.start - low : run.stop - low]):
                 hasher.update(digest)
                 differs = True
         return hasher.digest() if differs else b""
@@ -73,12 +109,15 @@ class Mapping:
 class Inputs:
     def __init__(self, buffers: list[list[Extent]]) -> None:
         self._buffers = buffers
+        self._sizes = [sum(nbytes for _, _, nbytes in buffer) for buffer in buffers]
+        self._starts = [0, *itertools.accumulate(map(whole_pages, self._sizes))]
         self.mappings: list[Mapping] = []
+        """One for all the buffers, once one is viewed."""
         self._faults = self._private_pages = -1
 
     def view(self, number: int) -> memoryview:
-        self.mappings.append(Mapping(self._buffers[number]))
-        return self.mappings[-1].view()
+        self.mappings = self.mappings or [Mapping([*itertools.chain(*self._buffers)])]
+        return self.mappings[0].view()[self._starts[number] :][: self._sizes[number]]
 
     def read(self, number: int) -> memoryview:
         """For a buffer that `fn` cannot reach."""

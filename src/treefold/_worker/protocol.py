@@ -13,6 +13,13 @@ INLINE_BYTES = 32 << 10
 """Values up to this size travel in the messages."""
 LENGTH = struct.Struct("!I")
 """What precedes each message, as `multiprocessing.connection` has it."""
+MARK = b"\xc1tf\xc1"
+"""Each of a worker's messages begins so. Stray bytes then show at once, and do not pass for a length."""
+LONGEST_MESSAGE_BYTES = 8 << 20
+LONGEST_RECORD_BYTES = 128 << 10
+"""Log records have a socket of their own, on which each is a datagram, so that forks can share it."""
+MOST_FILES = 60
+"""Of each of the four kinds. One message can carry 253 descriptors."""
 
 Extent = tuple[int, int, int]
 """Which of the worker's shared files, an offset and a size."""
@@ -39,6 +46,7 @@ class Compute(Message):
 
 class Store(Message):
     extent: Extent
+    serial: int
     in_background: bool
 
 
@@ -72,6 +80,7 @@ class Raised(Message):
     exception: bytes
     passing: str
     """Its type and text, if it is of a kind that the machine may have caused. Otherwise it is empty."""
+    left_files: bool
 
 
 class Unloaded(Message):
@@ -80,16 +89,12 @@ class Unloaded(Message):
     """False if user code still refers to the job's inputs."""
 
 
-class Log(Message):
-    record: bytes
-
-
 ToWorker = Load | Compute | Store | Unload | Answer | ClearCache
-FromWorker = Ask | Need | Computed | Raised | Unloaded | Log
+FromWorker = Ask | Need | Computed | Raised | Unloaded
 
 
 class Fork(Message):
-    """Comes with the worker's socket, its standard output and error, its position, and the shared files."""
+    """Comes with the worker's socket, its output and error, its logs' socket, its position and the shared files."""
 
     worker: int
 
@@ -101,6 +106,11 @@ class Kill(Message):
 class Forked(Message):
     worker: int
     pid: int
+
+
+class NotForked(Message):
+    worker: int
+    errno: int
 
 
 class Exited(Message):

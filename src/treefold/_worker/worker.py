@@ -3,25 +3,26 @@
 import faulthandler
 import functools
 import gc
-import mmap
+import json
 import os
 import pickle
-import socket
-import tempfile
+import resource
+import sys
 import threading
 import time
 import traceback
 from collections import deque
-from collections.abc import Callable
 from multiprocessing.connection import Connection
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import msgspec
 
 from .. import _worker
 from .._core.messages import JobId, Message
+from .._fold.notes import take_place
 from .._fold.position import NO_ITEM, POSITION_BYTES
-from .._libc import keep_freed_memory, prefault, return_freed_memory
+from .._libc import keep_freed_memory, map_file, prefault, return_freed_memory
+from .._machine import limit
 from .._report.output import apply_logging_levels, forward_logging
 from .._ship.packet import split
 from .._values.encoding import Encoded
@@ -30,13 +31,14 @@ from . import files, generators, importer
 from .loaded import kept_caches
 from .protocol import (
     INLINE_BYTES,
+    LONGEST_RECORD_BYTES,
+    MARK,
     Answer,
     Ask,
     Compute,
     Computed,
     Extent,
     Load,
-    Log,
     Need,
     Raised,
     Store,
@@ -45,6 +47,7 @@ from .protocol import (
     Unloaded,
 )
 from .runner import Runner
+from .tempfolder import TempFolder
 
 KEEP_HEAP_S = 10.0  # for the caller's next job
 KEPT_MAPPINGS = 64  # the node reuses segments, and a mapping that is kept needs no page faults
@@ -53,28 +56,31 @@ _DECODER: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 
 
 class Worker:
-    def __init__(self, node: socket.socket, position: int, shared_files: list[int], folder: str) -> None:
-        self._node, self._files, self._folder = Connection(node.detach()), shared_files, folder
-        self._position = memoryview(mmap.mmap(position, POSITION_BYTES)).cast("q")
+    def __init__(self, node: int, logs: int, position: int, shared_files: list[int], folder: str) -> None:
+        self._node, self._logs, self._files = Connection(node), logs, shared_files
+        self._identities = {fd: os.fstat(fd) for fd in (node, logs, *shared_files)}
+        self._position = memoryview(map_file(position, 0, POSITION_BYTES, shared=True)).cast("q")
         os.close(position)
-        self._sending = threading.Lock()  # user code may log from any thread
-        self._asking = threading.RLock()  # or use a global that has yet to come
+        # A folder of its own, so that a lock file left by a killed worker stops no other.
+        self._folder = TempFolder(folder)
+        self._pid = os.getpid()
+        self._sending = threading.Lock()
+        self._asking = threading.RLock()  # user code may use a global that has yet to come from any thread
         self._computing_in = 0
         """The id of the process that may ask questions: this one during a task, and never a fork of it."""
         self._backlog: deque[ToWorker] = deque()
         self._loads: dict[JobId, Load] = {}
         self._runners: dict[JobId, Runner] = {}
         self._storer: threading.Thread | None = None
-        self._writable = functools.lru_cache(KEPT_MAPPINGS)(self._map_for_writing)
+        kept = KEPT_MAPPINGS if limit(resource.RLIMIT_AS) == sys.maxsize else 0  # fn may need the address space
+        self._writable = functools.lru_cache(kept)(self._map_for_writing)
 
     def run(self) -> None:
         _worker.inside = True
-        # A folder of its own, so that a lock file left by a killed worker stops no other.
-        os.makedirs(self._folder)
-        os.environ["TMPDIR"] = tempfile.tempdir = self._folder
+        os.register_at_fork(after_in_child=self._let_go)
         faulthandler.enable(all_threads=False)
         keep_freed_memory()
-        forward_logging(lambda record: self._send(Log(record)))
+        forward_logging(self._log)
         for part in (files, generators, importer):
             part.install()
         while message := self._backlog.popleft() if self._backlog else self._receive():
@@ -94,6 +100,7 @@ class Worker:
 
     def _compute(self, task: Compute) -> None:
         self._computing_in, self._position[0] = os.getpid(), NO_ITEM
+        self._folder.begin_task()
         runner = self._runner(task.job)
         try:
             runner.load()
@@ -104,9 +111,15 @@ class Worker:
             else:
                 result = runner.fold(task.span, operands[0]() if operands else None)
         except BaseException as error:
+            if os.getpid() != self._pid:
+                _end_fork(error)
             passing = traceback.format_exception_only(error)[0] if isinstance(error, OSError | MemoryError) else ""
-            self._reply(Raised(runner.capture(error), passing.strip()[:200].encode(errors="replace").decode()))
+            passing = passing.strip()[:200].encode(errors="replace").decode()
+            self._reply(Raised(runner.capture(error), passing, self._folder.has_grown()))
             return
+        if os.getpid() != self._pid:
+            _end_fork(None)
+        left_files = self._folder.has_grown()
         if result.form.nbytes <= INLINE_BYTES:
             inline = bytearray(result.form.nbytes)
             result.write_into(memoryview(inline))
@@ -114,22 +127,27 @@ class Worker:
             return
         self._reply(Need(result.form.nbytes))
         store = self._wait_for(Store)
-        if store.in_background:
-            seconds = time.perf_counter() - began
-            self._storer = threading.Thread(
-                target=self._store, args=(result, store.extent, lambda: seconds), daemon=True
-            )
-            self._storer.start()
-        else:
-            self._store(result, store.extent, lambda: time.perf_counter() - began)
+        seconds = time.perf_counter() - began
+        if not (store.in_background and not left_files and self._store_in_background(result, store, seconds)):
+            result.write_into(self._writable(store.extent, store.serial))
+            self._reply(Computed(result.form, time.perf_counter() - began, None))
 
-    def _store(self, result: Encoded, extent: Extent, busy_s: Callable[[], float]) -> None:
+    def _store_in_background(self, result: Encoded, store: Store, seconds: float) -> bool:
+        def write() -> None:
+            try:
+                result.write_into(self._writable(store.extent, store.serial))
+                self._send(Computed(result.form, seconds, None))
+            except BaseException:
+                _crash(traceback.format_exc())
+
+        storer = threading.Thread(target=write, daemon=True)
         try:
-            result.write_into(self._writable(extent))
-            self._send(Computed(result.form, busy_s(), None))
-        except BaseException:
-            traceback.print_exc()
-            os._exit(1)
+            storer.start()
+        except RuntimeError:  # the system allows no more threads
+            return False
+        self._storer = storer
+        self._folder.keep()
+        return True
 
     def _reply(self, message: Message) -> None:
         """After everything about the task before, and after what this one printed."""
@@ -138,11 +156,40 @@ class Worker:
         files.flush_all()
         with self._asking:
             self._computing_in = 0
+        self._check_descriptors()
+        if isinstance(message, Computed):
+            self._folder.keep()
         self._send(message)
+
+    def _let_go(self) -> None:
+        """In a fork. One that returns from `fn` fails to note its position, and so maps no further item."""
+        self._position.release()
+        if not self._node.closed and self._still_has(self._node.fileno()):
+            self._node.close()
+
+    def _still_has(self, fd: int) -> bool:
+        """User code may have closed it, and opened a file of its own under the same number."""
+        try:
+            return os.path.samestat(os.fstat(fd), self._identities[fd])
+        except OSError:
+            return False
+
+    def _check_descriptors(self) -> None:
+        if not all(map(self._still_has, self._identities)):
+            _crash("treefold: fn or op closed a file descriptor that it had not opened\n")
+
+    def _log(self, record: bytes) -> None:
+        kept = LONGEST_RECORD_BYTES
+        while len(record) > LONGEST_RECORD_BYTES and (kept := kept // 2):
+            fields = json.loads(record).items()
+            record = json.dumps({name: each[:kept] if type(each) is str else each for name, each in fields}).encode()
+        if self._still_has(self._logs):
+            os.write(self._logs, record)
 
     def _ask(self, job: JobId, *question: Any, note: bytes = b"") -> tuple[Any, list[memoryview]]:
         if self._computing_in != os.getpid():
             raise LookupError("only a worker that is running fn or op can ask its driver")
+        self._check_descriptors()
         with self._asking:
             self._send(Ask(job, pickle.dumps(question), note))
             return split(self._read(self._wait_for(Answer).value))
@@ -166,23 +213,47 @@ class Worker:
 
     def _read(self, operand: bytearray | Extent) -> memoryview:
         """Copy-on-write, so that nothing `op` does, dying included, can harm a stored partial."""
-        return memoryview(operand[:]) if isinstance(operand, bytearray) else self._map(operand, mmap.ACCESS_COPY)
+        return memoryview(operand[:]) if isinstance(operand, bytearray) else self._map(operand, shared=False)
 
-    def _map_for_writing(self, extent: Extent) -> memoryview:
-        view = self._map(extent, mmap.ACCESS_WRITE)
+    def _map_for_writing(self, extent: Extent, serial: int) -> memoryview:
+        """With a new `serial` the pages are new, and a kept mapping would fault on each."""
+        view = self._map(extent, shared=True)
         prefault(view)
         return view
 
-    def _map(self, extent: Extent, access: int) -> memoryview:
+    def _map(self, extent: Extent, *, shared: bool) -> memoryview:
         file, offset, nbytes = extent
-        return memoryview(mmap.mmap(self._files[file], nbytes, access=access, offset=offset))
+        return memoryview(map_file(self._files[file], offset, nbytes, shared=shared))
 
     def _send(self, message: Message) -> None:
         with self._sending:
-            self._node.send_bytes(msgspec.msgpack.encode(message))
+            self._node.send_bytes(MARK + msgspec.msgpack.encode(message))
 
     def _receive(self) -> ToWorker | None:
         try:
             return _DECODER.decode(self._node.recv_bytes())
         except EOFError:
             return None
+
+
+def _crash(last_words: str) -> NoReturn:
+    try:
+        os.write(2, last_words.encode(errors="replace"))
+    finally:
+        os._exit(1)
+
+
+def _end_fork(error: BaseException | None) -> NoReturn:
+    """A fork that has come out of user code ends as a program of its own would."""
+    code = 0
+    try:
+        if isinstance(error, SystemExit):
+            code = error.code if isinstance(error.code, int) else int(error.code is not None)
+            if not isinstance(error.code, int | None):
+                print(error.code, file=sys.stderr)
+        elif error and take_place(error):
+            code = 1
+            traceback.print_exception(error)
+        files.flush_all()
+    finally:
+        os._exit(code & 0xFF)

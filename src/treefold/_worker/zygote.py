@@ -4,7 +4,6 @@ import contextlib
 import gc
 import os
 import select
-import shutil
 import signal
 import socket
 import sys
@@ -15,7 +14,8 @@ from typing import NoReturn
 import msgspec
 
 from .._libc import die_with_parent
-from .protocol import Exited, Fork, Forked, Kill
+from .protocol import MOST_FILES, Exited, Fork, Forked, Kill, NotForked
+from .tempfolder import sweep_all
 from .worker import Worker
 
 NICENESS = 5  # so that a node whose cores are all busy still moves bytes and answers
@@ -40,14 +40,14 @@ class Zygote:
                 self._kill(worker)
             for pid in self._pids.values():
                 os.waitpid(pid, 0)
-            shutil.rmtree(self._folder, ignore_errors=True)
+            sweep_all(self._folder)
 
     def _step(self) -> bool:
         if self._woken in select.select([self._node.fileno(), self._woken], [], [])[0]:
             os.read(self._woken, 4096)
             self._reap()
             return True
-        data, fds, _, _ = socket.recv_fds(self._node, 256, 16)
+        data, fds, _, _ = socket.recv_fds(self._node, 256, 5 + 4 * MOST_FILES)
         if not data:
             return False
         message = msgspec.msgpack.decode(data, type=Fork | Kill)
@@ -59,12 +59,17 @@ class Zygote:
 
     def _fork(self, worker: int, fds: list[int]) -> None:
         parent = os.getpid()
-        if not (pid := os.fork()):
-            self._become(worker, fds, parent)
+        try:
+            if not (pid := os.fork()):
+                self._become(worker, fds, parent)
+        except OSError as error:
+            self._node.send(msgspec.msgpack.encode(NotForked(worker, error.errno or 0)))
+            return
+        finally:
+            for fd in fds:
+                os.close(fd)
         with contextlib.suppress(OSError):
             os.setpgid(pid, pid)  # it does so too; whichever is first, `_kill` finds the group
-        for fd in fds:
-            os.close(fd)
         self._pids[worker] = pid
         self._node.send(msgspec.msgpack.encode(Forked(worker, pid)))
 
@@ -84,10 +89,11 @@ class Zygote:
             os.nice(NICENESS)
             Path("/proc/self/oom_score_adj").write_text("1000")  # if the kernel must kill, let it spare the node
             if os.getppid() == parent:
-                Worker(socket.socket(fileno=fds[0]), fds[3], fds[4:], f"{self._folder}/{worker}").run()
+                Worker(fds[0], fds[3], fds[4], fds[5:], f"{self._folder}/{worker}").run()
         except BaseException:
             traceback.print_exc()
-        os._exit(1)
+        finally:  # even if there is nowhere left to print
+            os._exit(1)
 
     def _kill(self, worker: int) -> None:
         with contextlib.suppress(ProcessLookupError):

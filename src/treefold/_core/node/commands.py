@@ -114,6 +114,8 @@ class Spill:
 
     values: list[tuple[JobId, ValueId]]
     blocks: list[BlockKey]
+    job: JobId
+    """The one that needs the room."""
 
 
 @dataclass(frozen=True)

@@ -52,6 +52,8 @@ class Dispatch:
             if not self._room.spills:
                 self._commands.append(Run(tenant.folding.start(step), None))
             return not self._room.spills
+        if (most := self._room.most_workers.get(tenant.admit.job)) and len(self._crew.working_for(tenant)) >= most:
+            return False
         warm = self._crew.warm_for(tenant)
         private = max(tenant.worker_bytes - (warm.private_bytes if warm else 0), 0)
         if not self._room.make(private + tenant.folding.output_bytes(step), tenant, silent, warm):

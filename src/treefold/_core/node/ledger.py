@@ -1,5 +1,6 @@
 """What a node keeps in shared memory: cached blocks, partials and pages of items."""
 
+import sys
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from itertools import count
@@ -46,6 +47,8 @@ class Ledger:
         self._values: dict[ValueId, _Value] = {}
         self._ids = count(1)
         self.pinned_bytes = self.cached_bytes = self.value_bytes = 0
+        self.most_bytes = sys.maxsize
+        """What the system's limits let the node keep. The cache leaves half of that to the jobs."""
 
     @property
     def used_bytes(self) -> int:
@@ -68,6 +71,7 @@ class Ledger:
             if not block.pins:
                 self.pinned_bytes += key[1]
             block.pins.add(job)
+        self.evict(self.used_bytes - self.most_bytes // 2)
 
     def evict(self, nbytes: int, keep: Collection[BlockKey] = (), most_blocks: int | None = None) -> None:
         """Drop the least recently used unpinned blocks: `nbytes` of them, and any beyond `most_blocks`."""
@@ -132,9 +136,9 @@ class Ledger:
                 self.cached_bytes += key[1]
         self.evict(self.cached_bytes - int(CACHE_SHARE * self._usable), set(keys), MOST_CACHED_BLOCKS)
 
-    def spill(self, nbytes: int, values: Iterable[ValueId], blocks_of: set[JobId]) -> bool:
+    def spill(self, nbytes: int, values: Iterable[ValueId], blocks_of: set[JobId], needy: JobId) -> bool:
         """Move `nbytes` to disk: of `values`, then of the blocks that only `blocks_of` pin. False if nothing moves."""
-        spill, target = Spill([], []), self.used_bytes - nbytes
+        spill, target = Spill([], [], needy), self.used_bytes - nbytes
         for value in values:
             if self.used_bytes > target and self.in_memory(value):
                 self.resize(value, self._values[value].nbytes, on_disk=True)
@@ -147,3 +151,12 @@ class Ledger:
         if spill.values or spill.blocks:
             self._commands.append(spill)
         return bool(spill.values or spill.blocks)
+
+    def unspill(self, values: Iterable[ValueId], blocks: Iterable[BlockKey]) -> None:
+        """These did not fit on the disk, and are still in memory."""
+        for value in filter(self._values.__contains__, values):
+            self.resize(value, self._values[value].nbytes, on_disk=False)
+        for key in blocks:
+            if (block := self._blocks.get(key)) and block.on_disk:
+                block.on_disk = False
+                self.pinned_bytes += key[1]

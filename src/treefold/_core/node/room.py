@@ -24,6 +24,8 @@ class Room:
         self._usable, self._ledger, self._crew, self._tenants = usable, ledger, crew, tenants
         self.spills = 0
         """How many are under way. The ledger has counted them already, so nothing may start meanwhile."""
+        self.most_workers: dict[JobId, int] = {}
+        """For the jobs that the system has refused something."""
 
     def used_bytes(self) -> int:
         return self._ledger.used_bytes + sum(worker.private_bytes for worker in self._crew.workers.values())
@@ -70,6 +72,18 @@ class Room:
                 self._crew.end(worker)
                 leaving += worker.private_bytes
         return short <= 0
+
+    def make_do(self, job: JobId) -> bool:
+        """The system has refused a job something, so it goes on with half its workers. False if it had only one."""
+        busy = len(self._crew.working_for(self._tenants[job])) if job in self._tenants else 0
+        most = self.most_workers.get(job)
+        self.most_workers[job] = max(min(busy // 2, most or busy), 1)
+        self.end_idle_workers()
+        return busy > 1 or most != 1
+
+    def end_idle_workers(self) -> None:
+        for worker in self._crew.dispensable():
+            self._crew.end(worker)
 
     def stop_overflow(self) -> tuple[Tenant, str] | None:
         """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
@@ -129,6 +143,7 @@ class Room:
 
     def _spill(self, nbytes: int, resting: list[Tenant], needy: Tenant) -> bool:
         values = [value for tenant in resting for value in tenant.folding.resting_values()]
-        spilling = self._ledger.spill(nbytes, values, {tenant.admit.job for tenant in resting if tenant is not needy})
+        others = {tenant.admit.job for tenant in resting if tenant is not needy}
+        spilling = self._ledger.spill(nbytes, values, others, needy.admit.job)
         self.spills += spilling
         return spilling

@@ -100,7 +100,7 @@ class Scheduler:
         self.room.spills -= 1
 
     def job_failed(self, job: JobId, failure: Failure) -> None:
-        if tenant := self._admitted(job):
+        if (tenant := self.tenants.get(job)) and tenant.state != "failed":
             self._vacate(tenant)
             tenant.state, tenant.failure = "failed", failure
 

@@ -1,0 +1,64 @@
+"""Fetches a block that came wrong again, from one job's driver alone. Wrong bytes then show whose they are."""
+
+from collections import deque
+from collections.abc import Callable
+
+from .._core.messages import DRIVER, JobId, Peer, Traffic
+from .._wire.frames import BadFrame
+from .._wire.pool import Scope
+from .._wire.protocol import Chunk, PullChunks
+from .._wire.streams import new_buffer
+from .block_store import Block, BlockStore
+from .client import DRIVER_PATIENCE_S, Client
+
+MOST_MISMATCHES = 4
+
+
+class Disputes:
+    def __init__(
+        self,
+        job: JobId,
+        store: BlockStore,
+        client: Client,
+        scope: Scope,
+        traffic: Traffic,
+        start: Callable[..., None],
+        on_changed: Callable[[], None],
+    ) -> None:
+        self._job, self._store, self._client, self._scope = job, store, client, scope
+        self._traffic, self._start, self._on_changed = traffic, start, on_changed
+        self._open: deque[tuple[int, Block]] = deque()
+
+    def add(self, number: int, block: Block) -> None:
+        """Called with the store's lock held."""
+        self._open.append((number, block))
+        if len(self._open) == 1:
+            self._start(self._settle_all)
+
+    def _settle_all(self) -> None:
+        while self._settle(*self._open[0]):
+            with self._store.changed:
+                self._open.popleft()
+                if not self._open:
+                    return
+        self._on_changed()
+
+    def _settle(self, number: int, block: Block) -> bool:
+        data, offsets = new_buffer(block.key[1]), deque[int]()
+
+        def fetch() -> None:
+            with self._client.pool.channel(Peer(DRIVER), DRIVER_PATIENCE_S, self._scope) as channel:
+                channel.send(PullChunks(self._job, [(number, offset) for offset in offsets]))
+                while offsets:
+                    if not isinstance(reply := channel.receive(), Chunk):
+                        raise BadFrame(f"{type(reply).__name__} came in place of a chunk")
+                    body = channel.read_body(data[offsets[0] : offsets[0] + block.offsets.step])
+                    self._traffic.trees[block.tree_of(offsets.popleft())].received += len(body)
+
+        for _ in range(MOST_MISMATCHES):
+            if block.disputed:  # another job may have settled it
+                offsets += block.offsets
+                self._client.keep_trying(fetch, self._scope)
+                if block.matches(data):
+                    self._store.mend(block, data)
+        return not block.disputed
