@@ -1,6 +1,5 @@
 """What a node keeps in shared memory: cached blocks, partials and pages of items."""
 
-import sys
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from itertools import count
@@ -47,7 +46,7 @@ class Ledger:
         self._values: dict[ValueId, _Value] = {}
         self._ids = count(1)
         self.pinned_bytes = self.cached_bytes = self.value_bytes = 0
-        self.most_bytes = sys.maxsize
+        self.most_bytes = 1 << 62
         """What the system's limits let the node keep. The cache leaves half of that to the jobs."""
 
     @property

@@ -1,0 +1,190 @@
+"""A node under `ulimit`, or with a fault in one job's work, runs what fits, fails the rest by name, and lives on."""
+
+import contextlib
+import operator
+import os
+import secrets
+import signal
+import sys
+import threading
+
+import numpy as np
+import pytest
+
+import treefold
+from tests.memory.gauge import MB, WatchedNode, wait_until
+from tests.memory.workloads import dense_job, distinct_model
+from tests.sharing.gates import Gates
+from tests.sharing.test_sharing import other_driver, states
+from treefold._launch.group import Launch, NodeGroup
+from treefold._launch.supervised import node_command
+from treefold._node.arena import Gaps
+
+
+class AlteredNode(WatchedNode):
+    """`code` runs in the node's process before the node starts."""
+
+    def __init__(self, code, workers=2, memory=20_000 * MB):
+        python, _, _, _, *arguments = node_command(sys.executable, "127.0.0.1", workers, memory)
+        script = f"import os, resource, runpy, threading\n{code}\nrunpy.run_module('treefold', run_name='__main__')"
+        self.key = secrets.token_hex(32)
+        self._nodes = NodeGroup([Launch("node", [python, "-P", "-c", script, *arguments])], self.key)
+        self.address, (self.pid,) = self._nodes.address, self._nodes.pids
+        self.cluster = self.connect()
+
+    def __exit__(self, kind, *rest):
+        try:
+            assert kind or self.cluster.map_reduce(abs, operator.add, range(5), timeout=20) == 10
+        finally:
+            super().__exit__()
+
+
+def limited(name, most, **options):
+    return AlteredNode(f"resource.setrlimit(resource.RLIMIT_{name}, ({most}, {most}))", **options)
+
+
+def first_of(cluster, model):
+    return cluster.map_reduce(lambda item: model[0], max, range(2), timeout=30)
+
+
+def test_gaps_are_reused_and_joined():
+    gaps = Gaps()
+    gaps.give(0, 10)
+    assert [gaps.take(size) for size in (3, 3, 3, 3)] == [0, 3, 6, None]
+    gaps.give(0, 3)
+    gaps.give(6, 9)
+    assert gaps.take(5) is None
+    gaps.give(3, 6)
+    assert gaps.take(10) == 0
+
+
+@pytest.mark.parametrize(("name", "most"), [("FSIZE", 4 * MB), ("AS", 700 * MB)])
+def test_a_loop_of_jobs_outlasts_a_limit(name, most):
+    with limited(name, most) as node:
+        for step in range(20):
+            model = distinct_model(40 * MB, step)
+            assert first_of(node.cluster, model) == model[0]
+            dense_job(node.cluster, distinct_model(4 * MB), 2 * MB + 80_000 * step, 16)
+
+
+def test_a_value_larger_than_any_file_is_named():
+    with limited("FSIZE", 4 * MB) as node, pytest.raises(treefold.OutOfMemory, match="ulimit -f"):
+        node.cluster.map_reduce(lambda item: np.ones(MB), operator.add, range(8), timeout=30)
+
+
+def test_inputs_larger_than_the_address_space_are_named():
+    with limited("AS", 500 * MB) as node, pytest.raises(treefold.OutOfMemory, match="ulimit -v"):
+        first_of(node.cluster, distinct_model(400 * MB))
+
+
+def test_few_descriptors_mean_fewer_workers():
+    with limited("NOFILE", 48, workers=16) as node:
+        dense_job(node.cluster, distinct_model(MB), MB // 2, 64)
+
+
+def test_a_job_that_gets_no_thread_is_named():
+    code = """
+start = threading.Thread.start
+def refuse(thread):
+    if "_fetch_page" in repr(thread._args):
+        raise RuntimeError("can't start new thread")
+    start(thread)
+threading.Thread.start = refuse
+"""
+    with AlteredNode(code) as node, pytest.raises(treefold.JobError, match="cannot start a thread"):
+        node.cluster.map_reduce(len, max, [bytes([item]) * 10_000 for item in range(100)], timeout=30)
+
+
+def test_a_job_that_gets_no_worker_is_named(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(f"""
+import os
+def fork(real=os.fork):
+    if os.path.exists({str(tmp_path / "refuse")!r}):
+        raise BlockingIOError(11, "no")
+    return real()
+os.fork = fork
+""")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    (tmp_path / "refuse").touch()
+    with AlteredNode("", workers=8) as node:
+        with pytest.raises(treefold.JobError, match="cannot start a worker"):
+            node.cluster.map_reduce(abs, max, range(100), timeout=30)
+        (tmp_path / "refuse").unlink()
+
+
+@pytest.mark.parametrize(
+    ("module", "name"),
+    [
+        ("runtime", "combine_in_place"),
+        ("job_transfers", "StripedRound"),
+        ("striped_round", "StripedRound.serve"),
+        ("job_transfers", "JobTransfers.fetch_page"),
+        ("job_transfers", "pull_value"),
+    ],
+)
+def test_a_bug_in_one_jobs_work_fails_that_job(module, name):
+    code = f"from treefold._node import {module}\n{module}.{name} = lambda *_: 1 / 0"
+    with AlteredNode(code) as node, pytest.raises(treefold.JobError, match="ZeroDivisionError"):
+        items = [np.full(100_000, item) for item in range(8)]
+        node.cluster.map_reduce(lambda item: np.tile(item, 10), operator.add, items, timeout=30)
+
+
+def test_a_page_that_never_comes_fails_the_job():
+    code = """
+from treefold._node import client, job_transfers
+client.RETRY_S = 0
+job_transfers.pull_value = lambda *_: os.close(-1)
+"""
+    with AlteredNode(code) as node, pytest.raises(treefold.JobError, match="Bad file descriptor"):
+        node.cluster.map_reduce(len, max, [bytes([item]) * 10_000 for item in range(100)], timeout=30)
+
+
+def test_a_full_disk_fails_only_the_job_that_needed_the_room(tmp_path):
+    code = """
+def full(*_):
+    raise OSError(28, "No space left on device")
+os.posix_fallocate = full
+"""
+    with AlteredNode(code, memory=650 * MB) as node, other_driver(node, tmp_path) as driver:
+        driver.send_signal(signal.SIGSTOP)
+        Gates(tmp_path).open_all()
+        with pytest.raises(treefold.OutOfMemory, match="No space left"):
+            dense_job(node.cluster, distinct_model(400 * MB), 10 * MB, 4)
+        driver.send_signal(signal.SIGCONT)
+        assert driver.stdout.read().split() == ["True", "300"]
+
+
+def test_a_driver_that_spoils_a_shared_block_fails_only_its_own_job(monkeypatch):
+    """The spoiling driver brings the whole block, once the other job is waiting for it."""
+    from treefold._driver.run import Run
+
+    def serve(run, channel, request):
+        if run is jobs.setdefault("spoiler", run):
+            spoiled[0] += 1
+            wait_until(lambda: states(node) == ["fetching", "fetching"] or failed.is_set())
+        else:
+            failed.wait()
+        real(run, channel, request)
+
+    def spoil():
+        with contextlib.suppress(treefold.InputChanged):
+            first_of(other, spoiled)
+        failed.set()
+
+    jobs, failed, real = {}, threading.Event(), Run.serve
+    monkeypatch.setattr(Run, "serve", serve)
+    model, spoiled = np.ones(32_768), np.ones(32_768)
+    with WatchedNode(workers=2) as node, contextlib.closing(node.connect()) as other:
+        threading.Thread(target=spoil).start()
+        wait_until(lambda: jobs)
+        assert first_of(node.cluster, model) == 1
+
+
+@pytest.mark.parametrize("is_distinct", [True, False])
+def test_more_arrays_than_a_process_may_have_mappings(monkeypatch, is_distinct):
+    for module in ("arrays", "packet"):  # so that 70,000 large arrays need not be 18 GB
+        monkeypatch.setattr(f"treefold._ship.{module}.LARGE_BYTES", 64)
+    model = [np.full(8, index if is_distinct else 7) for index in range(70_000)]
+    with WatchedNode(workers=1) as node:
+        total = node.cluster.map_reduce(lambda item: sum(each[item] for each in model), operator.add, range(2))
+    assert total == 2 * sum(each[0] for each in model)
