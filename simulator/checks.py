@@ -7,7 +7,6 @@ from treefold import _errors as errors
 from treefold._core.job.standing import Cause
 
 from .node import Node
-from .overlaps import GRACE_S
 from .run import Cancelled, Run, UserError
 from .values import Violation, reference
 
@@ -70,7 +69,7 @@ def _has_run_out_of_tries(world: "World", run: Run) -> bool:
         and node not in struck
         and not node.machine.sickness
         and node.spec.memory >= run.spec.enough_memory
-        and world.contacts.are_steady(node.id, driver.id, GRACE_S)
+        and world.contacts.answers(node.id, run.id)
         and node.id in run.coordinator.members
         for node in (link.node for link in driver.links.values())
     )

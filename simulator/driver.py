@@ -99,7 +99,7 @@ class Driver(Host):
     def _adopt(self, link: Link) -> None:
         def heard(status: Status) -> None:
             link.heard_at, link.silent = self.clock.now, False
-            self.world.contacts.note(link.node.id, self.id)
+            self.world.contacts.heard(link.node.id, status)
             if run := self.runs.get(status.job):
                 run.heard(link.node.id, status)
 

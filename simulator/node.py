@@ -64,7 +64,6 @@ class Node(Host):
     def accept(self, driver: DriverId) -> Control:
         def heard(message: ToNode) -> None:
             self.world.trace(self.id, "hears", message)
-            self.world.contacts.note(driver, self.id)
             if driver in self.clients:
                 self.scheduler.heard(driver, message, self.clock.now)
                 self.decide_soon()

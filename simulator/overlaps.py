@@ -3,7 +3,7 @@
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
-from treefold._core.messages import JobId
+from treefold._core.messages import JobId, NodeId, Orders, Status
 from treefold._core.node.commands import Task
 
 from .clock import Clock
@@ -15,29 +15,37 @@ if TYPE_CHECKING:
     from .world import World
 
 GAP_S = 1.4
-"""A longer gap between messages, in either direction, is a lapse."""
+"""A longer wait for a node's next status, or for one that acknowledges its orders, is a lapse."""
 GRACE_S = 2.0
 """After a lapse, for the driver to learn who runs what and to stop one of them."""
 RECHECK_S = 0.25
 
 
 class Contacts:
-    """When each host has heard from each other."""
+    """Whether a node has been answering a job, going by the messages between them."""
 
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        self._last: dict[tuple[str, str], float] = {}
-        self._lapsed: dict[tuple[str, str], float] = defaultdict(lambda: float("-inf"))
+        self._heard_at: dict[tuple[NodeId, JobId], float] = {}
+        self._unanswered: dict[tuple[NodeId, JobId], list[tuple[int, float]]] = defaultdict(list)
+        self._lapsed_at: dict[tuple[NodeId, JobId], float] = defaultdict(lambda: float("-inf"))
 
-    def note(self, sender: str, receiver: str) -> None:
-        way, now = (sender, receiver), self._clock.now
-        if now - self._last.get(way, 0.0) > GAP_S:
-            self._lapsed[way] = now
-        self._last[way] = now
+    def ordered(self, node: NodeId, orders: Orders) -> None:
+        self._unanswered[node, orders.job].append((orders.serial, self._clock.now))
 
-    def are_steady(self, one: str, other: str, for_s: float) -> bool:
-        now, ways = self._clock.now, [(one, other), (other, one)]
-        return all(now - self._last.get(way, 0.0) <= GAP_S and now - self._lapsed[way] > for_s for way in ways)
+    def heard(self, node: NodeId, status: Status) -> None:
+        pair = (node, status.job)
+        if self._is_in_a_lapse(pair):
+            self._lapsed_at[pair] = self._clock.now
+        self._heard_at[pair] = self._clock.now
+        self._unanswered[pair] = [(serial, at) for serial, at in self._unanswered[pair] if serial > status.serial]
+
+    def answers(self, node: NodeId, job: JobId) -> bool:
+        return not self._is_in_a_lapse((node, job)) and self._clock.now - self._lapsed_at[node, job] > GRACE_S
+
+    def _is_in_a_lapse(self, pair: tuple[NodeId, JobId]) -> bool:
+        now = self._clock.now
+        return now - min([self._heard_at.get(pair, now), *(at for _, at in self._unanswered[pair])]) > GAP_S
 
 
 class Overlaps:
@@ -63,9 +71,8 @@ class Overlaps:
         if not all(self._running.get(worker) == attempt and attempt[0].alive for worker, attempt in pair.items()):
             return
         (one, task), (other, _) = pair.values()
-        driver = world.drivers[world.specs[task.job].driver].id
         if task.job in world.ended:
             return
-        if one is other or all(world.contacts.are_steady(node.id, driver, GRACE_S) for node in (one, other)):
+        if one is other or all(world.contacts.answers(node.id, task.job) for node in (one, other)):
             raise Violation(f"overlap: {one.id} and {other.id} both run {task.span} of {task.job}")
         world.clock.after(RECHECK_S, self._check, pair)

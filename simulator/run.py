@@ -8,7 +8,7 @@ from treefold._core.job.coordinator import TICK_S, Fail, Reraise, Send, beat_s
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import Collect
 from treefold._core.job.standing import Cause
-from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Round, Status
+from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Round, Status
 from treefold._driver.run import DECIDE_S_PER_NODE, STALE_S
 
 from .clock import Scope, Steps
@@ -116,6 +116,8 @@ class Run:
         for command in self.coordinator.decide(self._clock.now):
             match command:
                 case Send(node, message):
+                    if isinstance(message, Orders):
+                        self._world.contacts.ordered(node, message)
                     if link := self._driver.links.get(node):
                         link.send(message)
                 case Collect(part, form):

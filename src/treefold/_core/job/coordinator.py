@@ -126,7 +126,9 @@ class Coordinator:
 
     def named(self, names: Names) -> None:
         self._names.append(names)
-        self._commands += [Send(member.id, names) for member in self.members.values() if _is_addressed(member)]
+        for member in filter(_is_addressed, self.members.values()):
+            self._commands.append(Send(member.id, names))
+            self._roster.touched.add(member.id)  # orders are acknowledged, so they show that the names have arrived
 
     def heard(self, node: NodeId, status: Status, now: float) -> None:
         self._health.wake(now)

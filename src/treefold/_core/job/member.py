@@ -14,6 +14,7 @@ from .standing import TERMS, Cause
 PATIENCE_S = 1.5
 """How long a node or a transfer may be silent. It doubles after a false alarm."""
 MOST_PATIENCE_S = 30.0
+ACKNOWLEDGE_S = 0.3  # orders may be acknowledged only with the next heartbeat
 BLOCKED_S = 60.0
 """A node that has been able to start nothing for so long is not waited for."""
 BALLAST = bytes(16 << 10)  # more than a jumbo frame
@@ -109,7 +110,7 @@ class Member:
         """A node that reports but takes no orders is as good as silent."""
         for orders, sent_at in self.in_force:
             if orders.serial > self.acknowledged:
-                return min(self.heard_at, sent_at)
+                return min(self.heard_at, sent_at + ACKNOWLEDGE_S)
         return self.heard_at
 
     @property

@@ -6,6 +6,8 @@ from ..tree import Span
 from .member import BLOCKED_S, Member
 from .standing import TERMS, Cause
 
+RECALL_S = 10.0
+
 
 class Roster:
     def __init__(self) -> None:
@@ -19,7 +21,7 @@ class Roster:
         self.has_loose_items = False
         """Some may be in no live node's hands."""
         self._live: list[Member] | None = None
-        self._recalled_at = float("-inf")
+        self._working_at = 0.0
 
     @property
     def live(self) -> list[Member]:
@@ -70,16 +72,18 @@ class Roster:
 
     def recall_if_needed(self, now: float) -> None:
         """The last node never sits out, nor do others while every better one is kept from working."""
-        working = (not (member.is_ailing or member.is_blocked(BLOCKED_S)) for member in self.live)
-        if any(working):
-            return
-        if not self.live:
-            self.recall([member for member in self.set_aside() if not member.is_ailing] or self.set_aside(), now)
+        aside = None
+        if any(not (member.is_ailing or member.is_blocked(BLOCKED_S)) for member in self.live):
+            self._working_at = now
         elif all(member.is_ailing for member in self.live):
-            self.recall([member for member in self.set_aside() if not member.is_ailing], now)
-        elif now - self._recalled_at > BLOCKED_S:
-            self._recalled_at = now
-            self.recall(self.set_aside() + [member for member in self.live if member.is_ailing], now)
+            aside = [member for member in self.set_aside() if not member.is_ailing]
+            if not aside and (not self.live or now - self._working_at > RECALL_S):
+                aside = self.set_aside()
+        elif now - self._working_at > RECALL_S:
+            aside = self.set_aside() + [member for member in self.live if member.is_ailing]
+        if aside:
+            self._working_at = now
+            self.recall(aside, now)
 
     def give(self, member: Member, span: Span) -> None:
         member.give(span)
