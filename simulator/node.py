@@ -138,6 +138,8 @@ class Node(Host):
                 self._add(task)
             case do.Run(task, worker):
                 self.workers.run(task, worker)
+            case do.Place(_, worker):
+                self.workers.place(self.workers.processes[worker])
             case do.Discard(values, blocks):
                 for value in values:
                     self.values.pop(value, None)

@@ -44,6 +44,7 @@ class Worker:
     item: int | None = None
     activity: int = 0
     storing: bool = False
+    result: tuple[JobSpec, int, float] | None = None
     """It is copying its last result in the background, and says nothing of its next task before that is done."""
 
 
@@ -150,11 +151,14 @@ class Workers:
             )
 
     def _computed(self, worker: Worker, spec: JobSpec, bits: int, seconds: float) -> None:
-        node, task = self._node, worker.task
-        if not self._may_reply(worker, self._computed, spec, bits, seconds):
-            return
-        node.world.overlaps.ended(worker)
-        self._measure(worker)
+        if self._may_reply(worker, self._computed, spec, bits, seconds):
+            self._node.world.overlaps.ended(worker)
+            self._measure(worker)
+            worker.result = spec, bits, seconds
+            self.place(worker)
+
+    def place(self, worker: Worker) -> None:
+        node, task, (spec, bits, seconds) = self._node, worker.task, worker.result
         node.decide_soon()
         if spec.partial_bytes > INLINE_BYTES:
             if (on_disk := self._scheduler.place_result(worker.id, spec.partial_bytes)) is None:

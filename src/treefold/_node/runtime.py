@@ -235,6 +235,9 @@ class Runtime:
                 self._adders.submit(self._work_for, task.job, self._add, task, self._forms[task.operands[0]], *operands)
             case do.Run(task, int(worker)):
                 self._run(task, worker)
+            case do.Place(task, worker, nbytes):
+                self._place_result(self._nursery.processes[worker], task, nbytes)
+                self._decide_soon()
             case do.Discard(values, blocks):
                 for value in values:
                     self._values.pop(value, None)
@@ -419,7 +422,7 @@ def _owner_of(command: do.Command) -> JobId | None:
             return command.status.job
         case do.Open():
             return command.admit.job
-        case do.Run():
+        case do.Run() | do.Place():
             return command.task.job
         case _:
             return command.job

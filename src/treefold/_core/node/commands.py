@@ -81,6 +81,15 @@ class Run:
 
 
 @dataclass(frozen=True)
+class Place:
+    """This worker's result has waited for memory. Ask again where it goes."""
+
+    task: Task
+    worker: WorkerId
+    nbytes: int
+
+
+@dataclass(frozen=True)
 class EndWorker:
     worker: WorkerId
 
@@ -136,6 +145,7 @@ Command = (
     | FetchPage
     | FetchPiece
     | Run
+    | Place
     | EndWorker
     | Publish
     | SetRound

@@ -30,6 +30,9 @@ class Worker:
     promised_bytes: int = 0
     """What its task was expected to reach when it began."""
     ending: bool = False
+    unplaced_bytes: int = 0
+    """Its result, if that is waiting for memory."""
+    waits_until: float | None = None
     item: int | None = None
     activity: int | None = None
     sampled_at: float = 0.0
@@ -88,7 +91,7 @@ class Crew:
         return worker
 
     def rest(self, worker: Worker, now: float) -> None:
-        worker.task, worker.tenant, worker.since = None, None, now
+        worker.task, worker.tenant, worker.since, worker.waits_until = None, None, now, None
         self.busy.pop(worker.id, None)
 
     def end(self, worker: Worker) -> None:

@@ -3,16 +3,32 @@
 import heapq
 from collections import Counter
 
-from .commands import Command, Run
+from .commands import Command, Place, Run
 from .crew import Crew
 from .folding import Step
 from .room import Room
 from .tenant import Tenant
 
+RESULT_WAIT_S = 2.0  # the tasks whose memory it waits for may be long ones
+
 
 class Dispatch:
     def __init__(self, cores: int, crew: Crew, room: Room, commands: list[Command]) -> None:
         self._cores, self._crew, self._room, self._commands = cores, crew, room, commands
+
+    def place_results(self, now: float) -> None:
+        """A result that is larger than foreseen waits for other tasks to give back memory, before it goes to disk."""
+        waiting = [worker for worker in self._crew.busy.values() if worker.unplaced_bytes and not worker.ending]
+        if not waiting:
+            return
+        self._room.reclaim(sum(map(self._room.owed_bytes, waiting)) - self._room.free_bytes())
+        free, is_stuck = self._room.free_bytes(), not self._room.may_free_more()
+        for worker in waiting:
+            worker.waits_until = worker.waits_until or now + RESULT_WAIT_S
+            owed = self._room.owed_bytes(worker)
+            if worker.task and (owed <= free or is_stuck or now >= worker.waits_until):
+                self._commands.append(Place(worker.task, worker.id, worker.unplaced_bytes))
+                free, is_stuck = free - owed, False
 
     def start_merges(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
         """Merges free memory and finish jobs, so each job may run one even when every core is taken."""
@@ -56,7 +72,8 @@ class Dispatch:
             return False
         warm = self._crew.warm_for(tenant)
         private = max(tenant.worker_bytes - (warm.private_bytes if warm else 0), 0)
-        if not self._room.make(private + tenant.folding.output_bytes(step), tenant, silent, warm):
+        owed = sum(map(self._room.owed_bytes, self._crew.busy.values()))
+        if not self._room.make(owed + private + tenant.folding.output_bytes(step), tenant, silent, warm):
             return False
         task = tenant.folding.start(step)
         tenant.served_at = now

@@ -36,6 +36,20 @@ class Room:
         in_workers = sum(worker.expected_bytes for worker in self._crew.workers.values())
         return self._usable - self._ledger.used_bytes - unnamed - in_workers
 
+    def owed_bytes(self, worker: Worker) -> int:
+        """What its result will take beyond its reservation, which was made when less was known."""
+        tenant, task = worker.tenant, worker.task
+        if worker.ending or tenant is None or task is None or task.id not in tenant.folding.running:
+            return 0
+        foreseen = worker.unplaced_bytes or tenant.folding.output_bytes(tenant.folding.running[task.id])
+        return max(foreseen - self._ledger.in_memory(task.id), 0)
+
+    def may_free_more(self) -> bool:
+        workers = self._crew.workers.values()
+        steps = (step for tenant in self._tenants.values() for step in tenant.folding.running.values())
+        is_adding = any(step.kind == "add" for step in steps)
+        return is_adding or any(w.ending or w.storing or (w.task and not w.unplaced_bytes) for w in workers)
+
     def measure_in_s(self) -> float:
         """Soon enough to see the workers coming before they could fill the memory."""
         rate = ALLOCATION_RATE * max(len(self._crew.busy), 1)

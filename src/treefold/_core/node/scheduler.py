@@ -120,13 +120,17 @@ class Scheduler:
         self.crew.workers[worker_id].sample(item, activity, now)
 
     def place_result(self, worker_id: WorkerId, nbytes: int) -> bool | None:
-        """A worker has a result to store. Says whether that goes on disk, or None if it is not to be stored."""
+        """A worker has a result to store. Says whether that goes on disk, or None if it is not to be stored now."""
         worker = self.crew.workers[worker_id]
         tenant, task = worker.tenant, worker.task
         if worker.ending or tenant is None or task is None:
             return None
         if sum(tenant.admit.buffer_sizes) + 2 * nbytes > self.usable:
             self.job_failed(task.job, Failure("memory", self.room.explain(tenant, task, 2 * nbytes)))
+            return None
+        has_waited, worker.unplaced_bytes = worker.unplaced_bytes, 0
+        if not has_waited and self._lacks_room(task.id, nbytes):
+            worker.unplaced_bytes = nbytes
             return None
         return self._place(task.id, nbytes)
 
@@ -145,10 +149,13 @@ class Scheduler:
         self.crew.rest(worker, now)
         return True
 
-    def _place(self, value: ValueId, nbytes: int, keep_free: int = 0) -> bool:
+    def _lacks_room(self, value: ValueId, nbytes: int, keep_free: int = 0) -> bool:
         growth = nbytes - self.ledger.in_memory(value)
         short = growth + keep_free - self.room.free_bytes() if growth > 0 else 0
-        on_disk = short > 0 and not self.room.reclaim(short)
+        return short > 0 and not self.room.reclaim(short)
+
+    def _place(self, value: ValueId, nbytes: int, keep_free: int = 0) -> bool:
+        on_disk = self._lacks_room(value, nbytes, keep_free)
         self.ledger.resize(value, nbytes, on_disk)
         return on_disk
 
@@ -206,6 +213,7 @@ class Scheduler:
             self._forget(driver)
         if hopeless := self.room.stop_overflow():
             self.job_failed(hopeless[0].admit.job, Failure("memory", hopeless[1]))
+        self._dispatch.place_results(now)
         silent = [tenant for tenant in self.tenants.values() if now - self._heard_at[tenant.driver] > SILENT_S]
         needs_room = self._admission.admit_in_turn(list(self.tenants.values()), silent, self._admit)
         ready = [tenant for tenant in self.tenants.values() if tenant.state == "ready"]
