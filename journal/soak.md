@@ -34,6 +34,9 @@ Crashing and raising nodes excuse none, since they answer. Ordinary items are to
 
 At b4e9fce, before the table of attempts, `python -m soak --minutes 2.5 --seed 1` broke both new promises: 8 of 396 repeated
 items overlapped with no excuse, and 60 of 132 calls that met a fault in workers ended with that fault's error.
+With the table, three runs of four minutes kept every promise (at 5c8f83f, 5753f05 and d24bf06; the second drew only the new faults).
+They had 1,876 calls. The slowest were jobs with `rebalance=False` that had fallen to one survivor, and jobs beside a node that
+receives no large packets: it seems to return when it is dialled again, and is given back its items for about 4.6 s.
 
 ## Runs
 
