@@ -41,7 +41,8 @@ class Contacts:
         self._unanswered[pair] = [(serial, at) for serial, at in self._unanswered[pair] if serial > status.serial]
 
     def answers(self, node: NodeId, job: JobId) -> bool:
-        return not self._is_in_a_lapse((node, job)) and self._clock.now - self._lapsed_at[node, job] > GRACE_S
+        is_heard = (node, job) in self._heard_at and not self._is_in_a_lapse((node, job))
+        return is_heard and self._clock.now - self._lapsed_at[node, job] > GRACE_S
 
     def _is_in_a_lapse(self, pair: tuple[NodeId, JobId]) -> bool:
         now = self._clock.now

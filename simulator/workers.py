@@ -40,7 +40,6 @@ class Worker:
     loaded: dict[JobId, JobSpec] = field(default_factory=dict)
     killed: bool = False
     is_hung: bool = False
-    hung_at: float = 0.0
     item: int | None = None
     activity: int = 0
     storing: bool = False
@@ -123,7 +122,7 @@ class Workers:
         worker.is_hung, worker.item = task.kind in self.hanging, start if is_map else None
         if worker.is_hung:
             self.hanging.remove(task.kind)
-            worker.hung_at = node.clock.now
+            node.world.hangs[task.job, start] += 1
             self._hung.append((worker, spec, operands))
             return
         seconds = spec.elapsed_s[stop] - spec.elapsed_s[start] if is_map else spec.merge_s

@@ -1,11 +1,10 @@
 """Plays a scenario from start to end, and raises `Violation` if a promise is broken."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from random import Random
 
 from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.stalls import IDLE_S
 from treefold._core.messages import JobId
 from treefold._core.node.scheduler import FORGET_S
 
@@ -43,6 +42,8 @@ class World:
         self.hosts: dict[str, Host] = {driver.id: driver for driver in self.drivers.values()}
         """Every node and driver that there has been."""
         self.mishaps: dict[JobId, list[Mishap]] = defaultdict(list)
+        self.hangs: Counter[tuple[JobId, int]] = Counter()
+        """By the first item of the task."""
         self.contacts, self.overlaps = Contacts(self.clock), Overlaps(self)
         self.ended: dict[JobId, Run | None] = {}
         self._phases: set[Phase] = set()
@@ -116,7 +117,7 @@ class World:
     def _is_moving_hung_tasks(self) -> bool:
         """A task that hangs on one node after another has its allowance doubled each time, past any limit."""
         workers = [w for machine in self.machines if machine.host for w in machine.host.workers.processes.values()]
-        return any(w.is_hung and not w.killed and w.hung_at > self.scenario.heal_at + IDLE_S for w in workers)
+        return any(w.is_hung and not w.killed and self.hangs[w.task.job, w.task.span[0]] > 1 for w in workers)
 
     def _all_ended(self) -> bool:
         return len(self.ended) == len(self.specs)

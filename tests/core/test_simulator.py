@@ -11,8 +11,9 @@ from simulator.scenario import Fault
 from simulator.seeds import try_seed
 from simulator.world import World
 from treefold._core.job.assignment import Assignment
-from treefold._core.job.attempts import Attempt, Attempts
+from treefold._core.job.attempts import Attempts
 from treefold._core.job.health import Health
+from treefold._core.job.records import Attempt
 from treefold._core.messages import Admit
 from treefold._core.node.commands import Run
 from treefold._core.node.folding import Folding

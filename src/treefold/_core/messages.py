@@ -183,13 +183,16 @@ class Running(Struct, frozen=True, array_like=True):
     stopping_s: float = 0.0
 
 
+WorkKind = Literal["item", "merge", "probe", "span"]
+"""A "span" has failed outside `fn`, and is mapped in halves until one merge is to blame."""
+
+
 class FailedAttempt(Struct, frozen=True, array_like=True):
     serial: int
     """Above the numbers of the tasks that had begun when it failed, and below all others."""
     task: int
     span: Span
-    work: Literal["item", "merge", "probe", "span"]
-    """A "span" failed outside `fn`, and is mapped in halves until one merge is to blame."""
+    work: WorkKind
     kind: Literal["crashed", "raised", "stalled"]
     text: str
     exception: bytes = b""

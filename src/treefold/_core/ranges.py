@@ -20,6 +20,16 @@ def union(*groups: Iterable[Span]) -> Ranges:
     return joined
 
 
+def overlaps(groups: Iterable[Ranges]) -> Ranges:
+    """What is in more than one group."""
+    found, reached = [], 0
+    for start, stop in sorted(chain(*groups)):
+        if start < reached:
+            found.append((start, min(stop, reached)))
+        reached = max(reached, stop)
+    return union(found)
+
+
 def subtract(ranges: Ranges, holes: Ranges) -> Ranges:
     left: Ranges = []
     for start, stop in ranges:

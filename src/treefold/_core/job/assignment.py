@@ -14,6 +14,7 @@ from ..node.folding import MOST_PAGE_FETCHES
 from ..ranges import Ranges
 from ..tree import Span
 from .attempts import Attempts
+from .health import LAPSE_S
 from .layout import Load, one_span_each, spread, steal
 from .member import Member
 from .roster import Roster
@@ -23,6 +24,7 @@ LEAST_OVERDUE_S = 2.0
 BLIND_OVERDUE_S = 10.0  # while no task has finished
 AWAITING_ITEMS_S = 60.0  # the link may be far slower than it is taken for
 MOST_DOUBLINGS = 5
+RETURN_S = 1.5
 ROBBED_S = 1.0  # or nodes that look idle but can start nothing would pass one item round and round
 LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
 
@@ -60,7 +62,10 @@ class Assignment:
             return
         kept = ranges.union(*(member.wanted for member in live), *(member.pieces for member in live))
         loose = ranges.subtract([(0, self._count)], ranges.union(kept, self._attempts.items))
-        orphans = loose and ranges.subtract(loose, self._may_be_mapping())
+        # Nodes that are cut off together go silent, and come back, a moment apart.
+        live = [member for member in live if now - member.quiet_since < LAPSE_S]
+        is_settled = live and now >= self._roster.all_silent_at + RETURN_S
+        orphans = ranges.subtract(loose, self._may_be_mapping()) if loose and is_settled else []
         self._roster.has_loose_items = orphans != loose
         if orphans:
             trusted = [member for member in live if not member.is_doubted] or live
@@ -76,11 +81,8 @@ class Assignment:
                 self._offers.append(offer)
             elif not is_void:
                 self._hand_over(offer)
-        for member in returned:
-            its_own = ranges.union(member.wanted, member.pieces)
-            for other in self._roster.live:
-                if other is not member and (common := ranges.intersect(other.outstanding, its_own)):
-                    self._offer(common, other, member, is_return=True)
+        if returned:
+            self._offer_back(returned)
         for holder in {offer.holder for offer in offers}:
             offered = ranges.union(*(offer.items for offer in self._offers if offer.holder is holder))
             if (offered := ranges.intersect(offered, holder.wanted)) != holder.offered:
@@ -160,12 +162,21 @@ class Assignment:
         self._roster.touched.add(holder.id)
         self._offers.append(_Offer(items, holder, taker, holder.serial, is_return))
 
+    def _offer_back(self, returned: list[Member]) -> None:
+        claims = {member: ranges.union(member.wanted, member.pieces) for member in self._roster.live}
+        shared = ranges.overlaps(claims.values())
+        holders = {member: items for member in claims if (items := ranges.intersect(member.outstanding, shared))}
+        for member in returned:
+            for holder, items in holders.items():
+                if holder is not member and (common := ranges.intersect(items, claims[member])):
+                    self._offer(common, holder, member, is_return=True)
+
     def _hand_over(self, offer: _Offer) -> None:
         holder, taker, roster = offer.holder, offer.taker, self._roster
         items = ranges.intersect(offer.items, holder.wanted)
         begun = ranges.intersect(items, ranges.union(holder.mapping, holder.done))
         if offer.is_return:
-            # The attempt that began last goes on, since it may have overwritten the other's files.
+            # The copy goes on, since it may have overwritten the first attempt's files.
             roster.take(taker, ranges.intersect(begun, taker.outstanding))
             its_own = ranges.union(taker.wanted, taker.pieces)
             roster.take(holder, ranges.intersect(ranges.subtract(items, begun), its_own))

@@ -8,10 +8,11 @@ from .. import ranges
 from ..messages import DRIVER, Admit, Broken, Failure, Names, NodeId, Status, ToNode
 from ..node.ledger import least_bytes, usable_bytes
 from .assignment import Assignment
-from .attempts import Attempt, Attempts
+from .attempts import Attempts
 from .health import Health
 from .member import PATIENCE_S, Member
 from .policy import Policy
+from .records import Attempt
 from .reduction import Collect, Reduction
 from .relays import Relays
 from .roster import Roster
@@ -145,7 +146,7 @@ class Coordinator:
         else:
             self._roster.clear(member, Cause.WAITING, now)
         self._health.heard(member, status, now)
-        self.attempts.heard(member, status)
+        self.attempts.heard(member, status, now)
         if not was_silent:
             self._relays.observe(member, status)
         for broken in status.broken:
@@ -177,7 +178,6 @@ class Coordinator:
         if not self._over:
             self._health.wake(now)
             self._health.check(now, is_reducing=self.reduction.is_tiled)
-            roster.recall_if_needed(now)
             self.attempts.decide(now)
             if self.attempts.fatal:
                 self._blame(self.attempts.fatal)

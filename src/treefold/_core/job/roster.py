@@ -22,6 +22,8 @@ class Roster:
         """Some may be in no live node's hands."""
         self._live: list[Member] | None = None
         self._working_at = 0.0
+        self.all_silent_at = float("-inf")
+        """When it last had no live node, and several that might come back."""
 
     @property
     def live(self) -> list[Member]:
@@ -72,6 +74,8 @@ class Roster:
 
     def recall_if_needed(self, now: float) -> None:
         """The last node never sits out, nor do others while every better one is kept from working."""
+        if not self.live and sum(member.cause is Cause.SILENT for member in self.members.values()) > 1:
+            self.all_silent_at = now
         aside = None
         if any(not (member.is_ailing or member.is_blocked(BLOCKED_S)) for member in self.live):
             self._working_at = now

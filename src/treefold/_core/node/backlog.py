@@ -54,6 +54,7 @@ class Backlog:
         return span
 
     def begin(self, span: Span) -> None:
+        self._interrupted = {other for other in self._interrupted if not other[0] <= span[0] < other[1]}
         self.unstarted = ranges.subtract(self.unstarted, [span])
         self.queue = ranges.subtract(self.queue[:1], [span]) + self.queue[1:]
 

@@ -5,7 +5,7 @@ from typing import Literal
 
 from .. import ranges
 from ..form import Form
-from ..messages import Admit, FailedAttempt, Orders, Round, Work
+from ..messages import Admit, FailedAttempt, Orders, Round, Work, WorkKind
 from ..ranges import Ranges
 from ..tree import Span, children, floor_power_of_two, length, parent
 from .backlog import Backlog
@@ -121,7 +121,7 @@ class Folding:
         step = self.running[task.id]
         is_known = step.kind == "map" and item is not None and step.span[0] <= item < step.span[1]
         span = (item, item + 1) if is_known and item is not None else step.span
-        work: Literal["item", "merge", "probe", "span"] = "item" if length(span) == 1 else "span"
+        work: WorkKind = "item" if length(span) == 1 else "span"
         if step.is_probe or step.kind != "map":
             work = "probe" if step.is_probe else "merge"
         self.work.crashes += kind == "crashed"

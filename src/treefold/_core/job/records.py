@@ -1,0 +1,100 @@
+"""The rows of the table of attempts: one attempt, all those at one item or merge, and all those on one node."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from ..messages import FailedAttempt
+from ..tree import Span
+from .member import Member
+
+WAVES = 3
+"""Failures one after another that make a node ailing. Those that overlap count once, as they may have one cause."""
+SICK_SHARE = 0.25
+"""Of its attempts, for a node that fails only now and then."""
+FIRST_TRIAL_S, MOST_TRIAL_S = 0.5, 300.0
+
+
+@dataclass(eq=False)
+class Attempt:
+    member: Member
+    failure: FailedAttempt
+    at: float
+    is_first: bool
+    """At its work. A later one says nothing against its node unless the work proves sound."""
+    is_sound: bool = False
+    """The work has succeeded somewhere else."""
+    stalled_s: float = 0.0
+
+    @property
+    def is_confirmed(self) -> bool:
+        """Its node has mapped an item since."""
+        return self.member.work.last_mapped > self.failure.serial
+
+    @property
+    def summary(self) -> str:
+        return str(self).partition(". It last wrote")[0]
+
+    def __str__(self) -> str:
+        (start, stop), work = self.failure.span, self.failure.work
+        what = f"item {start}" if stop - start == 1 else f"the {work} of items {start} to {stop - 1}"
+        return f"{what} {self.failure.text}"
+
+
+@dataclass(eq=False)
+class WorkRecord:
+    span: Span
+    attempts: list[Attempt] = field(default_factory=list)
+    runner: Member | None = None
+
+    @property
+    def failures(self) -> list[Attempt]:
+        return [attempt for attempt in self.attempts if attempt.failure.kind != "stalled"]
+
+    def tries_on(self, member: Member) -> int:
+        return sum(attempt.member is member for attempt in self.attempts)
+
+
+@dataclass
+class NodeRecord:
+    acknowledged: int = 0
+    last_serial: int = 0
+    """Of its failures and stalls."""
+    recalls: int = 0
+    failures: int = 0
+    recent: list[Attempt] = field(default_factory=list)
+    """Its failures at items since it last mapped one."""
+    streak: int = 0
+    """How many waves of those count against it."""
+    against: list[Attempt] = field(default_factory=list)
+    """Its failures at work that proved sound."""
+    has_stood_in: bool = False
+    """It has succeeded where another node failed."""
+    stand_in: Member | None = None
+    """Where its items were last retried. Neighbours that go to one node make one piece."""
+
+    def review(self, member: Member) -> None:
+        if member.recalls != self.recalls:
+            self.recalls, self.recent, self.against = member.recalls, [], []
+        self.recent = [attempt for attempt in self.recent if not attempt.is_confirmed]
+        self.streak = _waves(attempt for attempt in self.recent if attempt.is_first or attempt.is_sound)
+        has_only_failed = bool(self.recent) and not member.work.items and member.is_idle
+        member.is_ailing = has_only_failed or self.streak >= WAVES
+
+    def proof_of_sickness(self, member: Member) -> Attempt | None:
+        if member.is_ailing and (proof := next((attempt for attempt in self.recent if attempt.is_sound), None)):
+            return proof
+        is_frequent = len(self.against) >= SICK_SHARE * (len(self.against) + member.work.items)
+        return self.against[0] if is_frequent and _waves(self.against) >= WAVES else None
+
+    def is_due_a_trial(self, now: float) -> bool:
+        """An ailing node tries one more of its items after longer and longer pauses, since its trouble may pass."""
+        pause_s: float = FIRST_TRIAL_S * 2 ** min(self.streak - WAVES, 10)
+        return now >= self.recent[-1].at + min(pause_s, MOST_TRIAL_S)
+
+
+def _waves(attempts: Iterable[Attempt]) -> int:
+    waves = serial = 0
+    for failure in sorted((attempt.failure for attempt in attempts), key=lambda failure: failure.serial):
+        if failure.task > serial:
+            waves, serial = waves + 1, failure.serial
+    return waves
