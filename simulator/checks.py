@@ -13,6 +13,9 @@ from .values import Violation, reference
 if TYPE_CHECKING:
     from .world import World
 
+RECOVERY_S = 1.2
+"""A node is not healthy until this long after a task of the job has failed there."""
+
 
 def check_outcome(world: "World", run: Run, outcome: set[int] | Exception) -> None:
     if isinstance(outcome, Exception):
@@ -60,10 +63,12 @@ def _mapped_items_twice(run: Run) -> bool:
 def _has_run_out_of_tries(world: "World", run: Run) -> bool:
     """Only if no healthy node is left, or if passing faults have struck one item as often as a bad one is tried."""
     mishaps, driver = world.mishaps[run.id], world.drivers[run.spec.driver]
-    one_offs = [mishap.span for mishap in mishaps if mishap.has_passed or not run.spec.retries]
-    if any(sum(start <= item < stop for start, stop in one_offs) > run.spec.retries for item, _ in one_offs):
+    start, stop = run.coordinator.attempts.fatal.failure.span
+    mishaps = [mishap for mishap in mishaps if mishap.span[0] <= start and stop <= mishap.span[1]]
+    if sum(mishap.has_passed or not run.spec.retries for mishap in mishaps) > run.spec.retries:
         return True
-    struck = {mishap.node for mishap in mishaps}
+    lately = [mishap for mishap in world.mishaps[run.id] if mishap.at > world.clock.now - RECOVERY_S]
+    struck = {mishap.node for mishap in mishaps + lately}
     return bool(mishaps) and not any(
         node.alive
         and node not in struck
@@ -89,6 +94,7 @@ def _is_justified(world: "World", run: Run, error: Exception) -> bool:
             # A bad item's error may be one that a sick node gave it.
             is_its_own = bad_item == ("errs" if isinstance(error, OSError) else "crashes")
             is_bad = is_its_own or (bad_item in ("errs", "crashes") and bool(world.mishaps[run.id]))
+            is_bad = is_bad and run.coordinator.attempts.fatal.failure.span == (spec.bad_item[1], spec.bad_item[1] + 1)
             return is_bad or _has_run_out_of_tries(world, run)
         case errors.InputTooLarge() | errors.OutOfMemory():
             left = [

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 GAP_S = 1.4
 """A longer wait for a node's next status, or for one that acknowledges its orders, is a lapse."""
-GRACE_S = 2.0
+GRACE_S = 0.5
 """After a lapse, for the driver to learn who runs what and to stop one of them."""
 RECHECK_S = 0.25
 

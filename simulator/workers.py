@@ -26,6 +26,7 @@ class Mishap:
 
     node: "Node"
     span: Span
+    at: float
     is_one_off: bool
 
     @property
@@ -73,9 +74,9 @@ class Workers:
     def kill(self, worker_id: WorkerId) -> None:
         if (worker := self.processes.get(worker_id)) and not worker.killed:
             worker.killed = True
-            self._node.world.overlaps.ended(worker)
             self._node.memory.set(("worker", worker_id), 0)
             if worker.is_hung and self.are_hung_unkillable:
+                self._node.world.overlaps.ended(worker)
                 self._unkilled.append(worker)
             else:
                 self._node.after(EXIT_S, self._exited, worker)
@@ -133,7 +134,8 @@ class Workers:
                 self.doomed.remove(task.kind)
             bad = node.machine.sickness or "crashes"
             worker.item = start if is_map and node.world.random.random() < 0.8 else None
-            node.world.mishaps[task.job].append(Mishap(node, task.span, is_one_off=not node.machine.sickness))
+            mishap = Mishap(node, task.span, node.clock.now + seconds / 2, is_one_off=not node.machine.sickness)
+            node.world.mishaps[task.job].append(mishap)
         elif bad:
             worker.item = spec.bad_item[1]
         if bad == "crashes":
@@ -190,5 +192,6 @@ class Workers:
 
     def _exited(self, worker: Worker) -> None:
         del self.processes[worker.id]
+        self._node.world.overlaps.ended(worker)
         self._scheduler.worker_exited(worker.id, worker.item, "died", self._node.clock.now)
         self._node.decide_soon()

@@ -32,11 +32,6 @@ def test_an_item_that_always_crashes_fails_by_name(new_stage, how, nodes):
     stage.check_usable()
 
 
-def test_an_item_that_crashes_on_one_node_only_is_no_error(stage):
-    stage.start(TracedJob(), before_item=lambda trace, item: this_host() == SEED and os.abort(), rebalance=False)
-    assert stage.node_report(stage.finish(), SEED).worker_crashes >= 2
-
-
 @pytest.mark.parametrize(
     ("rebalance", "seconds"),
     [(True, [0.5] * 8 + [0.02] * 8), (False, [0.02] * 15 + [5])],

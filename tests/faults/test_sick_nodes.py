@@ -17,6 +17,7 @@ BULKY = TracedJob(model_bytes=BULK // 4, partial_bytes=4 * MB, items=64, item_s=
 CASES = {
     **{(sickness, when): (QUICK, 2, "sat out") for sickness in IN_FN for when in ("start", "map")},
     **{(gray, when): (BULKY, 1, "lost") for gray in ("gray-out", "gray-in") for when in ("start", "map")},
+    ("flapping", "striped_round"): (PHASES["striped_round"].job, 1, "lost"),
     ("restarting", "start"): (TracedJob(items=8, item_s=3), 2, "lost"),
 }
 

@@ -72,6 +72,7 @@ class Attempts:
     def _enter(self, member: Member, failure: FailedAttempt, now: float, stalled_s: float = 0.0) -> None:
         self._is_due, record, span = True, self._records[member], failure.span
         record.review(member)
+        record.trial_item = None
         attempt = Attempt(member, failure, now, span not in self._items, failure.work == "probe", stalled_s)
         record.failures, record.last_serial = record.failures + 1, max(record.last_serial, failure.serial)
         if not self._retries and failure.kind != "stalled":
@@ -151,7 +152,7 @@ class Attempts:
             record.review(member)
         idle = [other for other in roster.live if other.state == "ready" and not (other.unstarted or other.is_doubted)]
         for member, record in self._records.items():
-            proof = member.live and record.proof_of_sickness(member)
+            proof = member.live and not record.is_on_trial(member) and record.proof_of_sickness(member)
             if proof and any(other is not member and other.live for other in idle):
                 roster.mark(member, Cause.SICK, now, proof.summary)
         roster.recall_if_needed(now)
@@ -261,8 +262,8 @@ class Attempts:
             ruling.acknowledged = record.acknowledged
             # Otherwise a sick node would hand all its items to the others one by one.
             ruling.only_retried = member.is_ailing and record.streak >= WAVES
-            if ruling.only_retried and member.outstanding and record.is_due_a_trial(now):
-                ruling.retried.append((first := member.outstanding[0][0], first + 1))
+            if ruling.only_retried and (trial := record.trial(member, now)):
+                ruling.retried.append(trial)
             if member in self._witnesses:
                 probe, serial = member.rulings.probe, record.last_serial
                 if probe and probe.after == serial:

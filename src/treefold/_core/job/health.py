@@ -24,6 +24,8 @@ class _Record:
     """When it was last heard before each of its last two."""
     holds_up_since: float | None = None
     challenged_at: float = float("-inf")
+    has_echoed: bool = False
+    """Ballast, since it last went silent."""
     stuck_since: float | None = None
     """When a transfer failed that had no other way to go, if none has moved since."""
     progress: object = None
@@ -65,9 +67,12 @@ class Health:
     def heard(self, member: Member, status: Status, now: float) -> None:
         roster, record = self._roster, self._records[member.id]
         if status.ballast and member.owes_ballast:
-            member.owes_ballast = False
+            member.owes_ballast, record.has_echoed = False, True
             roster.touched.add(member.id)
-        if Cause.SILENT in member.causes and now - member.quiet_since < PATIENCE_S:
+        is_back = Cause.SILENT in member.causes and now - member.quiet_since < PATIENCE_S
+        if is_back and not (record.has_echoed or member.owes_ballast):
+            self._send_ballast(member)  # or each new connection would let a node with such a link back in
+        if is_back and not (member.owes_ballast and roster.live):
             for other in member.cut_from:  # its silence explains why they could not reach it
                 roster.members[other].cut_from.discard(member.id)
             member.cut_from.clear()
@@ -82,9 +87,14 @@ class Health:
         """A transfer of its has timed out. If its link loses large packets, ballast will silence it altogether."""
         record, is_reporting = self._records[member.id], now - member.heard_at < self._lapse_s
         is_due = member.live and is_reporting and now - record.challenged_at > FLAP_S and now >= self._excused_until
+        if is_due:
+            record.challenged_at = now
+            self._send_ballast(member)
+
+    def _send_ballast(self, member: Member) -> None:
         # One node is always spared, in case the bad link is the driver's.
-        if is_due and any(other is not member and not other.owes_ballast for other in self._roster.live):
-            member.owes_ballast, record.challenged_at = True, now
+        if any(other is not member and not other.owes_ballast for other in self._roster.live):
+            member.owes_ballast = True
             self._roster.touched.add(member.id)
 
     def dead_end(self, member: Member, what: str, progress_at: float, now: float) -> None:
@@ -116,11 +126,13 @@ class Health:
             is_its_own = 2 * len(quiet) <= len(self._roster.live) + (not member.live)
             if is_its_own and member.status and now - member.heard_at > self._lapse_s and member.heard_at not in lapses:
                 lapses[:] = [*lapses[-1:], member.heard_at]
+                member.past_causes.add(Cause.SILENT)
                 self._watched[member] = None
             if now - member.quiet_since > member.patience_s:
                 member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
                 detail = " when it was sent large packets, though small ones had passed" * member.owes_ballast
                 self._roster.mark(member, Cause.SILENT, now, detail)
+                self._records[member.id].has_echoed = False
         for member in list(self._watched):
             self._watch(member, is_reducing, now)
 
@@ -128,7 +140,7 @@ class Health:
         roster, record = self._roster, self._records[member.id]
         lapses = record.lapses
         member.is_flapping = len(lapses) == 2 and lapses[1] - lapses[0] < FLAP_S and now - lapses[1] < FLAP_S
-        if not (member.is_flapping and (member.state != "ready" or (is_reducing and member.round))):
+        if not (member.is_flapping and (member.state != "ready" or is_reducing)):
             record.holds_up_since = None
         elif record.holds_up_since is None:
             record.holds_up_since = now

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from .. import ranges
 from ..messages import FailedAttempt
 from ..tree import Span
 from .member import Member
@@ -71,6 +72,7 @@ class NodeRecord:
     """It has succeeded where another node failed."""
     stand_in: Member | None = None
     """Where its items were last retried. Neighbours that go to one node make one piece."""
+    trial_item: Span | None = None
 
     def review(self, member: Member) -> None:
         if member.recalls != self.recalls:
@@ -86,10 +88,16 @@ class NodeRecord:
         is_frequent = len(self.against) >= SICK_SHARE * (len(self.against) + member.work.items)
         return self.against[0] if is_frequent and _waves(self.against) >= WAVES else None
 
-    def is_due_a_trial(self, now: float) -> bool:
+    def trial(self, member: Member, now: float) -> Span | None:
         """An ailing node tries one more of its items after longer and longer pauses, since its trouble may pass."""
-        pause_s: float = FIRST_TRIAL_S * 2 ** min(self.streak - WAVES, 10)
-        return now >= self.recent[-1].at + min(pause_s, MOST_TRIAL_S)
+        if not (self.trial_item and ranges.contains(member.outstanding, self.trial_item)):
+            pause_s = min(FIRST_TRIAL_S * 2 ** min(self.streak - WAVES, 10), MOST_TRIAL_S)
+            is_due = member.unstarted and now >= self.recent[-1].at + pause_s
+            self.trial_item = (first := member.unstarted[0][0], first + 1) if is_due else None
+        return self.trial_item
+
+    def is_on_trial(self, member: Member) -> bool:
+        return self.trial_item is not None and ranges.contains(member.mapping, self.trial_item)
 
 
 def _waves(attempts: Iterable[Attempt]) -> int:
