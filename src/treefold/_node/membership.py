@@ -28,8 +28,8 @@ class Membership:
     def join(self, seed: str) -> None:
         with self._lock:
             if seed not in self._lists and len(self._lists) < MOST_SEEDS:
-                self._lists[seed] = Members(0, [])
                 in_background(self._keep_registered, seed)
+                self._lists[seed] = Members(0, [])
 
     def register(self, request: Register) -> Members:
         """A member gets only first-hand entries, so that lists passed in a circle cannot keep the dead alive."""
@@ -56,9 +56,10 @@ class Membership:
         return Members(checksum, None if checksum == known else ordered, list(self._lists))
 
     def _keep_registered(self, seed: str) -> None:
-        pause_s = 0.05
+        with self._lock:  # until `join` has listed the seed
+            pause_s = 0.05
         while not self._scope.cancelled.is_set():
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, RuntimeError):  # or no thread is left for a further seed
                 with self._pool.channel(Peer("", seed), HANDSHAKE_S, self._scope) as channel:
                     channel.send(Register(self.address, self._lists[seed].checksum))
                     members = channel.receive()

@@ -34,7 +34,7 @@ from .threads import Threads
 
 SOONEST_TICK_S, BUSY_TICK_S, IDLE_TICK_S = 0.005, 0.05, 0.5
 TRIM_S = 5.0
-START_AGAIN_S = 0.2
+TRY_AGAIN_S, REFUSED_S = 0.2, 2.0  # idle workers and threads have ended by the second
 _log = logging.getLogger("treefold.node")
 
 
@@ -55,6 +55,7 @@ class Runtime:
         self._job_opened = threading.Condition()
         self._values: dict[ValueId, Segment] = {}
         self._forms: dict[ValueId, Form] = {}
+        self._refused_at: dict[JobId, float] = {}
         self._due = False
         self._trim_at = self._sample_at = 0.0
         self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)
@@ -105,8 +106,8 @@ class Runtime:
         """On a thread of its own."""
 
         def try_again(refusal: str) -> None:
-            if job in self._jobs and self._make_do(job, Failure("broken", refusal)):
-                self._loop.call_later(START_AGAIN_S, self.start, job, work, *args)
+            if self._make_do(job, Failure("broken", refusal)):
+                self._loop.call_later(TRY_AGAIN_S, self.start, job, work, *args)
 
         try:
             in_background(self._work_for, job, work, *args)
@@ -175,13 +176,20 @@ class Runtime:
 
     def _make_do(self, job: JobId, failure: Failure, worker: WorkerId | None = None) -> bool:
         """The system has refused something. False if fewer workers cannot help, and so the job has failed here."""
-        may_help = job in self._jobs and self.scheduler.room.make_do(job)
-        if job in self._jobs and not may_help:
-            self.scheduler.job_failed(job, failure)
-        if worker is not None and worker in self.scheduler.crew.workers:
-            self.scheduler.retire(worker)
+
+        def retire() -> None:
+            if worker is not None and worker in self.scheduler.crew.workers:
+                self.scheduler.retire(worker)  # so its task runs again
+
+        self._loop.call_later(TRY_AGAIN_S, self._post, None, retire)
         self._decide_soon()
-        return may_help
+        now = time.monotonic()
+        if job not in self._jobs:
+            return False
+        if self.scheduler.room.make_do(job) or now - self._refused_at.setdefault(job, now) < REFUSED_S:
+            return True
+        self.scheduler.job_failed(job, failure)
+        return False
 
     # Deciding
 
@@ -271,6 +279,7 @@ class Runtime:
                 self.chores.submit(self._spill, job_id, held, self._store.held(blocks))
             case do.Close(job_id):
                 self.scheduler.room.most_workers.pop(job_id, None)
+                self._refused_at.pop(job_id, None)
                 if closed := self._jobs.pop(job_id, None):  # it may have failed to open
                     closed.close()
                 for process in self._nursery.processes.values():

@@ -1,27 +1,56 @@
-"""A pool of threads that makes do with those that the system allows."""
+"""A pool that makes do with the threads that the system allows. Idle ones end, since they count against `ulimit -u`."""
 
 import contextlib
+import functools
+import queue
+import threading
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Executor, Future
 from typing import Any, TypeVar
 
+IDLE_S = 1.0
 _Result = TypeVar("_Result")
 
 
-class Threads(ThreadPoolExecutor):
+class Threads(Executor):
     def __init__(self, most: int, name: str) -> None:
-        super().__init__(most, name)
-        super().submit(int)  # the first thread starts now
+        self._name = name
+        self._queue: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._lock = threading.RLock()  # a finalizer may submit from anywhere
+        self._most, self._threads, self._unfinished = most, 1, 0
+        self._start(idle_s=None)
 
     def submit(self, work: Callable[..., _Result], /, *args: Any, **options: Any) -> Future[_Result]:
         future = Future[_Result]()
-
-        def run() -> None:
+        self._queue.put(functools.partial(_settle, future, functools.partial(work, *args, **options)))
+        with self._lock:
+            self._unfinished += 1
+            is_short = self._threads < min(self._unfinished, self._most)
+            self._threads += is_short
+        if is_short:
             try:
-                future.set_result(work(*args, **options))
-            except BaseException as error:
-                future.set_exception(error)
-
-        with contextlib.suppress(RuntimeError):  # no further thread could start, but the work has been queued
-            super().submit(run)
+                self._start(IDLE_S)
+            except RuntimeError:
+                with self._lock:
+                    self._threads -= 1
         return future
+
+    def _start(self, idle_s: float | None) -> None:
+        threading.Thread(target=self._serve, args=(idle_s,), name=self._name, daemon=True).start()
+
+    def _serve(self, idle_s: float | None) -> None:
+        with contextlib.suppress(queue.Empty):
+            while True:
+                self._queue.get(timeout=idle_s)()
+                with self._lock:
+                    self._unfinished -= 1
+        with self._lock:
+            self._threads -= 1
+
+
+def _settle(future: Future[_Result], work: Callable[[], _Result]) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            future.set_result(work())
+        except BaseException as error:
+            future.set_exception(error)

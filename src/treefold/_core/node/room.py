@@ -88,12 +88,11 @@ class Room:
         return short <= 0
 
     def make_do(self, job: JobId) -> bool:
-        """The system has refused a job something, so it goes on with half its workers. False if it had only one."""
+        """The system has refused a job something, so it goes on with half its workers. False if it has only one."""
         busy = len(self._crew.working_for(self._tenants[job])) if job in self._tenants else 0
-        most = self.most_workers.get(job)
-        self.most_workers[job] = max(min(busy // 2, most or busy), 1)
+        self.most_workers[job] = max(min(busy // 2, self.most_workers.get(job, busy)), 1)
         self.end_idle_workers()
-        return busy > 1 or most != 1
+        return busy > 1
 
     def end_idle_workers(self) -> None:
         for worker in self._crew.dispensable():
