@@ -42,8 +42,8 @@ class TempFolder:
                 os.mkdir(self._path)
             now = self._look()
         if now != self._before or not self._state:
-            self._before = now
             self._record(_FINISHED, json.dumps(now, default=list).encode())
+        self._before = now  # also if equal: the same sets compare at once
         self._record(_UNFINISHED)
 
     def has_grown(self) -> bool:

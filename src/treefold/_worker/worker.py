@@ -12,6 +12,7 @@ import threading
 import time
 import traceback
 from collections import deque
+from collections.abc import Callable
 from multiprocessing.connection import Connection
 from typing import Any, NoReturn, TypeVar
 
@@ -128,14 +129,15 @@ class Worker:
         self._reply(Need(result.form.nbytes))
         store = self._wait_for(Store)
         seconds = time.perf_counter() - began
-        if not (store.in_background and not left_files and self._store_in_background(result, store, seconds)):
-            result.write_into(self._writable(store.extent, store.serial))
+        target = self._writable(store.extent, store.serial)  # now, before the next item can meddle with descriptors
+        if not (store.in_background and not left_files and self._store_in_background(result, target, seconds)):
+            result.write_into(target())
             self._reply(Computed(result.form, time.perf_counter() - began, None))
 
-    def _store_in_background(self, result: Encoded, store: Store, seconds: float) -> bool:
+    def _store_in_background(self, result: Encoded, target: Callable[[], memoryview], seconds: float) -> bool:
         def write() -> None:
             try:
-                result.write_into(self._writable(store.extent, store.serial))
+                result.write_into(target())
                 self._send(Computed(result.form, seconds, None))
             except BaseException:
                 _crash(traceback.format_exc())
@@ -215,11 +217,16 @@ class Worker:
         """Copy-on-write, so that nothing `op` does, dying included, can harm a stored partial."""
         return memoryview(operand[:]) if isinstance(operand, bytearray) else self._map(operand, shared=False)
 
-    def _map_for_writing(self, extent: Extent, serial: int) -> memoryview:
+    def _map_for_writing(self, extent: Extent, serial: int) -> Callable[[], memoryview]:
         """With a new `serial` the pages are new, and a kept mapping would fault on each."""
         view = self._map(extent, shared=True)
-        prefault(view)
-        return view
+
+        @functools.cache
+        def ready() -> memoryview:
+            prefault(view)
+            return view
+
+        return ready
 
     def _map(self, extent: Extent, *, shared: bool) -> memoryview:
         file, offset, nbytes = extent
