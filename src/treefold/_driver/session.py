@@ -158,7 +158,11 @@ class Session:
         for link in links:
             link.send(AskOverview())
         if answers:
-            await asyncio.wait(answers, timeout=OVERVIEW_S)
+            await asyncio.wait(answers, timeout=OVERVIEW_S / 2)
+            for link, answer in zip(links, answers, strict=True):
+                if not answer.done():  # after heavy loss, a new connection works long before TCP retries on the old one
+                    link.wants_redial.set()
+            await asyncio.wait(answers, timeout=OVERVIEW_S / 2)
         rows = {address: {"error": str(error)} for address, error in self.links.errors.items()}
         for link, answer in zip(links, answers, strict=True):
             rows.pop(link.dialled, None)
@@ -169,6 +173,8 @@ class Session:
 
     def connected(self, link: Link) -> None:
         link.send(self._alive())
+        if link.facts.node in self._overviews:
+            link.send(AskOverview())
         for run in self.runs.values():
             with _failing(run):
                 run.connected(link)
