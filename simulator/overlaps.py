@@ -18,6 +18,8 @@ GAP_S = 1.4
 """A longer wait for a node's next status, or for one that acknowledges its orders, is a lapse."""
 GRACE_S = 0.5
 """After a lapse, for the driver to learn who runs what and to stop one of them."""
+SLOW_S = 0.3
+"""The grace begins anew after orders have taken so long to be acknowledged."""
 RECHECK_S = 0.25
 
 
@@ -28,6 +30,7 @@ class Contacts:
         self._clock = clock
         self._heard_at: dict[tuple[NodeId, JobId], float] = {}
         self._unanswered: dict[tuple[NodeId, JobId], list[tuple[int, float]]] = defaultdict(list)
+        self._slow_at: dict[tuple[NodeId, JobId], float] = defaultdict(lambda: float("-inf"))
         self._lapsed_at: dict[tuple[NodeId, JobId], float] = defaultdict(lambda: float("-inf"))
 
     def ordered(self, node: NodeId, orders: Orders) -> None:
@@ -37,12 +40,24 @@ class Contacts:
         pair = (node, status.job)
         if self._is_in_a_lapse(pair):
             self._lapsed_at[pair] = self._clock.now
+        if self._is_slow(pair):
+            self._slow_at[pair] = self._clock.now
         self._heard_at[pair] = self._clock.now
         self._unanswered[pair] = [(serial, at) for serial, at in self._unanswered[pair] if serial > status.serial]
 
     def answers(self, node: NodeId, job: JobId) -> bool:
         is_heard = (node, job) in self._heard_at and not self._is_in_a_lapse((node, job))
         return is_heard and self._clock.now - self._lapsed_at[node, job] > GRACE_S
+
+    def should_agree(self, nodes: list[NodeId], job: JobId) -> bool:
+        """Whether the driver has had the chance to keep these nodes off each other's items."""
+        pairs, now = [(node, job) for node in nodes], self._clock.now
+        have_lapsed = any(self._lapsed_at[pair] > float("-inf") for pair in pairs)
+        are_slow = any(self._is_slow(pair) or now - self._slow_at[pair] <= GRACE_S for pair in pairs)
+        return all(self.answers(node, job) for node in nodes) and not (have_lapsed and are_slow)
+
+    def _is_slow(self, pair: tuple[NodeId, JobId]) -> bool:
+        return any(self._clock.now - at > SLOW_S for _, at in self._unanswered[pair])
 
     def _is_in_a_lapse(self, pair: tuple[NodeId, JobId]) -> bool:
         now = self._clock.now
@@ -74,6 +89,6 @@ class Overlaps:
         (one, task), (other, _) = pair.values()
         if task.job in world.ended:
             return
-        if one is other or all(world.contacts.answers(node.id, task.job) for node in (one, other)):
+        if one is other or world.contacts.should_agree([one.id, other.id], task.job):
             raise Violation(f"overlap: {one.id} and {other.id} both run {task.span} of {task.job}")
         world.clock.after(RECHECK_S, self._check, pair)

@@ -100,9 +100,9 @@ class Transfers:
                 route.source.serve(self.id)
                 yield from self._fetch(route, command.value, command.page, self.spec.page_bytes)
                 return
-            except OSError as error:
-                self.broke(Peer(DRIVER), 0, unreachable=isinstance(error, TimeoutError))
+            except OSError:
                 yield 0.1
+                self.broke(Peer(DRIVER), 0, unreachable=True)
 
     def _fetch(self, route: Route, value: ValueId, bits: int, nbytes: int, sender: Traffic | None = None) -> Steps:
         node = self.node

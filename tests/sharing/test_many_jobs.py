@@ -4,6 +4,7 @@ import contextlib
 import operator
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -98,3 +99,13 @@ def test_submits_share_one_copy_and_no_edit_leaks_into_any(tmp_path, place):
         rest = sum(part[5] for part in np.split(model, 10)[1:8]) if place == "items" else 0
         assert [job.result() for job in jobs] == [k // 2 + rest for k in range(20)]
     assert growth < 3 * 40 * MB
+
+
+@pytest.mark.filterwarnings("ignore:fn changed")
+def test_more_audited_calls_than_there_are_places_all_finish():
+    def call(_):
+        memo = {}
+        return cluster.map_reduce(lambda item: memo.setdefault(item, item), operator.add, range(8), timeout=120)
+
+    with treefold.Cluster.local(1, 2) as cluster, ThreadPoolExecutor(3 * USUALLY_AT_ONCE) as callers:
+        assert set(callers.map(call, range(3 * USUALLY_AT_ONCE))) == {28}

@@ -241,6 +241,7 @@ class Cluster:
         admit = msgspec.structs.replace(audited, job=secrets.token_hex(6), count=1, page_items=0, buffer_sizes=sizes)
         job: Job[Any] = Job()
         of.add_done_callback(lambda _: job.cancel())
+        self._loop.call_soon_threadsafe(self._session.give_up_place, audited.job)  # or audits could wait for each other
         self._launch(job, audit, admit, Tally(called_at), None, timeout, Policy(rebalance=False, retries=retries))
         if isinstance(error := job.exception(), JobTimeout):
             raise JobTimeout(f"all {audited.count} items were reduced, but the check of fn's changes ran out of time")

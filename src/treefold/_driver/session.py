@@ -113,9 +113,16 @@ class Session:
             with _failing(run):
                 run.named(names)
 
-    def end(self, job: JobId) -> None:
+    def give_up_place(self, job: JobId) -> None:
+        self._leave(job)
+        self._advance()
+
+    def _leave(self, job: JobId) -> None:
         for lane in (self._submitted, self._awaited):
             lane.leave(job)
+
+    def end(self, job: JobId) -> None:
+        self._leave(job)
         if run := self.runs.get(job):
             run.end()
             if run.job.done() and not run.job.cancelled() and isinstance(error := run.job.exception(), NoNodesLeft):

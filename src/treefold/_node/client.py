@@ -19,7 +19,7 @@ from .arena import Storage
 OUTPUT_RATE = 256 << 10  # bytes a second
 OUTPUT_BURST = 1 << 20
 DRIVER_PATIENCE_S = MOST_PATIENCE_S / 4
-MOST_ERRORS, RETRY_S = 100, 0.1
+RETRY_S = 0.1
 
 
 class Client:
@@ -68,19 +68,16 @@ class Client:
         elif not was_dropping:
             self.send(Output(2, "treefold: workers are printing too fast, so some of their output is dropped\n"))
 
-    def keep_trying(self, fetch: Callable[[], object], scope: Scope) -> None:
-        """Silence may be a pause or a partition, and is waited out. Errors from a driver that is there are not."""
-        errors = 0
+    def keep_trying(self, fetch: Callable[[], object], scope: Scope, on_error: Callable[[], None]) -> None:
+        """The driver is told of errors, and decides when to give up on this node."""
         while True:
             try:
                 fetch()
                 return
-            except OSError as error:
-                errors = errors + 1 if self.control and not isinstance(error, TimeoutError) else 0
+            except OSError:
                 if scope.cancelled.wait(RETRY_S):
                     raise Cancelled from None
-                if errors == MOST_ERRORS:
-                    raise
+                on_error()
 
     def offer(self, channel: Channel) -> None:
         with self._dial_changed:

@@ -5,11 +5,11 @@ from collections.abc import Callable
 
 from .._core.messages import DRIVER, JobId, Peer, Traffic
 from .._wire.frames import BadFrame
-from .._wire.pool import Scope
+from .._wire.pool import Pool, Scope
 from .._wire.protocol import Chunk, PullChunks
 from .._wire.streams import new_buffer
 from .block_store import Block, BlockStore
-from .client import DRIVER_PATIENCE_S, Client
+from .client import DRIVER_PATIENCE_S
 
 MOST_MISMATCHES = 4
 
@@ -19,14 +19,15 @@ class Disputes:
         self,
         job: JobId,
         store: BlockStore,
-        client: Client,
+        pool: Pool,
         scope: Scope,
         traffic: Traffic,
         start: Callable[..., None],
+        keep_trying: Callable[[Callable[[], None]], None],
         on_changed: Callable[[], None],
     ) -> None:
-        self._job, self._store, self._client, self._scope = job, store, client, scope
-        self._traffic, self._start, self._on_changed = traffic, start, on_changed
+        self._job, self._store, self._pool, self._scope = job, store, pool, scope
+        self._traffic, self._start, self._keep_trying, self._on_changed = traffic, start, keep_trying, on_changed
         self._open: deque[tuple[int, Block]] = deque()
 
     def add(self, number: int, block: Block) -> None:
@@ -47,7 +48,7 @@ class Disputes:
         data, offsets = new_buffer(block.key[1]), deque[int]()
 
         def fetch() -> None:
-            with self._client.pool.channel(Peer(DRIVER), DRIVER_PATIENCE_S, self._scope) as channel:
+            with self._pool.channel(Peer(DRIVER), DRIVER_PATIENCE_S, self._scope) as channel:
                 channel.send(PullChunks(self._job, [(number, offset) for offset in offsets]))
                 while offsets:
                     if not isinstance(reply := channel.receive(), Chunk):
@@ -58,7 +59,7 @@ class Disputes:
         for _ in range(MOST_MISMATCHES):
             if block.disputed:  # another job may have settled it
                 offsets += block.offsets
-                self._client.keep_trying(fetch, self._scope)
+                self._keep_trying(fetch)
                 if block.matches(data):
                     self._store.mend(block, data)
         return not block.disputed

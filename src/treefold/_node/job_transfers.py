@@ -61,9 +61,10 @@ class JobTransfers:
         self._answers: dict[bytes, Future[Segment]] = {}
         self._damage: Counter[NodeId] = Counter()
         changed = Failure("changed", "an input kept arriving with other bytes than it had when the call began")
-        disputes = Disputes(
-            job, store, client, self._scope, traffic, self._start, lambda: events.job_failed(job, changed)
-        )
+        broke = functools.partial(events.transfer_broke, job, DRIVER, 0, True)
+        self._keep_trying = functools.partial(client.keep_trying, scope=self._scope, on_error=broke)
+        on_changed = functools.partial(events.job_failed, job, changed)
+        disputes = Disputes(job, store, client.pool, self._scope, traffic, self._start, self._keep_trying, on_changed)
         self.broadcast = Broadcast(
             job,
             sum(self._block_counts),
@@ -152,7 +153,7 @@ class JobTransfers:
     def _fetch_page(self, command: FetchPage) -> None:
         request = PullPage(self._job, command.page)
         fetch = functools.partial(self._fetch, command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope)
-        self.client.keep_trying(fetch, self._scope)
+        self._keep_trying(fetch)
 
     def _fetch_answer(self, request: PullAnswer, answer: Future[Segment]) -> None:
         placed: list[Segment] = []
@@ -165,7 +166,7 @@ class JobTransfers:
             pull_value(self.client.pool, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, allocate)
             answer.set_result(placed[-1])
 
-        self.client.keep_trying(fetch, self._scope)
+        self._keep_trying(fetch)
 
     def _fetch_piece(self, command: FetchPiece, scope: Scope) -> None:
         try:

@@ -309,7 +309,10 @@ class Nursery:
 
     def _zygote_died(self) -> None:
         self.close()
-        # Its workers have been sent SIGKILL. Until they are gone, they may still write to their results.
+        for pid in filter(None, (process.pid for process in self.processes.values())):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(pid, signal.SIGKILL)  # what they started does not die with the zygote, as they do
+        # Until they are gone, they may still write to their results.
         deadline = time.monotonic() + 1
         while time.monotonic() < deadline and any(own_bytes(p.pid) for p in self.processes.values()):
             time.sleep(0.001)

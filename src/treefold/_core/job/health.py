@@ -104,16 +104,25 @@ class Health:
             return
         if record.stuck_since is None or record.stuck_since < progress_at:
             record.stuck_since = now
-        if now - record.stuck_since >= NO_PROGRESS_S and not self._roster.can_spare(member):
+        hopes = (other for other in self._roster.live if other is member or not other.is_doubted)
+        if all(self._stuck_s(other, now) >= NO_PROGRESS_S for other in hopes):
             self.error = NoProgress(
                 f"node {member.address} answers, but {what} has kept failing for {NO_PROGRESS_S:.0f} s, and no better"
                 " node is left. A link that loses large packets, as with a wrong MTU, has this effect"
             )
-        elif now - record.stuck_since >= NO_DATA_S:
+        elif self._stuck_s(member, now) >= NO_DATA_S and not self._may_be_queued(member):
             if not self._roster.can_spare(member):
                 self._roster.recall(self._roster.set_aside(), now)
             if self._roster.can_spare(member):
                 self._roster.mark(member, Cause.NO_DATA, now)
+
+    def _stuck_s(self, member: Member, now: float) -> float:
+        since = self._records[member.id].stuck_since
+        return 0.0 if since is None else now - since
+
+    def _may_be_queued(self, member: Member) -> bool:
+        """While every node wants items, one that gets none may only be waiting its turn at the driver."""
+        return member.state == "ready" and len(self._roster.live) > 1 and all(m.unstarted for m in self._roster.live)
 
     # Decisions
 
