@@ -99,3 +99,25 @@ def test_idle_nodes_that_fall_sick_do_not_convict_an_item():
 def test_when_the_only_node_moves_no_data_the_job_fails_by_name():
     with pytest.raises(Violation, match=r"NoProgress.*host0 answers, but fetching the result"):
         play(healthy_job(1, 1, 4, 0.1, "even"), Fault("gray_out", "map", 0.0, None, (0,), 0))
+
+
+def test_a_brief_outage_on_most_nodes_costs_none_its_place():
+    outage = Fault("raise_always", "map", 3.0, 3.0, tuple(range(1, 8)), 0)
+    world, coordinator = play(healthy_job(8, 4, 8 * 1024, 0.1, "noisy"), outage, partial_bytes=8)
+    assert len(world.mishaps["job0"]) > 7 * 3
+    assert causes(coordinator) == [None] * 8
+
+
+@pytest.mark.parametrize(("partial_bytes", "is_whole"), [(400 * MB, True), (8, False)])
+def test_a_crash_does_not_split_a_large_piece(partial_bytes, is_whole):
+    crash = Fault("crash_always", "map", 1.0, 0.02, (1,), 0)
+    scenario = healthy_job(2, 4, 512, 0.1, "noisy")
+    world, coordinator = play(scenario, crash, partial_bytes=partial_bytes, rebalance=False)
+    assert world.mishaps["job0"]
+    assert (len(coordinator.reduction.holders) == 2) == is_whole
+
+
+def test_a_verdict_waits_for_a_node_that_is_paused_from_the_start():
+    faults = Fault("pause", "start", 0.0, 4.0, (0,), 0), Fault("raise_always", "start", 0.0, None, (1, 2, 3), 0)
+    _, coordinator = play(healthy_job(4, 2, 64, 0.01, "even"), *faults, partial_bytes=8)
+    assert mapped(coordinator) == [64, 0, 0, 0]

@@ -2,9 +2,12 @@
 
 import operator
 import os
+import signal
+import subprocess
 import time
 from collections import Counter
 
+import psutil
 import pytest
 
 import treefold
@@ -122,6 +125,26 @@ def test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is
         # Item 7 ends after item 5 is stopped, so it does not lengthen the allowance.
         assert cluster.map_reduce(fn, operator.add, [0, 5, 1, 7], retries=0, scratch=True) == 13
     assert Counter(item for item, _, _ in log.calls()) == {0: 1, 1: 1, 5: 2, 7: 1}
+
+
+@pytest.mark.parametrize("victim", [os.getpid, os.getppid], ids=["the worker", "the zygote"])
+@pytest.mark.parametrize("command", ["timeout 600 sleep 600 &", "setsid sleep 600 &", "(setsid sleep 600 &) ;"])
+def test_what_an_attempt_started_is_gone_before_the_next(cluster, tmp_path, victim, command):
+    flag = tmp_path / "flag"
+
+    def holders():
+        return [p.pid for p in psutil.process_iter(["cwd"]) if p.info["cwd"] == str(tmp_path)]
+
+    def fn(item):
+        if not flag.exists():
+            subprocess.run(["sh", "-c", f"{command} sleep 0.2"], cwd=tmp_path, check=True)
+            flag.write_text(str(holders()))
+            os.kill(victim(), signal.SIGKILL)
+            time.sleep(600)
+        return holders()
+
+    assert cluster.map_reduce(fn, operator.add, [0], scratch=True) == []
+    assert flag.read_text() != "[]"
 
 
 def test_a_timeout_counts_each_mapped_item_once(cluster):

@@ -19,7 +19,7 @@ from .arena import Storage
 OUTPUT_RATE = 256 << 10  # bytes a second
 OUTPUT_BURST = 1 << 20
 DRIVER_PATIENCE_S = MOST_PATIENCE_S / 4
-RETRY_S = 0.1
+MOST_ERRORS, RETRY_S = 100, 0.1
 
 
 class Client:
@@ -69,14 +69,18 @@ class Client:
             self.send(Output(2, "treefold: workers are printing too fast, so some of their output is dropped\n"))
 
     def keep_trying(self, fetch: Callable[[], object], scope: Scope, on_error: Callable[[], None]) -> None:
-        """The driver is told of errors, and decides when to give up on this node."""
+        """Silence is waited out, and the driver judges it. Errors from a driver that is there end in an exception."""
+        errors = 0
         while True:
             try:
                 fetch()
                 return
-            except OSError:
+            except OSError as error:
+                errors = errors + 1 if self.control and not isinstance(error, TimeoutError) else 0
                 if scope.cancelled.wait(RETRY_S):
                     raise Cancelled from None
+                if errors == MOST_ERRORS:
+                    raise
                 on_error()
 
     def offer(self, channel: Channel) -> None:

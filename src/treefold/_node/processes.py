@@ -19,9 +19,10 @@ from .._core.messages import JobId, Message
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
 from .._fold.position import POSITION_BYTES, item_at
-from .._libc import memfd_create
+from .._libc import adopt_orphans, memfd_create
 from .._machine import THREAD_VARIABLES
 from .._wire.protocol import Logged, Output
+from .._worker.orphans import end_all_children
 from .._worker.protocol import (
     INLINE_BYTES,
     LENGTH,
@@ -118,6 +119,10 @@ class WorkerProcess:
         self._unsent += framed(message)
         if not waiting and not self._write():
             self._loop.add_writer(self._socket, lambda: self._write() and self._loop.remove_writer(self._socket))
+
+    def forget_output(self) -> None:
+        """A crash is explained only by what its own task wrote."""
+        self._tail = b""
 
     def flush_output(self) -> None:
         """So that what a task printed reaches the driver before its result does."""
@@ -239,6 +244,7 @@ class Nursery:
         self._block_fds, self._chores, self._on_exit, self._on_refused = block_fds, chores, on_exit, on_refused
         self._loop = asyncio.get_running_loop()
         self.processes: dict[WorkerId, WorkerProcess] = {}
+        adopt_orphans()
         self._start_zygote()
 
     def start(self, process: WorkerProcess) -> None:
@@ -309,13 +315,7 @@ class Nursery:
 
     def _zygote_died(self) -> None:
         self.close()
-        for pid in filter(None, (process.pid for process in self.processes.values())):
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(pid, signal.SIGKILL)  # what they started does not die with the zygote, as they do
-        # Until they are gone, they may still write to their results.
-        deadline = time.monotonic() + 1
-        while time.monotonic() < deadline and any(own_bytes(p.pid) for p in self.processes.values()):
-            time.sleep(0.001)
+        end_all_children()  # until its workers are gone, they may still write to their results
         for worker in list(self.processes):
             self._exited(worker, -signal.SIGKILL)
         self._chores.submit(sweep_all, self._folder)

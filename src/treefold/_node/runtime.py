@@ -368,6 +368,7 @@ class Runtime:
         process.storing = None
         if task is process.task:
             process.task = None
+            process.forget_output()
         if isinstance(message, Raised):
             self.scheduler.task_raised(process.id, process.item(), message.exception, message.passing, time.monotonic())
             if message.left_files:  # they go with the worker, whose libraries may count on them

@@ -13,7 +13,8 @@ from typing import NoReturn
 
 import msgspec
 
-from .._libc import die_with_parent
+from .._libc import adopt_orphans, die_with_parent
+from .orphans import end_all_children, kill_orphans
 from .protocol import MOST_FILES, Exited, Fork, Forked, Kill, NotForked
 from .tempfolder import sweep_all
 from .worker import Worker
@@ -25,11 +26,15 @@ class Zygote:
     def __init__(self, node: socket.socket, folder: str) -> None:
         self._node, self._folder = node, folder
         self._pids: dict[int, int] = {}
+        self._dying: dict[int, tuple[int, set[int]]] = {}
+        """Workers that have exited, each with its code and the orphans that may be its own."""
+        self._orphans: set[int] = set()
         self._woken, self._waker = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
     def run(self) -> None:
         signal.set_wakeup_fd(self._waker, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
+        adopt_orphans()
         gc.freeze()  # or each worker's first collection would copy every page
         try:
             with contextlib.suppress(ConnectionError):
@@ -40,6 +45,7 @@ class Zygote:
                 self._kill(worker)
             for pid in self._pids.values():
                 os.waitpid(pid, 0)
+            end_all_children()
             sweep_all(self._folder)
 
     def _step(self) -> bool:
@@ -77,6 +83,7 @@ class Zygote:
         try:
             os.setpgid(0, 0)
             die_with_parent()
+            adopt_orphans()
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             self._node.close()
@@ -104,6 +111,12 @@ class Zygote:
             if os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
                 self._kill(worker)  # whatever it started, while the group's number is still its own
                 code = os.waitstatus_to_exitcode(os.waitpid(self._pids.pop(worker), 0)[1])
+                self._dying[worker] = code, set()
+        earlier, self._orphans = self._orphans, kill_orphans(self._pids.values())
+        for worker, (code, orphans) in list(self._dying.items()):
+            orphans |= self._orphans - earlier
+            if not orphans & self._orphans:
+                del self._dying[worker]
                 self._node.send(msgspec.msgpack.encode(Exited(worker, code)))
 
 

@@ -12,7 +12,7 @@ from ..messages import FailedAttempt, Probe, Rulings, Running, Status, WorkKind
 from ..ranges import Ranges
 from ..tree import Span
 from .member import BLOCKED_S, Member
-from .records import WAVES, Attempt, NodeRecord, WorkRecord
+from .records import Attempt, NodeRecord, WorkRecord
 from .roster import Roster
 from .stalls import Stalls
 from .standing import Cause
@@ -100,8 +100,8 @@ class Attempts:
         start = task.item if task.item is not None and task.span[0] <= task.item < task.span[1] else task.span[0]
         span, probe = (start, start + 1) if task.is_map else task.span, member.rulings.probe
         work: WorkKind = "probe" if probe and probe.item == task.span else "item" if task.is_map else "merge"
-        serial = max(member.work.last_mapped, *(each.task for each in member.running))
-        failure = FailedAttempt(serial, task.task, span, work, "stalled", f"was stopped after {task.item_s:.0f} s")
+        # It failed when it began to hang, so any item begun since then speaks for its node.
+        failure = FailedAttempt(task.task, task.task, span, work, "stalled", f"was stopped after {task.item_s:.0f} s")
         self._enter(member, failure, now, task.item_s)
 
     # Decisions
@@ -261,7 +261,7 @@ class Attempts:
             ruling = rulings[member]
             ruling.acknowledged = record.acknowledged
             # Otherwise a sick node would hand all its items to the others one by one.
-            ruling.only_retried = member.is_ailing and record.streak >= WAVES
+            ruling.only_retried = member.is_ailing and record.is_held
             if ruling.only_retried and (trial := record.trial(member, now)):
                 ruling.retried.append(trial)
             if member in self._witnesses:
@@ -278,7 +278,7 @@ class Attempts:
 
 
 def _is_available(member: Member, now: float) -> bool:
-    is_missed = member.cause is Cause.SILENT and member.status is not None and now - member.quiet_since < SILENT_S
+    is_missed = member.cause is Cause.SILENT and not member.was_missing and now - member.quiet_since < SILENT_S
     return not member.is_ailing and (member.cause in (None, Cause.WAITING) or is_missed)
 
 

@@ -108,7 +108,7 @@ class Coordinator:
             slots = max(workers // self.admit.threads, 1)
             patience_s = max(PATIENCE_S, 5 * self.admit.beat_s)
             self._roster.add(member := Member(node, address, slots, now, now, patience_s, is_newcomer=self._started))
-            member.role = "late" if self._started else "relay"
+            member.role, member.was_missing = "late" if self._started else "relay", silent
             if unfit := unfit or str(refusal(self.admit, [memory]) or ""):
                 self._roster.mark(member, Cause.UNFIT, now, unfit)
             self._health.joined(member, now)

@@ -12,6 +12,7 @@ from .standing import Cause
 PAUSE_S = 0.5
 """A longer gap between events means that the driver itself was paused."""
 LAPSE_S = 1.0
+BALLAST_S = 0.5
 FLAP_S = 10.0
 """A node flaps if two lapses in its reports are this close."""
 PROBATION_S = 60.0
@@ -24,6 +25,7 @@ class _Record:
     """When it was last heard before each of its last two."""
     holds_up_since: float | None = None
     challenged_at: float = float("-inf")
+    echoed_at: float = float("-inf")
     has_echoed: bool = False
     """Ballast, since it last went silent."""
     stuck_since: float | None = None
@@ -62,12 +64,13 @@ class Health:
     def gone(self, member: Member, now: float) -> None:
         if Cause.GONE not in member.causes:
             self._losses[member.address].append(now)
-            self._roster.mark(member, Cause.GONE, now)
+            self._note_lapse(member)
+            self._lose(member, Cause.GONE, now)
 
     def heard(self, member: Member, status: Status, now: float) -> None:
         roster, record = self._roster, self._records[member.id]
         if status.ballast and member.owes_ballast:
-            member.owes_ballast, record.has_echoed = False, True
+            member.owes_ballast, record.has_echoed, record.echoed_at = False, True, now
             roster.touched.add(member.id)
         is_back = Cause.SILENT in member.causes and now - member.quiet_since < PATIENCE_S
         if is_back and not (record.has_echoed or member.owes_ballast):
@@ -84,12 +87,10 @@ class Health:
         (roster.mark if is_unstoppable else roster.clear)(member, Cause.UNSTOPPABLE, now)
 
     def challenge(self, member: Member, now: float) -> None:
-        """A transfer of its has timed out. If its link loses large packets, ballast will silence it altogether."""
+        """A transfer of its has timed out. Ballast silences it whenever its link loses large packets."""
         record, is_reporting = self._records[member.id], now - member.heard_at < self._lapse_s
-        is_due = member.live and is_reporting and now - record.challenged_at > FLAP_S and now >= self._excused_until
-        if is_due:
-            record.challenged_at = now
-            self._send_ballast(member)
+        if member.live and is_reporting and now >= self._excused_until:
+            record.challenged_at, self._watched[member] = now, None
 
     def _send_ballast(self, member: Member) -> None:
         # One node is always spared, in case the bad link is the driver's.
@@ -130,33 +131,45 @@ class Health:
         members = self._roster.members.values()
         quiet = [member for member in members if now - member.quiet_since > self._lapse_s and member.answers]
         for member in quiet:
-            lapses = self._records[member.id].lapses
             # A lapse that most nodes share is the driver's, or its link's.
-            is_its_own = 2 * len(quiet) <= len(self._roster.live) + (not member.live)
-            if is_its_own and member.status and now - member.heard_at > self._lapse_s and member.heard_at not in lapses:
-                lapses[:] = [*lapses[-1:], member.heard_at]
-                member.past_causes.add(Cause.SILENT)
-                self._watched[member] = None
+            if member.status and 2 * len(quiet) <= len(self._roster.live) + (not member.live):
+                self._note_lapse(member)
             if now - member.quiet_since > member.patience_s:
                 member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
                 detail = " when it was sent large packets, though small ones had passed" * member.owes_ballast
-                self._roster.mark(member, Cause.SILENT, now, detail)
-                self._records[member.id].has_echoed = False
+                self._lose(member, Cause.SILENT, now, detail)
         for member in list(self._watched):
             self._watch(member, is_reducing, now)
 
+    def _note_lapse(self, member: Member) -> None:
+        lapses = self._records[member.id].lapses
+        if member.quiet_since not in lapses:
+            lapses[:] = [*lapses[-1:], member.quiet_since]
+            member.is_flapping = len(lapses) == 2 and lapses[1] - lapses[0] < FLAP_S
+            member.past_causes.add(Cause.SILENT)
+            self._watched[member] = None
+
+    def _lose(self, member: Member, cause: Cause, now: float, detail: str = "") -> None:
+        self._records[member.id].has_echoed = False
+        if member.is_flapping and self._roster.can_spare(member):  # or each return would undo the others' repairs
+            self._roster.mark(member, Cause.FLAPPING, now)
+        self._roster.mark(member, cause, now, detail)
+
     def _watch(self, member: Member, is_reducing: bool, now: float) -> None:
         roster, record = self._roster, self._records[member.id]
-        lapses = record.lapses
-        member.is_flapping = len(lapses) == 2 and lapses[1] - lapses[0] < FLAP_S and now - lapses[1] < FLAP_S
-        if not (member.is_flapping and (member.state != "ready" or is_reducing)):
+        is_transferring = member.state != "ready" or is_reducing
+        is_challenged = now - record.challenged_at < (PROBATION_S if is_transferring else FLAP_S)
+        if is_challenged and member.live and not member.owes_ballast and now - record.echoed_at > BALLAST_S:
+            self._send_ballast(member)
+        member.is_flapping = member.is_flapping and now - record.lapses[-1] < FLAP_S
+        if not (member.is_flapping and is_transferring):
             record.holds_up_since = None
         elif record.holds_up_since is None:
             record.holds_up_since = now
         # It is borne with for as long as it would take to do its work again.
         elif now - record.holds_up_since + PATIENCE_S >= self._redo_s(member) and roster.can_spare(member):
             roster.mark(member, Cause.FLAPPING, now)
-        if now - max([member.joined_at, *lapses]) > PROBATION_S:
+        if now - max([member.joined_at, record.challenged_at, *record.lapses]) > PROBATION_S:
             del self._watched[member]
             roster.clear(member, Cause.FLAPPING, now)
             roster.clear(member, Cause.RESTARTING, now)

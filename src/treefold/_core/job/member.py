@@ -34,6 +34,8 @@ class Member:
     """Its standing, with the details for the report. Only the roster changes it."""
     past_causes: set[Cause] = field(default_factory=set)
     is_newcomer: bool = False
+    was_missing: bool = False
+    """It was silent before the job began, and has been ever since."""
     is_ailing: bool = False
     """Its attempts keep failing, and it is not yet known whether the fault is its own."""
     is_flapping: bool = False
@@ -178,7 +180,7 @@ class Member:
         return orders
 
     def update(self, status: Status, now: float) -> None:
-        earlier, self.status, self.heard_at = self.status, status, now
+        earlier, self.status, self.heard_at, self.was_missing = self.status, status, now, False
         if not earlier or earlier.state != "ready" or earlier.work.busy_s != status.work.busy_s:
             self.progress_clock, self.steals_from = status.clock, 0.0
         elif status.is_adding or not self.unfinished:

@@ -12,7 +12,7 @@ WAVES = 3
 """Failures one after another that make a node ailing. Those that overlap count once, as they may have one cause."""
 SICK_SHARE = 0.25
 """Of its attempts, for a node that fails only now and then."""
-FIRST_TRIAL_S, MOST_TRIAL_S = 0.5, 300.0
+FIRST_TRIAL_S, STALL_TRIAL_S, MOST_TRIAL_S = 0.5, 5.0, 300.0
 
 
 @dataclass(eq=False)
@@ -79,11 +79,16 @@ class NodeRecord:
             self.recalls, self.recent, self.against = member.recalls, [], []
         self.recent = [attempt for attempt in self.recent if not attempt.is_confirmed]
         self.streak = _waves(attempt for attempt in self.recent if attempt.is_first or attempt.is_sound)
-        has_only_failed = bool(self.recent) and not member.work.items and member.is_idle
-        member.is_ailing = has_only_failed or self.streak >= WAVES
+        member.is_ailing = self.is_held or (bool(self.recent) and not member.work.items and member.is_idle)
+
+    @property
+    def is_held(self) -> bool:
+        """Whether it should begin no more items for now. One stall is enough, since each costs so much."""
+        return self.streak >= WAVES or any(attempt.stalled_s for attempt in self.recent)
 
     def proof_of_sickness(self, member: Member) -> Attempt | None:
-        if member.is_ailing and (proof := next((attempt for attempt in self.recent if attempt.is_sound), None)):
+        is_beyond_doubt = member.is_ailing and (self.streak >= WAVES or not member.work.items)
+        if is_beyond_doubt and (proof := next((attempt for attempt in self.recent if attempt.is_sound), None)):
             return proof
         is_frequent = len(self.against) >= SICK_SHARE * (len(self.against) + member.work.items)
         return self.against[0] if is_frequent and _waves(self.against) >= WAVES else None
@@ -92,7 +97,8 @@ class NodeRecord:
         """An ailing node tries one more of its items after longer and longer pauses, since its trouble may pass."""
         if not (self.trial_item and ranges.contains(member.outstanding, self.trial_item)):
             pause_s = min(FIRST_TRIAL_S * 2 ** min(self.streak - WAVES, 10), MOST_TRIAL_S)
-            is_due = member.unstarted and now >= self.recent[-1].at + pause_s
+            last = self.recent[-1]
+            is_due = member.unstarted and now >= last.at + (STALL_TRIAL_S if last.stalled_s else pause_s)
             self.trial_item = (first := member.unstarted[0][0], first + 1) if is_due else None
         return self.trial_item
 

@@ -14,12 +14,13 @@ IDLE_S = 30.0
 BUSY_S = 600.0
 NEARLY_DONE = 0.99
 """Until this share of the items is done, a busy task is left alone."""
+FEWEST_DONE = 9  # fewer say too little of how long an item may take
 LOOK_S = 0.5
 
 
 class Stalls:
     def __init__(self, count: int) -> None:
-        self._count = count
+        self._nearly_all = max(int(NEARLY_DONE * count), FEWEST_DONE)
         self._stops: Counter[Span | int] = Counter()
         self._stopped: set[tuple[Member, int]] = set()
         self._look_at = 0.0
@@ -42,7 +43,7 @@ class Stalls:
             usual_s = TIMES_LONGEST * (longest_item_s if task.is_map else longest_task_s)
             idle_s = max(usual_s, IDLE_S if longest_item_s else BUSY_S) * 2 ** self._stops[work]
             busy_s = max(usual_s, BUSY_S) * 2 ** self._stops[work]
-            is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and done >= NEARLY_DONE * self._count)
+            is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and done >= self._nearly_all)
             if is_over and not task.stopping_s and (member, task.task) not in self._stopped:
                 self._stopped.add((member, task.task))
                 self._stops[work] += 1
