@@ -61,4 +61,6 @@ A driver whose jobs all took under 3 s never dialled a silent node again, becaus
 - A driver that finds a gap in its own clock forgives everyone that much silence.
 - An unexpected exception stops a node. Jobs survive that, but not a node that goes on in a wrong state.
 
+Racing, the last try and what stops a node have since changed: see [attempts.md](attempts.md), [health.md](health.md) and [jobs-and-nodes.md](jobs-and-nodes.md).
+
 The bugs that testing found in all this are in [simulator.md](simulator.md), [bugs-found-by-fault-tests.md](bugs-found-by-fault-tests.md) and [soak.md](soak.md).

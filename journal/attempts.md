@@ -1,0 +1,77 @@
+# Attempts and blame
+
+## Problem
+
+Release 0.1.0 had six remedies for late or failing work (orphans, steal, race, relieve, withdraw, last try) in four files. Programs written to probe it showed three faults:
+
+- **A wrong sum on a healthy cluster**, 153 for 357. A slow shot was raced by a second copy, and both wrote `shot7.bin`.
+- **A sick node was never put out.** Being idle, it stole more. Two such nodes beside two healthy ones gave `WorkerCrashed` in 0.5 s.
+- **One stale mount ended the job**, since no exception was retried.
+
+The simulator could see none of this. Its crashes came three at most, it excused `WorkerCrashed` after three, and it did not look at overlaps.
+
+## One attempt at a time
+
+Every remedy now only *takes* items from a node. They are given out again when no node that answers may be mapping them, going by its last status and by all
+the orders that it may still be following. A steal is an *offer*: the victim begins no more of the span, and it moves once the victim has said so. The old steal
+gave up waiting after 1.5 s, and killed a task that it had lost only after 1 s; both were overlaps. A broken connection no longer counts as silence either, because a
+damaged frame then handed a healthy node's running items to others.
+
+When a silent node comes back and shares a running item with another, one must stop. The first attempt has done more work, but the copy may have truncated its file. We stop the first.
+
+`killpg` was not enough. An independent check got 48 for 40 from `timeout 60 solver`, which makes a process group of its own and ran on beside the retry. Workers, the zygote
+and the node now adopt orphans. The zygote reports a worker's exit only when those have gone.
+
+## Which item failed
+
+A task is about 50 ms of items, and a crash used to be narrowed by halving, which runs a bad item log n more times than `retries` says. A worker now writes its item's index to a word of
+shared memory. That also tells a slow task from a stuck item. Halving remains for crashes in `op`.
+
+## Two witnesses
+
+We wanted a bad item to run exactly `retries + 1` times, and no error while a healthy node is left. Three rules were considered:
+
+| Rule | Why not, or why |
+|---|---|
+| Count failures on nodes that have ever succeeded | A mount that goes stale in mid-job makes idle nodes look well. Three of them convict a sound item. The simulator's planted bug is this rule. |
+| Try every node | 300 attempts at a bad shot. |
+| **Count a failure once its node has mapped an item since** | Chosen. An idle node is given a *probe*: a finished item, whose value is dropped. |
+
+Probes only ever follow a failure that would otherwise end the job. We did not use them to readmit sick nodes, since a probe that crashes could destroy the file that a counted item wrote.
+
+## When a node sits out
+
+The first version set a node aside once three waves of its failures had succeeded elsewhere. A reviewer's story showed the cost: instant errors make three waves in milliseconds, so a short outage of a
+shared filesystem removed healthy nodes, with their finished work. But nothing is gained by that until another node is idle. So an ailing node now pauses, tries one item after doubling waits, and sits out only then.
+
+| Outage, in a simulated 260 s job on 16 nodes | At once (`12beead`): nodes out, s | Deferred: nodes out, s |
+|---|---|---|
+| 1 s | 3, 290 | 0, 257 |
+| 2 s | 6, 380 | 0, 256 |
+| 5 s | 11, 679 | 0, 259 |
+
+An outage that outlasts every running item still ends the job, as a mistyped path does. Without the pause, a sick node hands thousands of items to the others one at a time.
+
+A node that sits out loses its pieces too. Keeping them would save 1/n of a job, but we cannot tell a stale mount from bad memory.
+
+A stall first counted as one failure. A node that hung on every item then cost three allowances, 96 s against 33 s now that one stall pauses it.
+
+## A retry splits a piece
+
+An item that leaves a node cuts its span into about a dozen pieces, each a whole partial. In a simulated job 39 passing failures raised the pieces from 30 to 387. So with partials of 8 MiB or more, the first
+retry stays on its node. The better fix is to merge across nodes during the map, which does not exist yet.
+
+## What the seeds found
+
+The first 10,000 seeds with the new faults had seven failures, and later ones about one in 8,000. Nearly all were a wait for the wrong thing:
+
+- A verdict waited for a node that was silent for ever, deaf, or too busy ever to try the item. Each such wait now has a bound.
+- A node that had been set aside had recovered, while the only better one was stuck. Nodes are recalled with a clean record.
+- Two nodes that could not start a round's merges passed them back and forth.
+- A job that was neither admitted nor refused held its items, and starved its children in the broadcast.
+
+Twice the checker was wrong. It measured silence for a link, where the driver measures it for a job. And its grace of 0.5 s after a lapse assumed that the next order arrives promptly.
+
+## Left
+
+A busy item is left alone until nearly all are done, so one that spins on a node's only worker, with `rebalance=False`, hangs the job. Stopping it sooner would restart every long item of a job whose first item was trivial.

@@ -1,0 +1,45 @@
+# Health by progress
+
+## Problem
+
+A node counted as healthy if its heartbeats came. Three kinds of node pass that test and hold up a job:
+
+| Node | In 0.1.0 |
+|---|---|
+| Loses full-size packets, as with a wrong MTU | No result in 60 s |
+| Cut off for 1.2 s in every 2.2 s | 19.1 s for a 4.7 s job, because each false alarm doubled its allowance |
+| Restarts every 4 s, with 5 s items | No result after 29 restarts. Being new, it looked idle, and got the lost items back. |
+
+A node's state was also five flags that four classes wrote. It is now a set of *causes*, and one table says what follows from each.
+
+## Gray links
+
+The general rule is that a transfer which has failed through the driver too, for 8 s, puts its node out. By our arithmetic even an impatient form of that costs over 5 s: a time-out in the broadcast, one in the
+round, and one more through the driver. It cannot be quicker, since a node that is cut off from its peers looks the same until the driver's own link has been tried.
+
+So the driver tries that link at once. After a time-out it puts 16 KiB of *ballast* in the orders of both ends, and they echo it. On a gray link that blocks the control connection, and the node
+simply goes silent: no new verdict is needed. Ballast in every heartbeat would be simpler still, but about 16 MB/s at 300 nodes. One node is always spared it, in case the bad link is the driver's.
+
+That needed a second rule. A node whose *incoming* packets are lost still reports, so one that has not acknowledged its orders counts as silent too. A seed then showed a large `Names` message stuck with no
+orders behind it. Orders now follow every such message.
+
+We first sent ballast once. An independent check made a link gray for 1 s in every 1.3 s: it passed the test, and a 6 s job took 39 to 186 s. Ballast is now repeated for a while, which turns such a node into a
+flapping one, and the job takes 9.1 to 9.8 s.
+
+## Flapping
+
+Flapping does no harm during the map, and setting a node aside costs its finished work. So it is borne with for as long as that work would take again, which is never worse than twice the best choice.
+A gap counts only if most other nodes were heard meanwhile.
+
+Our first rule missed a node whose connections were reset twice a second. Its gaps were short, and each return cancelled the others' repairs: 518 attempts at 32 items. A refusal now counts as a gap, and a
+flapping node that is lost again stays out.
+
+## Rounds that stand still
+
+A node that had forgotten a job mapped its items again, and reported the same pieces, so the driver saw no reason for a new round. Losing a piece now breaks the round. For whatever else may cause it,
+a round in which no bytes move and no merge runs is planned again, and in the end raises `NoProgress`.
+
+## Sharing out after a kill in the broadcast
+
+Kills in the broadcast sometimes added 1.67 s. Lost items went to the nodes that were expected to be ready first, and a node's depth in the trees made that estimate differ by more than the items cost.
+Relays finish together, so they now share one estimate.
