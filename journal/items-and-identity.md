@@ -12,6 +12,20 @@ differs at the end. A large array that has cost half a second of hashing is then
 An iterator can also set what `fn` captures. No copy of an item mends that, so it raises `InputChanged`. A million small
 lists from a generator take 4.6 s (2.8-4.8), against 1.3 s.
 
+## Views that overlap
+
+**Problem.** `w -= w.mean()` on overlapping windows raised `ImpureFunction` while they shared a page. With windows of 800 kB each page had its own copy,
+and the sum was silently wrong.
+
+| Option | Why not |
+|---|---|
+| Refuse any write to such memory | Refuses views of one work buffer, which are harmless. Not built. |
+| Stream the pages, and join them only for the audit | A second way to load items, and under `submit` the caller's may have changed. Not built. |
+| Send the memory with `fn`, as a large buffer that recurs already was | Chosen. It is then captured state like any other. |
+
+Every node must now hold such an array. Read-only views and files' maps cannot be edited, so they still stream. On three workers, 100 windows over 200 MB
+take 0.18 s against 0.23. The search costs about 3 microseconds a view: packing 300,000 rows of a matrix takes 2.1 s against 1.1.
+
 ## Identity
 
 **Problem.** A pickled `object()` sentinel, a plain object as a `Counter`'s key, or `np.nan` as a key comes back as another value. So `a is NO_PICK`

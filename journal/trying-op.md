@@ -26,8 +26,9 @@ it from `np.arange`. So that is done over 4 KiB for a known `op`, and only over 
 
 **Known sums** skip the trial. Each leaf is instead cast to the type that `initial + leaf` has, which gives the loop's dtype.
 
-**Still missed.** An `op` whose first eight values are uninformative, such as zeros. Trials on later items would have to be at fixed places,
-or the error would come and go with the schedule. We did not build them.
+**Later values.** Leading zeros or sorted data make the first eight uninformative. Later trials must be at fixed places, or the error would come and go with
+the schedule, and the serial call cannot know where an iterator ends. So they begin at items 8, 16, 32, and so on, which puts one in the second half.
+With values of up to 64 KiB, summing 256 `Counter`s of 300 keys took 0.14-0.18 s against 0.06. With 4 KiB it takes 0.09 s against 0.07, so larger values are still missed.
 
 **Memory, again.** A worker keeps its freed heap, so the pair's trial left one partial more for the rest of the job: 2,111 MB for a bound of 2,058,
 in six runs of eight. It now gives that back (1,911-2,004). Forty drivers on a 600 MB node also peaked at up to 614 MB, and at up to 613 before any trial existed.

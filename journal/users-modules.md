@@ -54,7 +54,11 @@ globals are frozen first, and an unnamed one of over 1 MiB raises instead of bei
   `cache=True`, numba did so in mid-compile; the fetch loaded a second kernel that called the first, and numba reported "unsupported recursion".
 - A function can be called while its own job loads, as the target of a `__reduce__`. It now has the import's globals until the job's have come.
 - Holding our lock during an import hung a module that waits for a thread of its own.
-- A process that `fn` forks cannot ask for a global. That is unsolved; it raises. So does a module that replaces itself in `sys.modules`.
+- A process that `fn` forks cannot ask for a global, and `getattr(config, name, 0)` quietly gave 0 there. Fetching every module before a fork would send
+  secrets. So the worker fetches only what `globals()` would, and the names of the rest, and the child raises by name.
+- A module that replaces itself in `sys.modules` cannot be emptied and filled. Its replacement travels by value, and is put there for the job.
+- A function is a copy in a worker, but an enum's values and pydantic's validator held the import's. Patching the import's function would keep its identity,
+  and so also JAX's traces of it under an earlier job's globals; that was not built. Instead a member that a library made travels if it holds a function or a sentinel.
 
 **Files.** An import that opens its log with `"w"` emptied it once a worker. An audit hook can only refuse, and can never be removed,
 so `open` and `os` are wrapped while a user's module imports. Compiled code gets past that.
@@ -113,7 +117,8 @@ in 8 an error has another type or text, and 15 are about time or memory. Only 2 
 | Numbers in blocks; `_is_fresh`; small arrays not added in place | 2.0; 1.5; 1.4 |
 
 The trial did find faults in the larger design, since it treats modules as that treats scripts. A script's nested function that calls itself lost its
-globals, which is mended. Two remain: a script's class fails to load if its base's `__init_subclass__` needs a keyword, and may if that reads a global.
+globals, and a script's class ran its base's `__init_subclass__` again, which lacked its keywords and entered the class twice in a registry. Both are mended:
+the user's hook is not run, as its effects travel. One that calls a `register_...` function still is, since a library's registry does not travel.
 
 ## Cost
 

@@ -90,7 +90,7 @@ def loaded(program, folder, home, count):
             yield vars(script if home == "script" else importlib.import_module(path.stem))
         finally:
             for name in sorted(sys.modules.keys() - before, reverse=True):
-                if str(folder) in repr(getattr(sys.modules[name], "__spec__", None)):
+                if str(folder) in repr(getattr(sys.modules[name], "__spec__", None) or [*folder.glob(f"{name}.py")]):
                     del sys.modules[name]
 
 

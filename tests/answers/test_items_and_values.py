@@ -4,6 +4,8 @@ from program_tables import table
 
 import treefold
 
+TRACES = "data = np.zeros((COUNT + 1) * SIZE, np.float32)\n"
+
 ITEMS = {
     "refilled buffer": """
         def read():
@@ -48,6 +50,25 @@ ITEMS = {
         items = [np.full(SIZE, i) for i in range(COUNT)]
         fn = lambda trace: np.multiply(trace, 2, out=trace)
     """,
+    "overlapping work space": TRACES
+    + "items = [(i, data[: SIZE + i]) for i in range(COUNT)]\n"
+    + "fn = lambda item: [item[1].fill(item[0]) or float(item[1].sum())]",
+    "overlapping slices of a frame, which copy on write": """
+        # needs: pandas
+        import pandas
+        frame = pandas.DataFrame({"gain": np.zeros((COUNT + 1) * 100_000)})
+        items = [frame.iloc[i * 100_000 : (i + 2) * 100_000] for i in range(COUNT)]
+        items = items if pandas.__version__ >= "3" else [rows.copy() for rows in items]
+        def fn(rows):
+            rows.iloc[:, 0] += 1
+            return float(rows.gain.sum())
+    """,
+    "overlapping windows of a private map": TRACES
+    + "data.tofile('data')\ndata = np.memmap('data', data.dtype, 'c')\n"
+    + "items = [data[i * SIZE : (i + 2) * SIZE] for i in range(COUNT)]\n"
+    + "fn = lambda view: float(np.clip(view, 1, 2, out=view).sum())",
+    "columns that fn overwrites": TRACES
+    + "fn, items = lambda view: float(np.add(view, 1, out=view).sum()), list(data.reshape(SIZE, -1).T)",
     "item that is also captured": """
         class Station:
             pass
@@ -73,6 +94,15 @@ SHARED_AND_CHANGED = {
             total[-1] += 1
             return float(total[-1])
     """,
+} | {
+    f"overlapping {name}": f"{TRACES}items = {items}\nfn = lambda view: float(np.add(view, 1, out=view).sum())"
+    for name, items in {
+        "windows": "[data[i * SIZE : (i + 2) * SIZE] for i in range(COUNT)]",
+        "windows, drawn": "(data[i * SIZE : (i + 2) * SIZE] for i in range(COUNT))",
+        "pairs of columns": "[data.reshape(SIZE, -1)[:, i : i + 2] for i in range(COUNT)]",
+        "rows of one array": "np.lib.stride_tricks.as_strided(data, (COUNT, 2 * SIZE), (4 * SIZE, 4))",
+        "views of thousands": "[data[i : i + 2] for i in range(50)] + [np.ones(50) for _ in range(4000)]",
+    }.items()
 }
 
 SETS_STATE = {
@@ -251,6 +281,17 @@ def test_an_associative_op_is_accepted(check, program):
 @folds(NOT_ASSOCIATIVE)
 def test_an_op_that_depends_on_the_grouping_is_refused(check, program):
     check.refused(program, treefold.NotAssociative, "check_op=False")
+
+
+@table(
+    {
+        "zeros": "fn, op, items = float, lambda acc, x: acc + x * x, [0] * 8 + [1, 2, 3, 4, 5]",
+        "sorted": "fn, op, items, options = abs, lambda n, x: n + (x > 1000), range(3000), dict(initial=0)",
+        "arrays": "fn, op, items = lambda i: np.full(9, 20 - i), lambda acc, x: acc + abs(x), range(40)",
+    }
+)
+def test_an_op_whose_first_values_show_nothing_is_refused(check, program):
+    check.refused(program, treefold.NotAssociative)
 
 
 @table(

@@ -29,6 +29,17 @@ PROGRAMS = {
         assert treefold.map_reduce(*job) == treefold.serial_map_reduce(*job)
         sys.exit()
     """,
+    "jax pytree that its base registers": """
+        # needs: jax
+        import jax
+        class Tree:
+            def __init_subclass__(cls):
+                jax.tree_util.register_pytree_node(cls, lambda self: ([1, 2], None), lambda *_: cls())
+        class Model(Tree):
+            pass
+        fn = lambda i: sum(jax.tree_util.tree_leaves(Model()))
+        program = lambda run: [run(fn, operator.add, range(COUNT)) for _ in range(2)]
+    """,
     "torch writes": """
         # needs: torch
         import torch

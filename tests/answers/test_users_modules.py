@@ -151,6 +151,140 @@ GLOBALS = {
     "f2py routine": "# needs: scipy\nfrom scipy.linalg.blas import ddot\nfn = lambda i: ddot([1.0, 2.0], [i, i])",
 }
 
+SOLVERS = """
+# file: solvers.py
+import enum
+GAIN, AUTO = 1, object()
+def square(x):
+    return GAIN * x * x
+{}
+# main
+import solvers
+solvers.GAIN = 10
+work = np.zeros(1)
+def fn(i):
+    from solvers import AUTO, square
+    work[0] = i
+    return [{}]
+"""
+
+HELD_BY_A_CLASS = {
+    "enum": (
+        "class Kind(enum.Enum):\n    SQUARE, OTHER = (square, 2), AUTO",
+        "solvers.Kind((square, 2)).value[0] is square, solvers.Kind(AUTO).value is AUTO",
+    ),
+    "dataclass": (
+        "@dataclasses.dataclass\nclass Run:\n    solver: object = square",
+        "solvers.Run().solver is square, dataclasses.fields(solvers.Run)[0].default is square",
+    ),
+    "pydantic": (
+        "# needs: pydantic\nimport pydantic\n"
+        "class Run(pydantic.BaseModel):\n    solver: object = square\n    step: object = AUTO",
+        "solvers.Run().solver is square, solvers.Run().step is AUTO, solvers.Run().solver(i)",
+    ),
+}
+
+REGISTRY = """
+known = []
+class Term:
+    count = 0
+    def __init_subclass__(cls{}):
+        known.append(cls)
+        Term.count += 1
+        cls.weight = {}
+"""
+
+CLASSES = {
+    f"{name}, base in {where}": f"{before}{REGISTRY.format(parameter, weight)}{after}\n"
+    + f"class Drag(Term{argument}):\n    pass\n"
+    + f"fn = lambda i: [({first}, known == Term.__subclasses__() == [Drag], Term.count, Drag.weight)]\n"
+    + "program = lambda run: [run(fn, operator.add, range(COUNT)) for _ in range(2)]"
+    for name, (parameter, weight, argument, first) in {
+        "keyword": (", weight", "weight", ", weight=10", "Drag.weight"),
+        "global": ("", "len(known)", "", "len(known)"),
+    }.items()
+    for where, (before, after) in {
+        "the same file": ("", ""),
+        "a module": ("# file: terms.py", "# main\nfrom terms import Term, known"),
+    }.items()
+} | {
+    "enum of functions": """
+        import enum
+        def square(x):
+            return x * x
+        Kind = enum.Enum("Kind", {"SQUARE": (square, 2)})
+        program = lambda run: [run(lambda i: Kind((square, 2)) is Kind.SQUARE, max, range(COUNT)) for _ in range(2)]
+    """,
+    "ctypes pointer": """
+        # file: headers.py
+        import ctypes
+        class Header(ctypes.Structure):
+            _fields_ = [("shot", ctypes.c_int)]
+        Pointer = ctypes.POINTER(Header)
+        # main
+        import ctypes, headers
+        Doubles = ctypes.POINTER(ctypes.c_double)
+        fn = lambda i: np.full(2, 10.0).ctypes.data_as(Doubles)[1] + headers.Pointer(headers.Header(i)).contents.shot
+    """,
+}
+
+REPLACED = """
+# file: settings.py
+import types
+UNIT = 3
+class Settings({}):
+    gain = 1
+    def scaled(self, i):
+        return UNIT * self.gain * i
+{}
+# file: physics.py
+import settings
+shoot = lambda i: settings.scaled(i)
+# main
+import physics, settings
+def inside(i):
+    import settings
+    return settings.scaled(i)
+def program(run):
+    totals = []
+    for settings.gain in 10, 20:
+        totals += [run(fn, operator.add, range(COUNT)) for fn in (inside, lambda i: settings.scaled(i), physics.shoot)]
+    del settings.gain
+    return totals, run(inside, operator.add, range(COUNT))
+"""
+
+REPLACEMENTS = {
+    "an object": ("", "sys.modules[__name__] = Settings()"),
+    "an object with its globals": ("", "sys.modules[__name__] = new = Settings()\nvars(new).update(globals())"),
+    "a module": ("types.ModuleType", "sys.modules[__name__] = Settings(__name__)"),
+    "a module with its globals": (
+        "types.ModuleType",
+        "sys.modules[__name__] = new = Settings(__name__)\nvars(new).update(globals())",
+    ),
+}
+
+FORKS = """
+# file: config.py
+gain = 1
+read = lambda name: globals()[name]
+# main
+import config, multiprocessing
+config.gain = config.added = 10
+def child(name, pipe):
+    try:
+        pipe.send({})
+    except Exception as error:
+        pipe.send(error)
+def fn(name):
+    ours, theirs = multiprocessing.Pipe()
+    (process := multiprocessing.get_context("fork").Process(target=child, args=(name, theirs))).start()
+    value, _ = ours.recv(), process.join()
+    if isinstance(value, Exception):
+        raise value
+    return value
+items = [{!r}] * 3
+"""
+
 REMADE_BY_THE_IMPORT = {
     "lock": "thing = threading.Lock()\ndef use(i):\n    with thing:\n        return i",
     "logger": "import logging\nthing = logging.getLogger('survey')\nuse = lambda i: thing.debug('shot') or i",
@@ -331,6 +465,48 @@ CACHES = {
 @table(GLOBALS)
 def test_globals_have_the_callers_values(check, program):
     check.same(program)
+
+
+@table({name: SOLVERS.format(*row) for name, row in HELD_BY_A_CLASS.items()})
+def test_what_a_library_keeps_in_a_class_is_the_modules_own(check, program):
+    check.same(program)
+
+
+@table(CLASSES)
+def test_classes_that_are_made_in_their_own_way(check, program):
+    check.same(program)
+
+
+@table({name: REPLACED.format(*row) for name, row in REPLACEMENTS.items()})
+def test_a_module_that_replaces_itself(check, program):
+    check.same(program)
+
+
+@table({name: REPLACED.format(*row) for name, row in list(REPLACEMENTS.items())[:3]})
+def test_a_replaced_module_that_no_code_names_never_has_the_imports_values(check, program):
+    ending = "settings.gain = 10\nfn = lambda name: physics.shoot(1) + importlib.import_module(name).gain\n"
+    text = f"{program.text}{ending}program = lambda run: run(fn, operator.add, ['settings'] * COUNT)"
+    check.same(Program(text), unless=treefold.NotSerializable)
+
+
+@table({"globals": FORKS.format("config.read(name)", "gain"), "absent": FORKS.format("hasattr(config, name)", "dt")})
+def test_a_forked_child_has_the_callers_globals(check, program):
+    check.same(program)
+
+
+@table(
+    {
+        "getattr": (FORKS.format("getattr(config, name, 0)", "added"), "`config.added`"),
+        "vars": (FORKS.format("vars(config).get(name)", "gain"), "child used `config."),
+        "import": (
+            FORKS.format("__import__(name).COUNT", "late") + "import late\n# file: late.py",
+            "child used `late",
+        ),
+    },
+    "program, name",
+)
+def test_a_forked_child_is_told_what_it_lacks(check, program, name):
+    check.refused(program, treefold.NotSerializable, name)
 
 
 @table(BY_NAME)

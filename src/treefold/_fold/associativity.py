@@ -1,4 +1,4 @@
-"""Finds an `op` whose tree has another value than the serial loop, by trying both on copies of the first values."""
+"""Finds an `op` whose tree has another value than the serial loop, by trying both on copies of a few values."""
 
 import contextlib
 import functools
@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._core.tree import children
+from treefold._core.tree import children, floor_power_of_two
 from treefold._errors import NotAssociative
 from treefold._fold.compare import clear_differences, differences, summarize
 from treefold._fold.initial import NO_INITIAL, numeric_leaves
@@ -31,6 +31,11 @@ Operand = Callable[[], Any]
 """It gives a new copy of one value."""
 
 
+def trial_stop(index: int) -> int:
+    """`op` is tried on the runs of items that begin at 0, 8, 16, 32, ... The end of the last to begin by `index`."""
+    return TRIAL_ITEMS + (floor_power_of_two(index) if index >= TRIAL_ITEMS else 0)
+
+
 class Trial:
     """Its methods raise if two groupings clearly differ. An exception from `op` proves nothing."""
 
@@ -41,7 +46,7 @@ class Trial:
     def operand(self, value: Any) -> Operand:
         return functools.partial(self._ownership.copy, value)
 
-    def on_first_values(self, values: list[Operand]) -> None:
+    def on_values(self, values: list[Operand]) -> None:
         fewest = 2 if self._initial else 4  # with fewer, the tree is the left fold
         with _only_a_difference_counts():
             if len(values) < fewest or self._may_write_files(values[0]()):
@@ -67,7 +72,7 @@ class Trial:
     def on_a_pair(self, left: Operand, right: Operand) -> None:
         """For values that are too large to keep. Without `initial`, a third operand has to be one of them again."""
         if self._initial:
-            return self.on_first_values([left, right])
+            return self.on_values([left, right])
         with _only_a_difference_counts():
             serial = _Outcome(self._tree([left, right, right]))
             # An `op` that joins tables may treat a repeated one in its own way.
@@ -88,7 +93,7 @@ class Trial:
             paths = clear_differences(serial.summary, tree.summary, [_Outcome(each()).summary for each in values])
             # What also differs between two equal runs, such as a time stamp, does not count.
             if paths - differences(tree.summary, _Outcome(grouped()).summary):
-                raise _error(f"For some of the first values, a serial loop gives {serial.text} and a tree {tree.text}")
+                raise _error(f"For some of the values, a serial loop gives {serial.text} and a tree {tree.text}")
 
     def _apply(self, left: Any, right: Any) -> Any:
         result = [self._op(left, right)]

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from treefold._core.node.folding import TRIED_PAIR_STOP
-from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial
+from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, trial_stop
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_plain_sum, promote
 from treefold._fold.notes import add_note, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
@@ -58,7 +58,7 @@ class Folder:
     def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
         """The value of the span that begins at `start`. `items` is not empty."""
         fn, tiny, ownership, widen, position = self.fn, SMALLEST, self.ownership, self._promote, self.position
-        watched_stop = max(max(observers or [-1]) + 1, TRIAL_ITEMS * self._check_op) - start
+        watched_stop = max(observers or [-1]) + 1 - start
         # One finished subtree for each bit that is set in `done`, the longest first.
         stack: list[Any] = []
         done = 0
@@ -80,8 +80,10 @@ class Folder:
                 note_place(error, f"fn on item {start + done}")
                 raise
             position[0] = NO_ITEM
-            if done < watched_stop and self._check_op and start + done < TRIAL_ITEMS:
-                self._keep_for_the_trial(start + done, stack[-1])
+            if (index := start + done) % TRIAL_ITEMS == 0 or not done:
+                is_tried = self._check_op and index < trial_stop(index)
+            if is_tried:
+                self._keep_for_the_trial(index, stack[-1])
             done += 1
             if not done & 1:
                 self._merge_finished(stack, start, done, 1)
@@ -101,7 +103,7 @@ class Folder:
 
         `again` gives the operands once more, if that costs less memory than copying them.
         """
-        if bounds[2] <= TRIAL_ITEMS and self._check_op:
+        if self._check_op and (self.first_values or bounds[2] <= TRIAL_ITEMS):
             self._try_op_if_due(stack, bounds, again)
         try:
             right = stack[-1]
@@ -137,22 +139,23 @@ class Folder:
         return densify(root)
 
     def try_op(self) -> None:
-        """Call when the first items have all been mapped. It does nothing a second time."""
+        """Call when the items of a trial have all been mapped. It does nothing a second time."""
         values, self.first_values = self.first_values, {}
         trial = Trial(self.op, self._initial)
-        trial.on_first_values([trial.operand(values[index]) for index in sorted(values)])
+        trial.on_values([trial.operand(values[index]) for index in sorted(values)])
         reset_float_state()
 
     def _needs_a_trial(self, value: Any) -> bool:
         return not (self.op_name and is_plain_sum(self._initial, value, leafwise=self._leafwise))
 
     def _keep_for_the_trial(self, index: int, value: Any) -> None:
-        if self._needs_a_trial(value) and not is_larger(value, LARGEST_TRIAL_BYTES):
+        most_bytes = LARGEST_TRIAL_BYTES if index < TRIAL_ITEMS else _SMALL_ARRAY_BYTES
+        if self._needs_a_trial(value) and not is_larger(value, most_bytes):
             self.first_values[index] = self.ownership.copy(value)
 
     def _try_op_if_due(self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None) -> None:
         start, _, stop = bounds
-        if (start, stop) == (0, TRIAL_ITEMS):
+        if start + TRIAL_ITEMS == stop == trial_stop(start):
             self.try_op()
         is_the_pair = start + 2 == stop == self._pair_stop
         if is_the_pair and self._needs_a_trial(stack[-1]) and is_larger(stack[-2:], LARGEST_TRIAL_BYTES):
@@ -181,7 +184,7 @@ class Folder:
     def _fold_numbers(self, items: Iterator[Any], stack: list[Any], start: int, done: int) -> int:
         """The same steps a block at a time, for as long as `fn` returns numbers, which are small and never change."""
         fn, numbers, tiny, widen, position = self.fn, _NUMBERS, SMALLEST, self._promote, self.position
-        while True:
+        while not (self._check_op and start + done < trial_stop(start + done)):
             values: list[Any] = []
             for position[0], item in enumerate(itertools.islice(items, _BLOCK_ITEMS), start + done + 1):
                 try:
@@ -213,7 +216,8 @@ class Folder:
                 stack.append(values.pop(0))
                 done += 1
                 self._merge_finished(stack, start, done, 1)
-            return done
+            break
+        return done
 
     def _merge_block(self, values: list[Any]) -> Any:
         """The value of a block, or None if `op` did anything that calls for merging it pair by pair instead."""

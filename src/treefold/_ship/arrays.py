@@ -6,7 +6,7 @@ Strides are kept, because `view.sum()` and `view.copy().sum()` can differ in the
 import bisect
 import itertools
 import mmap
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -34,18 +34,20 @@ def extent_of(array: Array) -> tuple[int, int, int]:
     return first - before, first - before + nbytes, first
 
 
+def bases_of(array: Any) -> list[Any]:
+    """The array, what it is a view of, and so on. The last owns the memory."""
+    base = array.obj if type(array) is memoryview else getattr(array, "base", None)
+    return [array] if base is None else [array, *bases_of(base)]
+
+
 def owner_of(array: Any) -> Any:
-    """The object whose memory an array uses."""
-    while (base := array.obj if type(array) is memoryview else getattr(array, "base", None)) is not None:
-        array = base
-    return array
+    return bases_of(array)[-1]
 
 
 def is_a_files_memory(array: Array) -> bool:
     """Whether writing to it changes a file, as far as one can tell from the array."""
-    while isinstance(array.base, np.ndarray):
-        array = array.base
-    return isinstance(owner_of(array), mmap.mmap) and array.flags.writeable and getattr(array, "mode", "") != "c"
+    *_, whole = (each for each in bases_of(array) if isinstance(each, np.ndarray))
+    return isinstance(owner_of(whole), mmap.mmap) and whole.flags.writeable and getattr(whole, "mode", "") != "c"
 
 
 class Region(NamedTuple):
@@ -73,8 +75,8 @@ class Region(NamedTuple):
 class Layout:
     """Where the arrays of one pickle go. It reads no memory until `read` is called."""
 
-    def __init__(self, arrays: Sequence[tuple[Array, Any]], sent: Sequence[Region] = ()) -> None:
-        """`sent` are the job's own regions, by address. An array inside one refers to it by a negative number."""
+    def __init__(self, arrays: Sequence[tuple[Array, Any]], *sent: Sequence[Region]) -> None:
+        """`sent` are lists of the job's regions, by address. An array inside one refers to it by a negative number."""
         self.places: list[Place] = [(0, 0, 0)] * len(arrays)
         self.regions: list[Region] = []
         self.sizes = [0]
@@ -82,14 +84,16 @@ class Layout:
         self.files: list[Place] = []
         """The regions that are a file's writable memory map."""
         self.overlapping: list[Place] = []
-        """The regions that several arrays use."""
+        """The regions that several arrays use, or several elements of one."""
         self._arrays = arrays
         extents = []
         for index, (array, _) in enumerate(arrays):
             low, high, first = extent_of(array)
-            home = sent[bisect.bisect(sent, low, key=lambda region: region.start) - 1] if sent else None
-            if home and home.start <= low and high <= home.start + home.nbytes:
-                self._put(index, -1 - home.place[0], home.place[1] + first - home.start, array.strides)
+            for regions in filter(None, sent):
+                home = regions[bisect.bisect(regions, low, key=lambda region: region.start) - 1]
+                if home.start <= low and high <= home.start + home.nbytes:
+                    self._put(index, -1 - home.place[0], home.place[1] + first - home.start, array.strides)
+                    break
             else:
                 extents.append((low, high, first, index))
         # In the pickle's order and not that of the addresses, so that unchanged inputs give the same bytes.
@@ -111,7 +115,7 @@ class Layout:
             start, is_sparse = start - start % _ITEM_ALIGNMENT, False  # so that each type is as well aligned as here
         if not is_sparse:
             number, offset = self._new_region(start, stop - start, members[0])
-            if len(group) > 1:
+            if len(group) > 1 or (members[0].nbytes > stop - start and members[0].flags.writeable):
                 self.overlapping.append((number, offset, stop - start))
             for (_, _, first, index), array in zip(group, members, strict=True):
                 self._put(index, number, offset + first - start, array.strides)
@@ -146,6 +150,18 @@ def any_overlap(arrays: list[Array], sent: Sequence[Region]) -> bool:
     return any(map(is_a_files_memory, bases.values())) or _extents_overlap(arrays, sent)
 
 
+def memory_across(arrays: list[Any], pages: list[int], *, are_aliases: bool) -> Iterator[Array]:
+    """The memory that arrays of several pages share, if `fn` could edit it, or if it is large and recurs whole."""
+    for group in _overlapping([(*extent_of(array), index) for index, array in enumerate(arrays) if array is not None]):
+        if len(group) > 1 and len({pages[extent[3]] for extent in group}) > 1:
+            members, start, stop = [arrays[each[3]] for each in group], group[0][0], max(each[1] for each in group)
+            recurs = stop - start >= LARGE_BYTES and sum(extent[:2] == (start, stop) for extent in group) > 1
+            may_be_edited = any(each.flags.writeable for each in members) and not is_a_files_memory(members[0])
+            if (recurs or (are_aliases and may_be_edited)) and _any_share_memory(members):
+                start -= start % _ITEM_ALIGNMENT
+                yield np.asarray(Region(start, stop - start, members[0]).read())
+
+
 def _extents_overlap(arrays: list[Array], sent: Sequence[Region]) -> bool:
     extents = [extent_of(array)[:2] for array in arrays] + [(each.start, each.start + each.nbytes) for each in sent]
     starts, stops = np.sort(np.array(extents).reshape(-1, 2), axis=0).T
@@ -166,7 +182,7 @@ def _overlapping(extents: list[tuple[int, int, int, int]]) -> list[list[tuple[in
 def _any_share_memory(arrays: list[Array]) -> bool:
     """The columns of one table interleave, but share nothing. `arrays` are in the order of their addresses."""
     if len({(array.shape, array.strides) for array in arrays}) == 1:
-        pairs: Any = itertools.pairwise(arrays)
+        pairs: Any = itertools.chain(itertools.pairwise(arrays), itertools.product(arrays[:1], arrays[2:]))
     else:
         pairs = ((a, b) for index, a in enumerate(arrays) for b in arrays[index + 1 : index + _NEIGHBOURS])
     return any(np.may_share_memory(a, b, max_work=_MOST_WORK) for a, b in pairs)

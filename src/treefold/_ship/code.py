@@ -15,7 +15,8 @@ from blake3 import blake3
 from treefold._fold.objects import attributes, compares_by_identity, reachable, shows_all_its_state
 from treefold._ship import caches
 from treefold._ship.arrays import LARGE_BYTES, Layout, Region, array_at, extent_of, owner_of
-from treefold._ship.identity import globals_of
+from treefold._ship.bytecode import mentions
+from treefold._ship.identity import globals_of, module_space
 from treefold._ship.left_behind import Culprit, culprits, refusal, resemblance
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
@@ -77,6 +78,9 @@ class ItemPickler(Pickler):
 
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
         space, settings = self.reach.add_code(function)
+        if function.__name__ == "__init_subclass__" and space == SCRIPT:  # it may run while the job is loading
+            names = filter(function.__globals__.__contains__, mentions(function.__code__).globals)
+            settings = [(space, name, self.reach.value_of(space, name)) for name in names]
         # A function whose closure holds itself is reduced twice, and pickle keeps only the second state.
         return Call(receive, "namespace", space), self._needs.setdefault(function, self.with_function(space, settings))
 
@@ -98,6 +102,8 @@ class ItemPickler(Pickler):
 
     def reduce_object(self, obj: Any) -> Any:
         if issubclass(type(obj), types.ModuleType):
+            if not (is_library_module(type(obj).__module__) or module_space(globals_of(obj))):  # it has methods
+                return types.ModuleType.__new__, (type(obj),), globals_of(obj), None, None, set_attributes
             return receive, ("module", self.reach.add_space(globals_of(obj), as_object=True))
         if callable(obj) and isinstance(module := getattr(obj, "__module__", None), str) and module != SCRIPT:
             self.reach.add_module(module)
@@ -160,6 +166,7 @@ class _PartPickler(ItemPickler):
 
     def reduce_class_by_value(self, kind: type) -> Any:
         self.noted[id(kind)], self.reach.classes[kind] = kind, None
+        self.reach.add_enum(kind)
         return Pickler.reduce_class_by_value(self, kind)
 
     def reduce_cache(self, cache: Any, recipe: Any) -> Any:
@@ -184,8 +191,8 @@ class Part(NamedTuple):
 class Shipment:
     def __init__(self, left_behind: dict[int, Culprit] | None = None, *, is_stamp: bool = False) -> None:
         self.reach = Reach()
-        self.regions: list[Region] = []
-        """Those of all parts, by address, and numbered through the parts."""
+        self.regions: list[list[Region]] = []
+        """Each part's, by address, and numbered through the parts. A later part's may contain an earlier one's."""
         self.left_behind = {} if left_behind is None else left_behind
         self.buffer_owners: set[int] = set()
         self.is_stamp = is_stamp
@@ -211,9 +218,9 @@ class Shipment:
             self.buffer_owners |= owners
         self.reach = pickler.reach
         self.reach.originals |= pickler.noted
-        layout = Layout(pickler.arrays, self.regions)
+        layout = Layout(pickler.arrays, *self.regions)
         moved = (each._replace(place=(self._region_count + each.place[0], each.place[1])) for each in layout.regions)
-        self.regions = sorted([*self.regions, *(each for each in moved if each.start)], key=lambda each: each.start)
+        self.regions = [*self.regions, sorted((each for each in moved if each.start), key=lambda each: each.start)]
         self._region_count += len(layout.sizes)
         return Part(pickler.frames, layout)
 

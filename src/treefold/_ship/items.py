@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import itertools
 import statistics
 import sys
 import weakref
@@ -12,9 +13,9 @@ import numpy as np
 
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import InputChanged, NotSerializable
-from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger
+from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger, is_tensor
 from treefold._fold.ownership import ONE_HOLDER
-from treefold._ship.arrays import LARGE_BYTES, Layout, any_overlap
+from treefold._ship.arrays import Layout, any_overlap, memory_across
 from treefold._ship.code import ItemPickler, Part, Shipment
 from treefold._ship.copies import Copies
 from treefold._ship.left_behind import Culprit, culprits, refusal
@@ -22,6 +23,7 @@ from treefold._ship.packet import Packet, join
 from treefold._ship.pickling import dump
 from treefold._ship.reach import Reach
 from treefold._ship.snapshot import Snapshot
+from treefold._values.garbage import no_collections
 
 PAGE_BYTES = 1 << 20
 _MOST_INLINE_ITEMS = 1024
@@ -81,7 +83,7 @@ class Pages:
     ) -> None:
         self._items, self._shipment, self._shared, self._snapshot = items, shipment, shared, snapshot
         self._regions = shipment.regions
-        self._inline = True
+        self._inline = self._aliases = True
         self._kept: dict[int, Part | list[memoryview]] = {}
         self.parts: list[Part] = []
         """What the job's own pickle must be followed by, for the items' sake."""
@@ -115,7 +117,8 @@ class Pages:
                 )
         return _message(page) if isinstance(page, Part) else page
 
-    def _pickle(self, start: int, stop: int, scratch: Reach | None = None) -> Part:
+    def _pickle(self, start: int, stop: int, scratch: Reach | None = None, own: list[Any] | None = None) -> Part:
+        """`own` is filled with the arrays of the page that another page may overlap."""
         items = self._items[start:stop]
         try:
             pickler = dump(
@@ -123,14 +126,15 @@ class Pages:
             )
         except Exception as error:
             raise self._refusal(items, start, error) from error
-        if (
-            not scratch
-            and pickler.inlined
-            and any_overlap([*pickler.inlined, *(each for each, _ in pickler.arrays)], self._regions)
-        ):
+        inlined, beside = pickler.inlined or [], [each for each, _ in pickler.arrays]
+        if not scratch and inlined and any_overlap(inlined + beside, [*itertools.chain(*self._regions)]):
             self._inline = False
-            return self._pickle(start, stop)
-        part, noted = Part(pickler.frames, Layout(pickler.arrays, self._regions)), pickler.noted
+            return self._pickle(start, stop, None, own)
+        part, noted = Part(pickler.frames, Layout(pickler.arrays, *self._regions)), pickler.noted
+        if own is not None:  # pandas copies on write, so an edit of one slice of a frame does not reach another
+            self._aliases &= not any(type(each).__name__.endswith("BlockManager") for each in noted.values())
+            own[:] = (each for each, place in zip(beside, part.layout.places, strict=True) if place[0] >= 0)
+            own += (each for each in inlined if each.base is not None)
         del pickler
         if not scratch:  # what pickling made must not be kept, since it may be a copy of all that an item holds
             self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > ONE_HOLDER}
@@ -156,12 +160,11 @@ class Pages:
     def _survey(self) -> bool:
         """Pickle every page. False if that must be done again, with shorter pages or with more memory broadcast."""
         self._kept.clear()
-        first_seen: dict[tuple[int, int], weakref.ref[Any]] = {}
-        recurring: dict[tuple[int, int], Any] = {}
+        own, views, seen, numbers = list[Any](), list[Any](), list[weakref.ref[Any]](), list[int]()
         sizes, kept_bytes = [], 0
         inline = self._inline
         for number, start in enumerate(range(0, len(self._items), self.page_items)):
-            page = self._pickle(start, start + self.page_items)
+            page = self._pickle(start, start + self.page_items, None, own)
             if inline != self._inline and number:  # the sizes so far no longer hold
                 return False
             inline = self._inline
@@ -169,17 +172,19 @@ class Pages:
             if size > 2 * PAGE_BYTES and self._halving_helps(start, self.page_items, size):
                 self.page_items //= 2
                 return False
-            for region in (each for each in page.layout.regions if each.start and each.nbytes >= LARGE_BYTES):
-                owner = region.array.base if isinstance(region.array.base, np.ndarray) else region.array
-                # Memory that pickling allocated is gone by the next page, which may reuse its address.
-                if (key := (region.start, region.nbytes)) in first_seen and first_seen[key]() is not None:
-                    recurring[key] = np.asarray(region.read())
-                first_seen[key] = weakref.ref(owner)
+            # Views of the caller's memory are kept until they are compared. What pickling has allocated is not.
+            views += filter(_is_a_view, own)
+            seen += map(weakref.ref, own)
+            numbers += [number] * len(own)
             if self._snapshot or kept_bytes + size <= _MOST_CACHED_BYTES:
                 self._kept[number] = page
                 kept_bytes += size
-        if recurring:
-            self.parts.append(self._shipment.add({"shared": list(recurring.values())}))
+        with no_collections():
+            shared = (
+                [] if self.parts else [*memory_across([each() for each in seen], numbers, are_aliases=self._aliases)]
+            )
+        if shared:
+            self.parts.append(self._shipment.add({"shared": shared}))
             self._regions = self._shipment.regions
             return False
         # Pickling the same items again can differ a little, in what the pickler remembers.
@@ -207,6 +212,10 @@ class Pages:
             items, start = (items[:half], start) if failure(items[:half]) else (items[half:], start + half)
         suspect = Culprit(f"items[{start}]", items[0], str(error), None, [])
         return refusal(f"item {start} holds {next(culprits(suspect, failure, set()), suspect).describe()}")
+
+
+def _is_a_view(array: Any) -> bool:
+    return array.base is not None and (sys.getrefcount(array.base) > ONE_HOLDER or is_tensor(array.base))
 
 
 def _size(page: Part) -> int:

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from treefold._ship.bytecode import mentions, nested_code
-from treefold._ship.packages import SCRIPT_NAMES, is_user_spec
+from treefold._ship.packages import SCRIPT_NAMES, is_library_module, is_user_module, is_user_spec
 
 
 class ModuleFile(NamedTuple):
@@ -98,6 +98,13 @@ class _Catalogue:
             for each in pkgutil.iter_modules([os.path.dirname(module.__file__ or "")], prefix):
                 self._look_up(each.name)
 
+    def is_replaced(self, name: str) -> bool:
+        """Whether the user's file of this name has left some object in `sys.modules`, in the place of its module."""
+        if name not in sys.modules or name in SCRIPT_NAMES or is_user_module(name) or is_library_module(name):
+            return False
+        with self._lock:
+            return self._look_up(name) is not None
+
     def no_longer_defines(self, kind: type) -> bool:
         """Whether an edit has removed the class from its module's file."""
         with self._lock:
@@ -126,13 +133,13 @@ def _stamp(path: str | None) -> object:
 
 def _find_spec(name: str) -> ModuleSpec | None:
     """The spec that importing `name` gave or would give. Nothing is imported."""
-    if name in sys.modules:
-        return getattr(sys.modules[name], "__spec__", None)
+    if getattr(sys.modules.get(name), "__spec__", None):
+        return sys.modules[name].__spec__
     parent, _, last = name.rpartition(".")
     if not last.isidentifier():
         return None
     if not parent:
-        return importlib.util.find_spec(name)
+        return PathFinder.find_spec(name) if name in sys.modules else importlib.util.find_spec(name)
     package = _find_spec(parent)
     if package is None or not package.submodule_search_locations or not is_user_spec(package):
         return None
@@ -165,7 +172,7 @@ def _read(name: str, spec: ModuleSpec) -> _Known:
     except (OSError, SyntaxError, ValueError):  # a worker's import reports these, if the caller's would
         file = file._replace(is_edited=file.is_loaded)
     classes = frozenset(name for code in defined for name in code.co_names) if file.is_edited else None
-    return _Known(file, frozenset(imports), classes, spec if file.is_loaded else None, stamp)
+    return _Known(file, frozenset(imports), classes, getattr(sys.modules.get(name), "__spec__", None), stamp)
 
 
 def _all_code(code: types.CodeType) -> Iterator[types.CodeType]:
@@ -175,7 +182,7 @@ def _all_code(code: types.CodeType) -> Iterator[types.CodeType]:
 
 
 def _loaded_code(module: types.ModuleType, path: str) -> Iterator[types.CodeType]:
-    values = list(vars(module).values())
+    values = list(getattr(module, "__dict__", {}).values())
     values += [member for kind in values if type(kind) is type for member in vars(kind).values()]
     return (each.__code__ for each in values if type(each) is types.FunctionType and each.__code__.co_filename == path)
 

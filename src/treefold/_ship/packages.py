@@ -9,6 +9,7 @@ import os
 import re
 import sys
 import sysconfig
+import types
 from collections.abc import Iterable
 from importlib.machinery import ModuleSpec
 from pathlib import Path
@@ -26,7 +27,8 @@ _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 
 def is_user_module(name: Any) -> bool:
     """Whether a loaded module of this name is the user's own, and can be imported. A script cannot."""
-    return (spec := _loaded_spec(name)) is not None and is_user_spec(spec)
+    spec = _loaded_spec(name)
+    return spec is not None and is_user_spec(spec) and issubclass(type(sys.modules[name]), types.ModuleType)
 
 
 def is_library_module(name: Any) -> bool:

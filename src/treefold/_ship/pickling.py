@@ -4,12 +4,15 @@ import ast
 import contextvars
 import copyreg
 import ctypes
+import enum
 import functools
 import importlib
+import inspect
 import io
 import itertools
 import marshal
 import math
+import operator
 import pickle
 import random
 import re
@@ -23,7 +26,7 @@ from typing import Any, TypeVar
 
 import cloudpickle
 import numpy as np
-from cloudpickle.cloudpickle import _dynamic_class_reduce, _make_skeleton_class
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _dynamic_class_reduce, _make_skeleton_class
 
 from treefold._fold.objects import HEAP_TYPE, compares_by_identity, is_tensor
 from treefold._ship import hints
@@ -41,6 +44,7 @@ _NAN = re.compile(rb"G[\x7f\xff]\xf8\0{6}")
 _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
 _SAME_WIDTH = {1: "uint8", 2: "int16", 4: "int32", 8: "int64", 16: "complex128"}
 _GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it
+_HOOK = "__init_subclass__"
 _ARRAY_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 
 complete_classes: weakref.WeakSet[type] = weakref.WeakSet()
@@ -95,6 +99,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduce(obj)
         if issubclass(kind, np.ndarray):
             return _reduce_subclass(obj)
+        if issubclass(type(obj), enum.Enum) and kind.__members__.get(obj.name) is obj:
+            return operator.getitem, (kind, obj.name)  # its value may be a copy, which equals nothing
         if is_tensor(obj):
             return _reduce_tensor(obj)
         if issubclass(kind, io.TextIOWrapper | ctypes.CDLL):  # these would become a copy of the text, and an address
@@ -125,16 +131,20 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """What loads as a function's globals, and anything else to load with the function."""
         raise NotImplementedError
 
-    def reduce_class(self, kind: type) -> Any:
+    def reduce_class(self, kind: Any) -> Any:
         if is_importable(kind) or not kind.__flags__ & HEAP_TYPE:
             return super().reducer_override(kind)
+        if kind.__base__ is ctypes._Pointer and kind.__name__.startswith("LP_"):  # ctypes gives the same one again
+            return ctypes.POINTER, (kind._type_,)
         return self.reduce_class_by_value(kind)
 
     def reduce_class_by_value(self, kind: type) -> Any:
         complete_classes.add(kind)
         make, arguments, (members, _), *_ = _dynamic_class_reduce(kind)
-        if members.get("__slots__") and make is _make_skeleton_class:  # set later, they would have no effect
-            arguments[3]["__slots__"] = members["__slots__"]
+        if make is _make_skeleton_class:
+            if members.get("__slots__"):  # set later, they would have no effect
+                arguments[3]["__slots__"] = members["__slots__"]
+            make, arguments = _empty_class, ([*filter(_has_a_spent_hook, kind.__mro__[1:])], *arguments)
         return make, arguments, hints.with_evaluated_hints(kind, members), None, None, _set_members
 
     def reduce_object(self, obj: Any) -> Any:
@@ -251,6 +261,26 @@ def _set_fields(function: Any, state: tuple[dict[str, Any], Any]) -> None:
         setattr(function, name, value)
 
 
+def _has_a_spent_hook(base: type) -> bool:
+    """What a user's `__init_subclass__` did travels, unless it told a library. A class's keywords are lost."""
+    if not inspect.isfunction(hook := getattr(vars(base).get(_HOOK), "__func__", None)):
+        return False
+    _, *parameters = inspect.signature(hook).parameters.values()
+    needs_a_keyword = any(each.default is each.empty and str(each)[0] != "*" for each in parameters)
+    return needs_a_keyword or not (is_library_module(base.__module__) or "register_" in str(hook.__code__.co_names))
+
+
+def _empty_class(spent: list[type], *arguments: Any) -> Any:
+    hooks = {base: vars(base)[_HOOK] for base in spent if _HOOK in vars(base)}
+    try:
+        for base in hooks:
+            type.__delattr__(base, _HOOK)
+        return _DYNAMIC_CLASS_TRACKER_BY_ID.get(arguments[4]) or _make_skeleton_class(*arguments)
+    finally:
+        for base, hook in hooks.items():
+            type.__setattr__(base, _HOOK, hook)
+
+
 def _set_members(kind: Any, members: dict[str, Any]) -> None:
     for subclass in members.pop("_abc_impl", ()):
         kind.register(subclass)
@@ -277,13 +307,9 @@ def _marshalled(code: types.CodeType, filename: str) -> bytes:
 
 def _reduce_context_variable(variable: contextvars.ContextVar[Any]) -> Any:
     try:
-        return _context_variable, (variable.name, {"default": variable.get()})
+        return functools.partial(contextvars.ContextVar, default=variable.get()), (variable.name,)
     except LookupError:
-        return _context_variable, (variable.name, {})
-
-
-def _context_variable(name: str, default: dict[str, Any]) -> Any:
-    return contextvars.ContextVar(name, **default)
+        return contextvars.ContextVar, (variable.name,)
 
 
 def _reduce_handle(handle: Any) -> Any:

@@ -3,13 +3,15 @@
 import builtins
 import copy
 import enum
+import gc
 import inspect
 import sys
 import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from treefold._fold.objects import ATOMS
+from treefold._fold.objects import ATOMS, CONSTANTS, is_larger, reachable
+from treefold._ship.arrays import LARGE_BYTES
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import Space, globals_of, module_space
 from treefold._ship.left_behind import Unavailable
@@ -23,8 +25,8 @@ MADE_BY_IMPORT = frozenset(
 )
 
 Owner = Space | type
-Setting = tuple[Owner | None, str, Any]
-"""A global or a class attribute, with its value. Without an owner, the value only has to be loaded."""
+Setting = tuple[Owner | enum.Enum | None, str, Any]
+"""A global or an attribute, with its value. Without an owner, the value only has to be loaded."""
 
 _LAZY_IMPORT = getattr(types, "LazyImportType", None)
 _MOST_DECORATORS = 20
@@ -65,6 +67,8 @@ class Reach:
                 held = globals_of(sys.modules[name])
                 data = [key for key, value in held.items() if not (key.startswith("__") or callable(value))]
                 self.pending += self.unsent(self.add_space(held), data)
+            elif catalogue.is_replaced(name):
+                self.pending.append((None, "", Call(receive, "put_module", name, sys.modules[name])))
             name = name.rpartition(".")[0]
 
     def add_space(self, namespace: dict[str, Any], *, as_object: bool = False) -> Space:
@@ -113,13 +117,21 @@ class Reach:
             self.classes[kind] = None
             space = self.add_space(globals_of(sys.modules[kind.__module__]))
             self.pending += self.unsent(space, kind.__qualname__.split(".")[:1])
-            self.pending += [(None, "", other) for other in (*kind.__bases__, type(kind))]
+            self.pending += [(None, "", each) for each in (*kind.__bases__, *{type(kind)} - {type(kind.__base__)})]
             members = self.read(kind, vars(kind))
-            self.pending += self.unsent(kind, [name for name in members if is_users_member(kind, name, members[name])])
+            wanted = (
+                name for name, each in members.items() if is_users_member(kind, name, each) or _holds_copied(each)
+            )
+            self.pending += self.unsent(kind, list(wanted))
             self.pending.append((None, "", Call(receive, "keep_only", kind, list(members))))
-            for member in kind if issubclass(kind, enum.Enum) else ():
-                own = {name: value for name, value in vars(member).items() if not name.startswith("_")}
-                self.pending.append((None, "", Call(dict.update, Call(vars, member), own)))
+            self.add_enum(kind)
+
+    def add_enum(self, kind: type) -> None:
+        """A worker makes an enum's members once, so each job brings what they hold."""
+        for member in kind if issubclass(kind, enum.Enum) else ():
+            own = ((member, name, value) for name, value in vars(member).items())
+            self.pending += (each for each in own if not each[1].startswith("_") or _holds_copied([each[2]]))
+            self.pending += self.unsent(kind, ["_value2member_map_"] * _holds_copied([member.value]))
 
     def unsent(self, owner: Owner, names: Any) -> list[Setting]:
         """Those of the names that exist, and have not been asked for before."""
@@ -171,12 +183,21 @@ def _resolved(value: Any) -> Any:
         return Call(Unavailable, str(error), [], type(error))
 
 
+def _holds_copied(value: Any) -> bool:
+    """Whether a library keeps a function or a sentinel in it, as an enum's value or a field's default."""
+    if type(value) in ATOMS or hasattr(type(value), "__get__") or is_larger(value, LARGE_BYTES):
+        return False
+    parts = gc.get_referents(*(each for each in reachable(value) if not issubclass(type(each), CONSTANTS)))
+    functions = (each for each in parts if type(each) is types.FunctionType and "." not in each.__qualname__)
+    return object in map(type, parts) or not all(is_library_module(each.__module__) for each in functions)
+
+
 def can_be_emptied(module: types.ModuleType) -> bool:
     """Whether a worker notices when it lacks a global."""
     return type(module) is types.ModuleType and not str(globals_of(module).get("__file__")).endswith(".so")
 
 
-def label(owner: Owner | None, name: str) -> str:
+def label(owner: Owner | enum.Enum | None, name: str) -> str:
     if isinstance(owner, type):
         return f"{owner.__name__}.{name}"
     return f"{owner}.{name}" if isinstance(owner, str) and owner != SCRIPT else name

@@ -115,6 +115,11 @@ class Answers:
             )
         return self.parts(0), names
 
+    def names(self) -> dict[Space, list[str]]:
+        reach = self._shipment.reach
+        spaces = {name: globals_of(sys.modules[name]) for name in _own_modules(tuple(sys.modules))} | reach.spaces
+        return {space: [name for name in reach.read(space, held) if name[:2] != "__"] for space, held in spaces.items()}
+
     def parts(self, token: int) -> int:
         """`token` only makes the question a new one, so that a node does not repeat an earlier answer."""
         return self._first_later_part + len(self._later_parts)

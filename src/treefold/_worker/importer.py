@@ -58,7 +58,8 @@ class _Finder(importlib.abc.MetaPathFinder):
         self.settings: Settings = {}
         self.variables: dict[str, str | None] = {}
         self.fetch: Callable[[str], None] = lambda name: None
-        """These three are the current job's."""
+        self.before_fork: Callable[[], None] = lambda: None
+        """These four are the current job's."""
         self._files: dict[str, ModuleFile] = {}
         self._last_bundle = b""
 
@@ -108,6 +109,7 @@ finder = _Finder()
 def install() -> None:
     namespaces.adopt_script()
     sys.meta_path.insert(0, finder)
+    os.register_at_fork(before=lambda: finder.before_fork())
 
 
 def _on_disk(path: Path, content: bytes) -> str:

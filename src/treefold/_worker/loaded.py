@@ -27,7 +27,7 @@ from treefold._ship.job import Manifest
 from treefold._ship.left_behind import Unavailable, resemblance, steps_in
 from treefold._ship.packet import Packet, Piece, split
 from treefold._ship.pickling import Loader, complete_classes
-from treefold._ship.reach import Setting
+from treefold._ship.reach import Setting, label
 from treefold._ship.settings import LIBRARIES, apply_settings, swap_variables
 from treefold._ship.variables import Variables
 from treefold._values.arrays import Array
@@ -39,6 +39,8 @@ from treefold._worker.namespaces import ABSENT, Namespaces
 Ask = Callable[..., tuple[Any, list[memoryview]]]
 """Puts a question to the driver. See `Answers`."""
 
+SHARED_MEMORY = "memory that several items share"
+_FORKED = "No code names it, and only the worker can fetch it, so use it once before the fork."
 _MOST_KEPT_CACHES = 1024
 
 
@@ -63,11 +65,8 @@ class LoadedJob(Originals):
         self.manifest, self.inputs, self._ask = manifest, Inputs(buffers), ask
         self.on_new_variables: Callable[[Variables], None] = lambda variables: None
         self.namespaces = Namespaces(self._fetch_global, lambda variables: self.on_new_variables(variables))
-        self.assign, self.function, self.keep_only = (
-            self.namespaces.assign,
-            self.namespaces.function,
-            self.namespaces.keep_only,
-        )
+        self.assign, self.function = self.namespaces.assign, self.namespaces.function
+        self.keep_only, self.put_module = self.namespaces.keep_only, self.namespaces.put_module
         self.cells: list[types.CellType] = []
         self.files: list[Array] = []
         """The memory that is a file's in the caller."""
@@ -78,6 +77,7 @@ class LoadedJob(Originals):
         self._regions: list[memoryview] = []
         self._parts = 0
         self._asked: set[object] = set()
+        self._pid, self._names = os.getpid(), dict[Space, list[str]]()
         self._unset: list[tuple[str, Any, str, str, Any]] = []
         self._page: Sequence[Any] = ()
         self._page_originals: dict[int, Any] = {}
@@ -93,7 +93,8 @@ class LoadedJob(Originals):
             with self.namespaces.loading():
                 self.enter(with_warnings=False)
                 modules = len(sys.modules)
-                self.roots, *_ = (self._load_part(each, self.inputs.read, self.inputs.view) for each in manifest.parts)
+                parts = [self._load_part(each, self.inputs.read, self.inputs.view) for each in manifest.parts]
+                self.roots = {name: value for part in parts for name, value in part.items()}
             # An import of the user's may have changed a setting that the caller changed again afterwards.
             apply_settings(manifest.settings, LIBRARIES if len(sys.modules) != modules else ["warnings"])
             np.seterrcall(self.roots["error_callback"])
@@ -116,6 +117,7 @@ class LoadedJob(Originals):
     def enter(self, *, with_warnings: bool = True) -> None:
         self.namespaces.enter()
         finder.settings, finder.variables, finder.fetch = self.manifest.settings, self._variables, self._fetch_file
+        finder.before_fork = self._before_fork
         if LoadedJob._in_force is not self.manifest:
             swap_variables(LoadedJob._undo_variables)
             LoadedJob._in_force, LoadedJob._undo_variables = self.manifest, swap_variables(self._variables)
@@ -128,7 +130,7 @@ class LoadedJob(Originals):
     def close(self) -> tuple[Inputs, list[Any]]:
         """Its inputs, and the cells and namespaces through which a function that something has kept could hold them."""
         self.namespaces.leave()
-        finder.fetch = lambda name: None
+        finder.fetch, finder.before_fork = lambda name: None, lambda: None
         for token in [token for token, (stamp, _) in kept_caches.items() if stamp.startswith(ONE_JOB_ONLY)]:
             del kept_caches[token]
         left = self.inputs, [*self.cells, *self.spaces.values()]
@@ -157,6 +159,7 @@ class LoadedJob(Originals):
     def variables(self) -> Variables:
         yield from ((name, self.roots[name]) for name in ("fn", "op"))
         yield from ((f"a {type(each).__name__} that the items share", each) for each in self.roots["items"])
+        yield from [(SHARED_MEMORY, self.roots["shared"])] if "shared" in self.roots else ()
         yield from self.namespaces.variables()
 
     def _unused_items(self, start: int, stop: int, page: memoryview | None) -> Sequence[Any]:
@@ -221,11 +224,23 @@ class LoadedJob(Originals):
 
     # What only the driver has
 
+    def _before_fork(self) -> None:
+        """A child cannot ask. So it gets what `globals()` would fetch, and the names of the globals that it lacks."""
+        if not self.namespaces.is_loading:
+            for space in list(self.namespaces.listed):
+                self._fetch_global(space, None)
+            self._names = self._ask_once("names") or self._names
+
     def _fetch_file(self, module: str) -> None:
+        if os.getpid() != self._pid and module in self._names:
+            raise NotSerializable(f"a forked child used `{module}`. {_FORKED}")
         if bundle := self._ask_once("file", module):
             finder.add(bundle)
 
     def _fetch_global(self, space: Space, name: str | None) -> None:
+        for each in self._names.get(space, ()) if os.getpid() != self._pid else ():
+            if name in (None, each) and each not in self.namespace(space):
+                raise NotSerializable(f"a forked child used `{label(space, each)}`. {_FORKED}")
         parts, names = self._ask_once("globals", space, name) or (0, [])
         self._load_later_parts(parts)
         held = self.namespace(space) if len(names) > 1 else {}

@@ -6,6 +6,7 @@ that its code mentions, and fetches any other from its driver when it is first u
 
 import builtins
 import contextlib
+import enum
 import itertools
 import sys
 import threading
@@ -13,9 +14,10 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any, ClassVar
 
+from treefold._errors import NotSerializable
 from treefold._ship.bytecode import mentions, nested_code
 from treefold._ship.identity import Space, globals_of
-from treefold._ship.packages import SCRIPT, SCRIPT_NAMES
+from treefold._ship.packages import SCRIPT, SCRIPT_NAMES, is_user_module
 from treefold._ship.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, is_users_member, label
 from treefold._ship.variables import Variables
 
@@ -87,6 +89,8 @@ def adopt_script() -> None:
 
 
 _importing: set[str] = set()
+_replaced: set[str] = set()
+"""Those that have left another object in `sys.modules`. It serves the imports under way, and a job brings its own."""
 
 
 @contextlib.contextmanager
@@ -106,12 +110,19 @@ def importing(module: types.ModuleType) -> Iterator[None]:
         yield
         for name in vars(module).keys() & fallback.keys() - MADE_BY_IMPORT:  # a global hides the builtin
             del fallback[name]
-        _emptied[module.__name__] = module, {}
-        if Namespaces.current:
-            _empty(module.__name__)
+        if is_user_module(name := module.__name__):
+            _emptied[name] = sys.modules[name], {}
+            if Namespaces.current:
+                _empty(name)
+        elif not hasattr(module, "__path__"):
+            _replaced.add(name)
+            if len(_importing) == 1:
+                raise NotSerializable(f"`{name}` replaces itself in sys.modules, so name it in an import statement")
     finally:
         with _lock:
             _importing.discard(module.__name__)
+            while _replaced and not _importing:
+                sys.modules.pop(_replaced.pop(), None)
             if job and is_alone:
                 for name in _emptied:
                     _empty(name)
@@ -150,11 +161,13 @@ class Namespaces:
         self.is_loading = False
         self._unnamed: dict[int, types.ModuleType] = {}
         self._globals: dict[str, dict[str, Any]] = {}
-        self._members: dict[type, dict[str, Any]] = {}
+        self._members: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The job's while it is out, and those that they replaced while it is in."""
         self._own_modules: dict[str, types.ModuleType] = {}
         self._quick: list[dict[str, Any]] = []
         self._any_name: set[int] = set()
+        self.listed: set[Space] = set()
+        """Those whose code calls `globals()`."""
         self._stand_ins: set[tuple[Space, str]] = set()
         """The globals that have the import's value until the job's own has loaded."""
 
@@ -217,6 +230,7 @@ class Namespaces:
         if mentions(code).reads_globals_by_name and (home := next((m for m in modules if globals_of(m) is held), None)):
             held["__builtins__"] = _Builtins(home)
             self._any_name.add(id(held))
+            self.listed |= {self.space_of(home)} if "globals" in mentions(code).globals else set()
         elif type(slow := held.get("__builtins__")) is _Builtins:
             held["__builtins__"] = vars(builtins)
             function, held["__builtins__"] = types.FunctionType(code, held, closure=closure), slow
@@ -231,12 +245,15 @@ class Namespaces:
 
     def assign(self, settings: list[Setting]) -> None:
         for owner, name, value in settings:
-            if isinstance(owner, type):
-                self._members.setdefault(owner, dict(vars(owner)))
+            if isinstance(owner, type | enum.Enum):
+                self._members.setdefault(id(owner), (owner, dict(vars(owner))))
                 _set_member(owner, name, value)
             elif owner is not None:
                 globals_of(self.module(owner))[name] = value
                 self._stand_ins.discard((owner, name))
+
+    def put_module(self, name: str, replacement: Any) -> None:
+        sys.modules[name] = self._own_modules[name] = replacement
 
     def keep_workers_own_modules(self) -> None:
         """This job has changed one of them, so other jobs must import their own."""
@@ -250,11 +267,11 @@ class Namespaces:
         modules: dict[Any, Any] = {name: module for name, (module, _) in _emptied.items() if type(module) is _Module}
         for space, module in (modules | _workers_own | self._own_modules | self._unnamed).items():
             yield from _variables_of(space, module)
-        yield from class_variables(self._members)
+        yield from class_variables(owner for owner, _ in self._members.values() if isinstance(owner, type))
 
     def _swap_members(self) -> None:
-        for kind, wanted in self._members.items():
-            self._members[kind] = now = dict(vars(kind))
+        for kind, wanted in self._members.values():
+            self._members[id(kind)] = kind, (now := dict(vars(kind)))
             for name in now.keys() | wanted.keys():
                 _set_member(kind, name, wanted.get(name, ABSENT))
 
@@ -264,7 +281,7 @@ def _variables_of(space: Space, module: types.ModuleType) -> Variables:
     return ((label(space, name), value) for name, value in held if not name.startswith("__"))
 
 
-def _set_member(kind: type, name: str, value: Any) -> None:
+def _set_member(kind: Any, name: str, value: Any) -> None:
     """A metaclass of the user's may forbid this, but one that is compiled must be gone through."""
     if vars(kind).get(name, ABSENT) is not value:
         setter = next(

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from treefold._core.tree import Span, children
 from treefold._errors import EnvironmentMismatch
-from treefold._fold.associativity import TRIAL_ITEMS
+from treefold._fold.associativity import TRIAL_ITEMS, trial_stop
 from treefold._fold.compare import digest
 from treefold._fold.numerics import reset_float_state
 from treefold._fold.position import new_position
@@ -31,7 +31,7 @@ _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENE
 
 
 class _WithFirstValues(NamedTuple):
-    """A partial of some of the first items carries their values too, to where the trial of `op` has all of them."""
+    """A partial of some of the items on which `op` is tried carries their values too, to where all of them meet."""
 
     value: Any
     first_values: dict[int, Any]
@@ -106,10 +106,10 @@ class Runner:
 
     def _encode(self, value: Any, span: Span, job: LoadedJob) -> Encoded:
         folder = job.folder
-        if span == (0, self._manifest.item_count):
+        if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
             folder.try_op()
         first_values, folder.first_values = folder.first_values, {}
-        if first_values and span[1] <= TRIAL_ITEMS:
+        if first_values and span[1] <= trial_stop(span[0]):
             value = _WithFirstValues(value, first_values)
             return encode(value, None, job)
         encoded = encode(value, folder.op_name if self._may_stripe else None, job)

@@ -9,12 +9,11 @@ from treefold._ship.arrays import extent_of
 from treefold._ship.snapshot import Snapshot
 from treefold._ship.variables import Mark, Variables, changes, quoted, take_marks
 from treefold._values.arrays import Array
-from treefold._worker.loaded import LoadedJob
+from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 
 _LOOKS_S, _LOOKS_SHARE, _QUICK_LOOK_S = 0.05, 0.02, 0.001
 """Looks that are not quick may take so many seconds, and after that this share of the time."""
 _LOOKS_GROWTH = 16
-_OVERLAPPING_ITEMS = "memory that several items share"
 
 
 class Watch:
@@ -51,8 +50,8 @@ class Watch:
                 f"fn or op wrote to {quoted(new) or 'an item'}, a memory map of a file. Workers have copies, "
                 "so the file would stay as it is. Return the values, or open the file inside fn."
             )
-        if _OVERLAPPING_ITEMS not in self.changed and self._digests(job.page_overlaps) != self._page[1]:
-            new[_OVERLAPPING_ITEMS] = Mark(None)
+        if SHARED_MEMORY not in self.changed and self._digests(job.page_overlaps) != self._page[1]:
+            new[SHARED_MEMORY] = Mark(None)
         if any(map(job.namespaces.is_in_a_workers_own_module, new)):
             job.namespaces.keep_workers_own_modules()
         self.changed |= new
