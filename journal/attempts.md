@@ -19,8 +19,9 @@ damaged frame then handed a healthy node's running items to others.
 
 When a silent node comes back and shares a running item with another, one must stop. The first attempt has done more work, but the copy may have truncated its file. We stop the first.
 
-`killpg` was not enough. An independent check got 48 for 40 from `timeout 60 solver`, which makes a process group of its own and ran on beside the retry. Workers, the zygote
-and the node now adopt orphans. The zygote reports a worker's exit only when those have gone.
+`killpg` was not enough. An independent check got 48 for 40 from `timeout 60 solver`, which makes a process group of its own and ran on beside the retry. The zygote
+now adopts orphans, and reports a worker's exit only when that worker's have gone. To tell whose they are, we first had each worker adopt its own (`6f033f4`). It never reaped them, and
+`os.system("true &")` left 4,000 zombies. A worker now marks its descendants with an unused resource limit, which survives `setsid` and `env -i`.
 
 ## Which item failed
 

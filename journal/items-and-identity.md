@@ -23,7 +23,7 @@ and the sum was silently wrong.
 | Stream the pages, and join them only for the audit | A second way to load items, and under `submit` the caller's may have changed. Not built. |
 | Send the memory with `fn`, as a large buffer that recurs already was | Chosen. It is then captured state like any other. |
 
-Every node must now hold such an array. Read-only views and files' maps cannot be edited, so they still stream. On three workers, 100 windows over 200 MB
+Every node must now hold such an array. One of over half a node's memory, which 0.1.0 streamed, still streams, and a write to it is refused. Read-only views and files' maps cannot be edited, so they still stream. On three workers, 100 windows over 200 MB
 take 0.18 s against 0.23. The search costs about 3 microseconds a view: packing 300,000 rows of a matrix takes 2.1 s against 1.1.
 
 ## Identity

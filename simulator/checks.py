@@ -69,12 +69,12 @@ def _has_run_out_of_tries(world: "World", run: Run) -> bool:
         return True
     lately = [mishap for mishap in world.mishaps[run.id] if mishap.at > world.clock.now - RECOVERY_S]
     struck = {mishap.node for mishap in mishaps + lately}
-    return bool(mishaps) and not any(
+    return len(mishaps) > run.spec.retries and not any(
         node.alive
         and node not in struck
         and not node.machine.sickness
         and node.spec.memory >= run.spec.enough_memory
-        and world.contacts.answers(node.id, run.id)
+        and world.contacts.is_awaited(node.id, run.id)
         and node.id in run.coordinator.members
         for node in (link.node for link in driver.links.values())
     )

@@ -20,6 +20,7 @@ GRACE_S = 0.5
 """After a lapse, for the driver to learn who runs what and to stop one of them."""
 SLOW_S = 0.3
 """The grace begins anew after orders have taken so long to be acknowledged."""
+AWAITED_S = 9.5
 RECHECK_S = 0.25
 
 
@@ -49,6 +50,10 @@ class Contacts:
         is_heard = (node, job) in self._heard_at and not self._is_in_a_lapse((node, job))
         return is_heard and self._clock.now - self._lapsed_at[node, job] > GRACE_S
 
+    def is_awaited(self, node: NodeId, job: JobId) -> bool:
+        """A verdict is promised to wait ten seconds for a node that has gone silent."""
+        return (node, job) in self._heard_at and not self._is_in_a_lapse((node, job), AWAITED_S)
+
     def should_agree(self, nodes: list[NodeId], job: JobId) -> bool:
         """Whether the driver has had the chance to keep these nodes off each other's items."""
         pairs, now = [(node, job) for node in nodes], self._clock.now
@@ -59,9 +64,9 @@ class Contacts:
     def _is_slow(self, pair: tuple[NodeId, JobId]) -> bool:
         return any(self._clock.now - at > SLOW_S for _, at in self._unanswered[pair])
 
-    def _is_in_a_lapse(self, pair: tuple[NodeId, JobId]) -> bool:
+    def _is_in_a_lapse(self, pair: tuple[NodeId, JobId], gap_s: float = GAP_S) -> bool:
         now = self._clock.now
-        return now - min([self._heard_at.get(pair, now), *(at for _, at in self._unanswered[pair])]) > GAP_S
+        return now - min([self._heard_at.get(pair, now), *(at for _, at in self._unanswered[pair])]) > gap_s
 
 
 class Overlaps:

@@ -41,6 +41,7 @@ class Worker:
     loaded: dict[JobId, JobSpec] = field(default_factory=dict)
     killed: bool = False
     is_hung: bool = False
+    hung_at: float = 0.0
     item: int | None = None
     activity: int = 0
     storing: bool = False
@@ -124,6 +125,7 @@ class Workers:
         if worker.is_hung:
             self.hanging.remove(task.kind)
             node.world.hangs[task.job, start] += 1
+            worker.hung_at = node.clock.now
             self._hung.append((worker, spec, operands))
             return
         seconds = spec.elapsed_s[stop] - spec.elapsed_s[start] if is_map else spec.merge_s
@@ -154,6 +156,7 @@ class Workers:
     def _computed(self, worker: Worker, spec: JobSpec, bits: int, seconds: float) -> None:
         if self._may_reply(worker, self._computed, spec, bits, seconds):
             self._node.world.overlaps.ended(worker)
+            self._node.world.jobs_with_a_value.add(worker.task.job)
             self._measure(worker)
             worker.result = spec, bits, seconds
             self.place(worker)

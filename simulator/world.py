@@ -18,7 +18,7 @@ from .overlaps import Contacts, Overlaps
 from .run import Run
 from .scenario import Fault, Phase, Scenario
 from .values import Violation
-from .workers import Mishap
+from .workers import Mishap, Workers
 
 LONGEST_S = 900.0
 """After the healing. One node could do any drawn scenario's work several times over in this long."""
@@ -44,6 +44,7 @@ class World:
         self.mishaps: dict[JobId, list[Mishap]] = defaultdict(list)
         self.hangs: Counter[tuple[JobId, int]] = Counter()
         """By the first item of the task."""
+        self.jobs_with_a_value: set[JobId] = set()
         self.contacts, self.overlaps = Contacts(self.clock), Overlaps(self)
         self.ended: dict[JobId, Run | None] = {}
         self._phases: set[Phase] = set()
@@ -63,10 +64,9 @@ class World:
         self.healed = True
         faults.heal(self, self.machines[:1])
         self.clock.run(LONGEST_S, until=self._all_ended)
-        if not self._all_ended() and self._is_moving_hung_tasks():
-            for machine in self.machines:
-                if machine.host:
-                    machine.host.workers.release_hung()
+        if not self._all_ended() and (moved := self._moved_hung_tasks()):
+            for workers in moved:
+                workers.release_hung()
             self.clock.run(LONGEST_S, until=self._all_ended)
         if not self._all_ended():
             raise Violation(f"hang: {sorted(self.specs.keys() - self.ended.keys())} did not end")
@@ -114,10 +114,19 @@ class World:
         if not self.healed:
             faults.strike(self, fault)
 
-    def _is_moving_hung_tasks(self) -> bool:
-        """A task that hangs on one node after another has its allowance doubled each time, past any limit."""
-        workers = [w for machine in self.machines if machine.host for w in machine.host.workers.processes.values()]
-        return any(w.is_hung and not w.killed and self.hangs[w.task.job, w.task.span[0]] > 1 for w in workers)
+    def _moved_hung_tasks(self) -> list[Workers]:
+        """A task that hangs on one node after another has its allowance doubled each time, past any limit.
+
+        So if one has been moved, and is within its allowance, the hanging stops on the nodes that run its job.
+        """
+        nodes = [machine.host for machine in self.machines if machine.host]
+        jobs = set()
+        for worker in (worker for node in nodes for worker in node.workers.processes.values()):
+            if worker.is_hung and not worker.killed and (hangs := self.hangs[worker.task.job, worker.task.span[0]]) > 1:
+                least_s = 30 if worker.task.job in self.jobs_with_a_value else 600
+                if self.clock.now - worker.hung_at < least_s * 2 ** (hangs - 1) + 5:
+                    jobs.add(worker.task.job)
+        return [node.workers for node in nodes if jobs & node.jobs.keys()]
 
     def _all_ended(self) -> bool:
         return len(self.ended) == len(self.specs)

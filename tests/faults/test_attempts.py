@@ -128,7 +128,7 @@ def test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is
 
 
 @pytest.mark.parametrize("victim", [os.getpid, os.getppid], ids=["the worker", "the zygote"])
-@pytest.mark.parametrize("command", ["timeout 600 sleep 600 &", "setsid sleep 600 &", "(setsid sleep 600 &) ;"])
+@pytest.mark.parametrize("command", ["timeout 600 sleep 600 &", "setsid sleep 600 &", "(env -i setsid sleep 600 &) ;"])
 def test_what_an_attempt_started_is_gone_before_the_next(cluster, tmp_path, victim, command):
     flag = tmp_path / "flag"
 
@@ -145,6 +145,18 @@ def test_what_an_attempt_started_is_gone_before_the_next(cluster, tmp_path, vict
 
     assert cluster.map_reduce(fn, operator.add, [0], scratch=True) == []
     assert flag.read_text() != "[]"
+
+
+def test_a_background_program_is_reaped_and_outlives_other_workers(cluster, tmp_path):
+    def fn(item):
+        if item:
+            return (tmp_path / "crashed").exists() or (tmp_path / "crashed").touch() or os._exit(1)
+        pid = int(subprocess.check_output(f"(sleep 2; touch {tmp_path}/done) > /dev/null & echo $!", shell=True))
+        while psutil.pid_exists(pid):
+            time.sleep(0.01)
+        return (tmp_path / "done").exists()
+
+    assert cluster.map_reduce(fn, operator.add, range(2), scratch=True, timeout=60) == 2
 
 
 def test_a_timeout_counts_each_mapped_item_once(cluster):

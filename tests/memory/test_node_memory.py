@@ -159,3 +159,12 @@ def test_a_thousand_jobs_leave_a_node_as_ten_did():
     assert later[0] <= memory + 20 * MB
     assert later[1] <= descriptors + 10
     assert later[2] <= processes + 1
+
+
+def test_overlapping_items_stream_if_their_array_fits_no_node():
+    trace = np.arange(40_000_000, dtype=np.float64)
+    windows = [trace[start : start + 1_000_100] for start in range(0, len(trace), 1_000_000)]
+    with treefold.Cluster.local(1, 2, "400MB") as cluster:
+        assert cluster.map_reduce(np.sum, operator.add, windows) == sum(map(np.sum, windows))
+        with pytest.raises(treefold.ImpureFunction, match="in which items overlap"):
+            cluster.map_reduce(lambda window: np.negative(window, out=window)[0], operator.add, windows)

@@ -6,6 +6,7 @@ import functools
 import os
 import queue
 import secrets
+import sys
 import threading
 import time
 import weakref
@@ -225,7 +226,8 @@ class Cluster:
             return _finish_here(job, options.run_serially(fn, op, items), updates, is_submitted)
         links = list(self._session.links.by_node.values())
         workers = max(sum(link.facts.workers for link in links) // options.threads, 1)
-        packed = PackedJob(fn, op, items, options, is_submitted=is_submitted, workers=workers)
+        memory = max((link.facts.memory for link in links), default=sys.maxsize)
+        packed = PackedJob(fn, op, items, options, is_submitted=is_submitted, workers=workers, memory=memory)
         if not packed.count:
             return _finish_here(job, empty_result(options.initial), updates, is_submitted)
         admit = _admit(packed, options.threads, links)

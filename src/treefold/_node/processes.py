@@ -49,6 +49,7 @@ from .footprint import family_bytes, own_bytes
 LONGEST_LINE = 64 << 10
 TAIL_BYTES = 2000
 IDLE_MEASURE_S = 0.5
+TRIVIAL_S = 0.002
 EXIT_S = 1.0  # from a dying worker's end of the socket closing until the zygote has said so
 RECORDS_A_READ = 512  # more than the socket holds
 _RECORD_FIELDS: dict[str, Any] = {"name": str, "levelno": int, "msg": str, "exc_text": str | None}
@@ -67,7 +68,7 @@ class WorkerProcess:
     ) -> None:
         self.id, self.client, self._on_message, self._kill = worker, client, on_message, kill
         self.pid = self.inherited_bytes = self._private_bytes = 0
-        self._measure_at = 0.0
+        self._measure_at = self.began_at = 0.0
         self.task: Task | None = None
         self.storing: tuple[Task, Segment] | None = None
         """The task whose result it is writing, and where. That may be an earlier one than `task`."""
@@ -110,6 +111,12 @@ class WorkerProcess:
             self._private_bytes = WORKER_BYTES + family_bytes(self.pid, self.inherited_bytes)
             self._measure_at = now + IDLE_MEASURE_S
         return self._private_bytes
+
+    def may_have_changed_size(self) -> bool:
+        """A measurement costs more than a trivial task does."""
+        if self.task:
+            return time.monotonic() - self.began_at > TRIVIAL_S
+        return self._private_bytes > 2 * WORKER_BYTES
 
     def item(self) -> int | None:
         return item_at(os.pread(self._position, POSITION_BYTES, 0))
@@ -178,7 +185,7 @@ class WorkerProcess:
                 return
             del self._received[:end]
             if self._is_in_turn(message):
-                self._measure_at = 0.0
+                self._measure_at = 0.0  # it is measured with the next tick, if not sooner
                 self._on_message(self, message)
             else:
                 self._expel(f"sent its node a message out of turn ({type(message).__name__})")

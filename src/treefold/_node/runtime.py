@@ -302,12 +302,13 @@ class Runtime:
         if task.job not in process.loaded:
             load, process.loaded[task.job] = job.load()
             process.send(load)
-        process.task = task
+        process.task, process.began_at = task, time.monotonic()
         operands = [self._values[operand] for operand in task.operands]
         process.send(Compute(task.job, task.span, [operand.extent or bytearray(operand.view) for operand in operands]))
 
     def _worker_said(self, process: WorkerProcess, message: FromWorker) -> None:
-        self.scheduler.measured(process.id, process.private_bytes())
+        if process.may_have_changed_size():
+            self.scheduler.measured(process.id, process.private_bytes())
         if isinstance(message, Unloaded):
             process.unloading.remove(message.job)
             if message.released:

@@ -11,11 +11,12 @@ from typing import Any
 
 import numpy as np
 
+from treefold._core import ranges
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import InputChanged, NotSerializable
 from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger, is_tensor
 from treefold._fold.ownership import ONE_HOLDER
-from treefold._ship.arrays import Layout, any_overlap, memory_across
+from treefold._ship.arrays import Layout, any_overlap, extent_of, memory_across
 from treefold._ship.code import ItemPickler, Part, Shipment
 from treefold._ship.copies import Copies
 from treefold._ship.left_behind import Culprit, culprits, refusal
@@ -79,8 +80,10 @@ class Pages:
     """Every item is pickled once at the start, to learn its size and what it refers to."""
 
     def __init__(
-        self, items: Sequence[Any], shipment: Shipment, shared: list[Any], workers: int, snapshot: bool
+        self, items: Sequence[Any], shipment: Shipment, shared: list[Any], workers: int, memory: int, snapshot: bool
     ) -> None:
+        self._memory, self._unshared = memory, list[tuple[int, int]]()
+        """The addresses of memory in which items overlap, but which is too large to send to every node."""
         self._items, self._shipment, self._shared, self._snapshot = items, shipment, shared, snapshot
         self._regions = shipment.regions
         self._inline = self._aliases = True
@@ -131,6 +134,11 @@ class Pages:
             self._inline = False
             return self._pickle(start, stop, None, own)
         part, noted = Part(pickler.frames, Layout(pickler.arrays, *self._regions)), pickler.noted
+        part.layout.files += (
+            (*region.place, region.nbytes)
+            for region in part.layout.regions
+            if ranges.intersect([(region.start, region.start + region.nbytes)], self._unshared)
+        )
         if own is not None:  # pandas copies on write, so an edit of one slice of a frame does not reach another
             self._aliases &= not any(type(each).__name__.endswith("BlockManager") for each in noted.values())
             own[:] = (each for each, place in zip(beside, part.layout.places, strict=True) if place[0] >= 0)
@@ -179,10 +187,12 @@ class Pages:
             if self._snapshot or kept_bytes + size <= _MOST_CACHED_BYTES:
                 self._kept[number] = page
                 kept_bytes += size
+        arrays = [] if self.parts or self._unshared else [each() for each in seen]
         with no_collections():
-            shared = (
-                [] if self.parts else [*memory_across([each() for each in seen], numbers, are_aliases=self._aliases)]
-            )
+            shared = [*memory_across(arrays, numbers, are_aliases=self._aliases)]
+        if sum(each.nbytes for each in shared) > self._memory // 2:  # so it streams, and a write to it is an error
+            self._unshared, self._inline = ranges.union(extent_of(each)[:2] for each in shared), False
+            return False
         if shared:
             self.parts.append(self._shipment.add({"shared": shared}))
             self._regions = self._shipment.regions

@@ -96,8 +96,9 @@ class PackedJob:
         *,
         is_submitted: bool,
         workers: int,
+        memory: int = sys.maxsize,
     ) -> None:
-        """`workers` is a hint for the size of pages. The caller of a submitted job goes on, and may edit the inputs."""
+        """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs."""
         self._is_submitted, self._needs_copies = is_submitted, is_submitted or options.verify > 0
         check_arguments(fn, op, options.setup)
         self._items = items = as_sequence(items, {"fn": fn, "op": op})
@@ -114,7 +115,7 @@ class PackedJob:
         if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch
         parts = [shipment.add(roots)]
-        self._pages = Pages(items, shipment, shared, workers, self._needs_copies)
+        self._pages = Pages(items, shipment, shared, workers, memory, self._needs_copies)
         parts += self._pages.parts
         self._shipment, self._answers = shipment, Answers(shipment, len(parts))
         self._expected: dict[int, tuple[str, str]] = {}

@@ -1,30 +1,57 @@
 """Ends what a dead worker had started, so that it cannot run beside the next attempt at the item.
 
-A worker adopts its own orphans. So they pass to the zygote only when the worker dies, and to the node when that does.
+Orphans pass to the zygote, and to the node if that dies. A worker marks its descendants by a resource limit that
+Linux no longer enforces, since a limit is inherited through a new session and an emptied environment alike.
 """
 
 import contextlib
 import os
+import resource
 import signal
 import time
 from collections.abc import Collection
 from pathlib import Path
 
 LONGEST_WAIT_S = 1.0
+_RLIMIT_LOCKS = 10
+_FIRST_MARK = 1 << 30
 
 
-def kill_orphans(spared: Collection[int] = ()) -> set[int]:
-    """Kill this process's other children, and then theirs as they pass to it. Returns those that have yet to end."""
+def mark_descendants(worker: int) -> None:
+    with contextlib.suppress(ValueError):  # a site has lowered the hard limit
+        resource.setrlimit(_RLIMIT_LOCKS, (_FIRST_MARK + worker, resource.getrlimit(_RLIMIT_LOCKS)[1]))
+
+
+def end_orphans(dead: Collection[int], spared: Collection[int]) -> set[int]:
+    """Reap orphans, and kill those of `dead` workers. Returns the workers that still have some."""
     while True:
-        orphans = set(map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split())).difference(spared)
-        for pid in orphans:
-            with contextlib.suppress(PermissionError):  # it has changed its user
+        orphans = {pid: _worker_of(pid) for pid in _children() if pid not in spared}
+        for pid, worker in orphans.items():
+            if worker in dead:
                 os.kill(pid, signal.SIGKILL)
-        if not [pid for pid in orphans if os.waitpid(pid, os.WNOHANG)[0]]:
-            return orphans
+        if not _reap(orphans):  # otherwise their own children have passed to this process
+            return set(dead).intersection(orphans.values())
 
 
 def end_all_children() -> None:
     deadline = time.monotonic() + LONGEST_WAIT_S
-    while kill_orphans() and time.monotonic() < deadline:
-        time.sleep(0.001)
+    while (children := _children()) and time.monotonic() < deadline:
+        for pid in children:
+            with contextlib.suppress(PermissionError):  # it has changed its user
+                os.kill(pid, signal.SIGKILL)
+        if not _reap(children):
+            time.sleep(0.001)
+
+
+def _children() -> list[int]:
+    return list(map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()))
+
+
+def _worker_of(pid: int) -> int | None:
+    with contextlib.suppress(OSError):  # it has changed its user
+        return resource.prlimit(pid, _RLIMIT_LOCKS)[0] - _FIRST_MARK
+    return None
+
+
+def _reap(pids: Collection[int]) -> int:
+    return sum(bool(os.waitpid(pid, os.WNOHANG)[0]) for pid in pids)

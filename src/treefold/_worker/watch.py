@@ -47,8 +47,9 @@ class Watch:
             self._look_at = began + seconds / _LOOKS_SHARE * (seconds > _QUICK_LOOK_S and self._spent_s > _LOOKS_S)
         if self._wrote_to_a_file():
             raise ImpureFunction(
-                f"fn or op wrote to {quoted(new) or 'an item'}, a memory map of a file. Workers have copies, "
-                "so the file would stay as it is. Return the values, or open the file inside fn."
+                f"fn or op wrote to {quoted(new) or 'an item'}, a memory map of a file or a very large array "
+                "in which items overlap. Workers have copies, so the file or the other items would stay as they are. "
+                "Work on a copy and return the values, or open the file inside fn."
             )
         if SHARED_MEMORY not in self.changed and self._digests(job.page_overlaps) != self._page[1]:
             new[SHARED_MEMORY] = Mark(None)

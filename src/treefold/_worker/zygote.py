@@ -14,7 +14,7 @@ from typing import NoReturn
 import msgspec
 
 from .._libc import adopt_orphans, die_with_parent
-from .orphans import end_all_children, kill_orphans
+from .orphans import end_all_children, end_orphans, mark_descendants
 from .protocol import MOST_FILES, Exited, Fork, Forked, Kill, NotForked
 from .tempfolder import sweep_all
 from .worker import Worker
@@ -26,9 +26,8 @@ class Zygote:
     def __init__(self, node: socket.socket, folder: str) -> None:
         self._node, self._folder = node, folder
         self._pids: dict[int, int] = {}
-        self._dying: dict[int, tuple[int, set[int]]] = {}
-        """Workers that have exited, each with its code and the orphans that may be its own."""
-        self._orphans: set[int] = set()
+        self._codes: dict[int, int] = {}
+        """Of workers that have exited, until all that they started has too."""
         self._woken, self._waker = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
     def run(self) -> None:
@@ -83,7 +82,7 @@ class Zygote:
         try:
             os.setpgid(0, 0)
             die_with_parent()
-            adopt_orphans()
+            mark_descendants(worker)
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             self._node.close()
@@ -111,13 +110,9 @@ class Zygote:
             if os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
                 self._kill(worker)  # whatever it started, while the group's number is still its own
                 code = os.waitstatus_to_exitcode(os.waitpid(self._pids.pop(worker), 0)[1])
-                self._dying[worker] = code, set()
-        earlier, self._orphans = self._orphans, kill_orphans(self._pids.values())
-        for worker, (code, orphans) in list(self._dying.items()):
-            orphans |= self._orphans - earlier
-            if not orphans & self._orphans:
-                del self._dying[worker]
-                self._node.send(msgspec.msgpack.encode(Exited(worker, code)))
+                self._codes[worker] = code
+        for worker in self._codes.keys() - end_orphans(self._codes, self._pids.values()):
+            self._node.send(msgspec.msgpack.encode(Exited(worker, self._codes.pop(worker))))
 
 
 if __name__ == "__main__":

@@ -45,7 +45,7 @@ class Assignment:
     def __init__(self, admit: Admit, roster: Roster, attempts: Attempts, rebalance: bool) -> None:
         self._count = admit.count
         self._model_bytes = sum(admit.buffer_sizes)
-        self._page_bytes = admit.page_bytes
+        self._page_bytes, self._page_items = admit.page_bytes, admit.page_items
         self._roster, self._attempts, self._rebalance = roster, attempts, rebalance
         self._laid_out = self._has_spares = False
         self._next_look_at = float("-inf")
@@ -130,7 +130,8 @@ class Assignment:
                 load.can_take &= load.node in useful
             for move in steal(self._count, loads, elapsed_s, transfer_s):
                 victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
-                if (victim.id in supplied or victim.state != "ready") and self._is_new_to(thief, move.span):
+                is_free = (victim.id in supplied or victim.state != "ready") and not self._is_coming(victim, move.span)
+                if is_free and self._is_new_to(thief, move.span):
                     victim.steals_from = now + ROBBED_S
                     self._offer([move.span], victim, thief)
         for member in supplied.values():
@@ -187,6 +188,13 @@ class Assignment:
 
     def _may_be_mapping(self) -> Ranges:
         return ranges.union(*(member.may_be_mapping for member in self._roster.members.values() if member.answers))
+
+    def _is_coming(self, member: Member, items: Span) -> bool:
+        """Whether they are on their way to a node that is waiting for them, however slow the link has proved."""
+        if not (member.status and member.status.awaits_items and member.unstarted):
+            return False
+        ahead = ranges.subtract(member.unstarted, [(items[0], self._count)])
+        return ranges.size(ahead) < MOST_PAGE_FETCHES * self._page_items
 
     def _is_new_to(self, member: Member, items: Span) -> bool:
         return not (ranges.intersect([items], member.wanted) or self._attempts.has_failed_on(member, items))

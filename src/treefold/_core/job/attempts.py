@@ -74,6 +74,7 @@ class Attempts:
         record.review(member)
         record.trial_item = None
         attempt = Attempt(member, failure, now, span not in self._items, failure.work == "probe", stalled_s)
+        attempt.spell = record.recent[0].spell if record.recent else failure.serial
         record.failures, record.last_serial = record.failures + 1, max(record.last_serial, failure.serial)
         if not self._retries and failure.kind != "stalled":
             self.fatal = self.fatal or attempt

@@ -25,6 +25,8 @@ class Attempt:
     is_sound: bool = False
     """The work has succeeded somewhere else."""
     stalled_s: float = 0.0
+    spell: int = 0
+    """Failures with no success between them share this number."""
 
     @property
     def is_confirmed(self) -> bool:
@@ -91,7 +93,7 @@ class NodeRecord:
         if is_beyond_doubt and (proof := next((attempt for attempt in self.recent if attempt.is_sound), None)):
             return proof
         is_frequent = len(self.against) >= SICK_SHARE * (len(self.against) + member.work.items)
-        return self.against[0] if is_frequent and _waves(self.against) >= WAVES else None
+        return self.against[0] if is_frequent and len({each.spell for each in self.against}) >= WAVES else None
 
     def trial(self, member: Member, now: float) -> Span | None:
         """An ailing node tries one more of its items after longer and longer pauses, since its trouble may pass."""

@@ -184,6 +184,7 @@ class Scheduler:
             self.crew.rest(worker, now)
             if passing:
                 self.crew.end(worker)
+                tenant.progress_at = now
                 tenant.folding.failed(task, item, "raised", f"raised {passing}", exception)
             else:
                 self.job_failed(task.job, Failure("raised", exception=exception))
@@ -204,6 +205,7 @@ class Scheduler:
             if worker.ending:
                 tenant.folding.interrupted(task)
             else:
+                tenant.progress_at = now
                 tenant.folding.failed(task, item, "crashed", f"killed its worker, which {how}")
 
     # Decisions
@@ -216,7 +218,9 @@ class Scheduler:
         self._dispatch.place_results(now)
         silent = [tenant for tenant in self.tenants.values() if now - self._heard_at[tenant.driver] > SILENT_S]
         needs_room = self._admission.admit_in_turn(list(self.tenants.values()), silent, self._admit)
-        ready = [tenant for tenant in self.tenants.values() if tenant.state == "ready"]
+        # A job that was forgotten and is back waits until its earlier tasks have stopped.
+        stopping = {w.task.job for w in self.crew.busy.values() if w.task and w.tenant and not w.tenant.admitted}
+        ready = [tenant for job, tenant in self.tenants.items() if tenant.state == "ready" and job not in stopping]
         self._dispatch.start_merges(ready, silent, now)
         if not needs_room:
             self._dispatch.share_cores(ready, silent, now)
@@ -313,7 +317,7 @@ class Scheduler:
         self._commands.append(Report(tenant.driver, self.status(tenant, now)))
 
     def status(self, tenant: Tenant, now: float) -> Status:
-        running = [worker.running(worker.task, now) for worker in self.crew.working_for(tenant) if worker.task]
+        running = [w.running(w.task, now) for w in self.crew.busy.values() if w.task and w.task.job == tenant.admit.job]
         for owner, task, since in (worker.storing for worker in self.crew.workers.values() if worker.storing):
             if owner is tenant and now - since > SLOW_STORE_S:  # the worker's next task is holding the GIL
                 running.append(Running(task.span, now - since, task.kind == "map"))
