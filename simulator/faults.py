@@ -65,6 +65,7 @@ def _strike_node(world: "World", kind: str, machine: Machine) -> Mend:
             node.workers.are_hung_unkillable = True
             return node.workers.release_hung
         case "crash_always" | "raise_always":
+            machine.times_fallen_sick += not machine.sickness
             machine.sickness = "crashes" if kind == "crash_always" else "errs"
             return lambda: setattr(machine, "sickness", "")
         case "gray_in" | "gray_out":

@@ -25,6 +25,7 @@ class Machine:
     cpu_slowdown: float = 1.0
     sickness: str = ""
     """If every task there fails: "crashes" or "errs"."""
+    times_fallen_sick: int = 0
     loses_large_in: bool = False
     loses_large_out: bool = False
     """Full-size packets vanish, and small ones pass."""

@@ -27,11 +27,12 @@ class Mishap:
     node: "Node"
     span: Span
     at: float
-    is_one_off: bool
+    sickness: int | None
+    """Which of its machine's sicknesses it was part of, if any."""
 
     @property
     def has_passed(self) -> bool:
-        return self.is_one_off or not self.node.machine.sickness
+        return not self.node.machine.sickness or self.sickness != self.node.machine.times_fallen_sick
 
 
 @dataclass(eq=False)
@@ -136,7 +137,8 @@ class Workers:
                 self.doomed.remove(task.kind)
             bad = node.machine.sickness or "crashes"
             worker.item = start if is_map and node.world.random.random() < 0.8 else None
-            mishap = Mishap(node, task.span, node.clock.now + seconds / 2, is_one_off=not node.machine.sickness)
+            sickness = node.machine.times_fallen_sick if node.machine.sickness else None
+            mishap = Mishap(node, task.span, node.clock.now + seconds / 2, sickness)
             node.world.mishaps[task.job].append(mishap)
         elif bad:
             worker.item = spec.bad_item[1]

@@ -238,6 +238,8 @@ class Status(Message):
     traffic: Traffic
     work: Work
     awaits_items: bool = False
+    root: bytes = b""
+    """The value of all the items, if it has that and it is tiny. It saves the driver a round trip."""
     is_adding: bool = False
     """Merges that need no worker are not among `running`."""
     most_jobs: int = 0

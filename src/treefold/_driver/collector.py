@@ -55,10 +55,15 @@ class Collector:
         self._prefix = (b"", 0)
         self.received_bytes = 0
 
-    def collect(self, part: Round, form: Form) -> None:
+    def collect(self, part: Round, form: Form, root: bytes) -> None:
+        """`root` is the whole value, if that has come already."""
         self._scope.cancel()
         self._scope = Scope()
-        self._thread = self._in_background(self._collect, part, form, self._scope, self._thread)
+        if root:
+            self.received_bytes += len(root)
+            self._in_background(self._on_root, memoryview(root))
+        else:
+            self._thread = self._in_background(self._collect, part, form, self._scope, self._thread)
 
     def prefix(self) -> tuple[bytes, int]:
         """The signature of the striped root, and how many of its first chunks are here."""

@@ -240,7 +240,8 @@ class Run:
                     if link := self._links.by_node.get(node):
                         link.send(message)
                 case Collect(part, form):
-                    self._collector.collect(part, form)
+                    holder = self.coordinator.members[part.inbound[0].peer.id].status
+                    self._collector.collect(part, form, holder.root if holder and not part.chunk_bytes else b"")
                 case Fail(error):
                     in_background(self.settle, functools.partial(_raise, error))
                 case Reraise(exception, address) if self._packed:

@@ -26,6 +26,7 @@ from .disputes import Disputes
 from .striped_round import StripedRound
 
 MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
+TINY_BYTES = 512
 Found = TypeVar("Found")
 
 
@@ -89,6 +90,10 @@ class JobTransfers:
         with self._changed:
             self._pieces[span] = value
             self._changed.notify_all()
+
+    def tiny_root(self) -> bytes:
+        root = self._values.get(self._pieces.get((0, self.admit.count), 0))
+        return bytes(root.view) if root and len(root.view) <= TINY_BYTES else b""
 
     def set_round(self, plan: Round | None) -> None:
         with self._changed:

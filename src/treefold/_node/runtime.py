@@ -236,6 +236,8 @@ class Runtime:
     def _carry_out(self, command: do.Command) -> None:
         match command:
             case do.Report(driver, status):
+                if job_here := self._jobs.get(status.job):
+                    status.root = job_here.tiny_root()
                 if client := self.clients.get(driver):
                     client.send(status)
             case do.Run(task, None):

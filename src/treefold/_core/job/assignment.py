@@ -226,5 +226,6 @@ class Assignment:
 
 
 def _usual_item_s(members: list[Member]) -> float:
-    known = [member.status.item_s for member in members if member.status and member.status.item_s]
-    return median(known) if known else 1e-3
+    if known := [member.status.item_s for member in members if member.status and member.work.items]:
+        return median(known)
+    return max([1e-3, *(member.status.item_s for member in members if member.status)])

@@ -41,8 +41,10 @@ class Attempts:
 
         # These hold for one decision.
         self._done: Ranges = []
+        self._present: list[Member] = []
+        """Nodes that are live, or should soon be."""
         self._available: list[Member] = []
-        """Nodes that are not ailing, and are live or should soon be."""
+        """Those of them that are not ailing."""
         self._has_hope = False
         self._witnesses: set[Member] = set()
         """Nodes that have yet to show that they can map an item."""
@@ -117,7 +119,8 @@ class Attempts:
         self._done = ranges.union(*(member.done for member in self._roster.live))
         self._close_sound_items(now)
         self._judge_nodes(now)
-        self._available, self._witnesses = [member for member in members if _is_available(member, now)], set()
+        self._present, self._witnesses = [member for member in members if _is_present(member, now)], set()
+        self._available = [member for member in self._present if not member.is_ailing]
         # A node that has succeeded where others failed is waited for, however long it is silent.
         self._has_hope = bool(self._available) or any(
             record.has_stood_in and member.cause is Cause.SILENT and not member.is_ailing
@@ -182,7 +185,7 @@ class Attempts:
         credible = [attempt for attempt in failures if self._is_credible(attempt, has_rival=has_rival)]
         if len(credible) <= self._retries:
             return True
-        has_failed_everywhere = failed_on >= {*self._available, *self._roster.live, *self._roster.set_aside()}
+        has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
         if has_failed_everywhere or sum(attempt.is_confirmed for attempt in credible) > self._retries:
             self.fatal = _typical(credible)
         self._witnesses.update(attempt.member for attempt in credible if not attempt.is_confirmed)
@@ -190,7 +193,7 @@ class Attempts:
 
     def _give_up(self, failures: list[Attempt], now: float) -> None:
         """But first, nodes that have not been tried lately get a last chance."""
-        stale = [m for m, r in self._records.items() if m.live and r.recent and now - r.recent[-1].at > RETRY_S]
+        stale = [m for m in self._present if (recent := self._records[m].recent) and now - recent[-1].at > RETRY_S]
         if self._last_chance != self._done and (doubted := self._roster.set_aside() + stale):
             self._last_chance, self._has_hope = self._done, True
             self._roster.recall(doubted, now)
@@ -227,8 +230,7 @@ class Attempts:
             return True
         if any(task.task == last.failure.task for task in member.running):
             return False
-        others = [*self._available, *self._roster.live, *self._roster.set_aside()]
-        untried = [other for other in others if not work.tries_on(other)]
+        untried = [other for other in (*self._present, *self._roster.set_aside()) if not work.tries_on(other)]
         credible = [attempt for attempt in failures if not attempt.member.is_ailing]
         witnesses = {attempt.member for attempt in credible if attempt.is_confirmed and attempt.member.work.merges}
         if len(credible) > self._retries and (len(witnesses) > 1 or not untried):
@@ -278,9 +280,9 @@ class Attempts:
                 self._roster.touched.add(member.id)
 
 
-def _is_available(member: Member, now: float) -> bool:
+def _is_present(member: Member, now: float) -> bool:
     is_missed = member.cause is Cause.SILENT and not member.was_missing and now - member.quiet_since < SILENT_S
-    return not member.is_ailing and (member.cause in (None, Cause.WAITING) or is_missed)
+    return member.cause in (None, Cause.WAITING) or is_missed
 
 
 def _typical(attempts: list[Attempt]) -> Attempt:

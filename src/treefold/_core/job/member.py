@@ -204,7 +204,8 @@ class Member:
 
     def load(self, count: int, model_bytes: int, usual_item_s: float, now: float) -> Load:
         status, ready = self.status, self.state == "ready"
-        item_s = (status and status.item_s) or usual_item_s
+        # Before it has finished an item, its estimate says only how long ago it began.
+        item_s = max(status.item_s if status else 0.0, 0.0 if self.work.items else usual_item_s)
         if status is None or not ready:
             waited_s = now - self.joined_at
             received = status.traffic.model_received if status else 0

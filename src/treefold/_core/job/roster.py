@@ -69,7 +69,7 @@ class Roster:
         """Their troubles may have passed, so they start with a clean record."""
         for member in members:
             member.is_ailing, member.recalls = False, member.recalls + 1
-            for cause in list(member.causes):
+            for cause in [cause for cause in member.causes if TERMS[cause].recallable]:
                 self.clear(member, cause, now)
 
     def recall_if_needed(self, now: float) -> None:
