@@ -29,6 +29,11 @@ def test_seeds_keep_every_promise(first):
     assert [failure for seed in range(first, first + 25) if (failure := try_seed(seed))] == []
 
 
+@pytest.mark.parametrize("seed", [23606, 30570, 37246, 55000, 56961, 99963])
+def test_seeds_that_reach_rare_states_keep_every_promise(seed):
+    assert try_seed(seed) == ""
+
+
 def test_a_thousand_nodes_survive_a_fault_in_each_phase():
     faults = [
         Fault("power_off", "start", 0.005, None, tuple(range(1, 1000, 100)), 0),

@@ -197,6 +197,7 @@ class Attempts:
         if self._last_chance != self._done and (doubted := self._roster.set_aside() + stale):
             self._last_chance, self._has_hope = self._done, True
             self._roster.recall(doubted, now)
+            self._present += doubted
             self._available += doubted
         else:
             self.fatal = self.fatal or _typical(failures)
