@@ -73,6 +73,10 @@ The first 10,000 seeds with the new faults had seven failures, and later ones ab
 
 Twice the checker was wrong. It measured silence for a link, where the driver measures it for a job. And its grace of 0.5 s after a lapse assumed that the next order arrives promptly.
 
+One of 100,000 seeds passed items among several nodes that could start nothing, for ever. A node that is robbed in that state now waits twice as long before it steals, and the wait before it is helped stops at a minute.
+
 ## Left
+
+Seed 306912, beyond the 100,000 that we run, ends after 1,160 s for a limit of 900: its only working node is twenty times slower, and a sick one that has recovered stays set aside.
 
 A busy item is left alone until nearly all are done, so one that spins on a node's only worker, with `rebalance=False`, hangs the job. Stopping it sooner would restart every long item of a job whose first item was trivial.

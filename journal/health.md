@@ -43,3 +43,11 @@ a round in which no bytes move and no merge runs is planned again, and in the en
 
 Kills in the broadcast sometimes added 1.67 s. Lost items went to the nodes that were expected to be ready first, and a node's depth in the trees made that estimate differ by more than the items cost.
 Relays finish together, so they now share one estimate.
+
+That was half of it. In two series of 20 kills the last two added 1.28 to 1.81 s, and we first took that for noise. Both fell within the first item of the map. A node that had finished
+no item gave the age of its running ones as their cost, looked freer, and got two spans. Such nodes now use the others' estimate, and the worst of 20 is 1.17 s. The simulator never showed this.
+
+## The price
+
+The new checks in every task made a warm tiny job 9.5 ms against 0.1.0's 8.0. Reusing a worker's last look at its `$TMPDIR` would have saved some, but a test showed that it could delete
+a file made between two jobs. Instead a root of up to 512 bytes travels in the status, and a trivial task is not followed by a measurement of memory: 9.3 ms against 9.6.

@@ -16,16 +16,17 @@ from ..tree import Span
 from .attempts import Attempts
 from .health import LAPSE_S
 from .layout import Load, one_span_each, spread, steal
-from .member import Member
+from .member import BLOCKED_S, Member
 from .roster import Roster
 
 OVERDUE_TIMES = 4  # the longest task that has finished
 LEAST_OVERDUE_S = 2.0
 BLIND_OVERDUE_S = 10.0  # while no task has finished
 AWAITING_ITEMS_S = 60.0  # the link may be far slower than it is taken for
-MOST_DOUBLINGS = 5
+MOST_DOUBLINGS = 10
 RETURN_S = 1.5
-ROBBED_S = 1.0  # or nodes that look idle but can start nothing would pass one item round and round
+ROBBED_S = 1.0
+"""It doubles for a node that can start nothing, or several such would pass one item round and round."""
 LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
 
 
@@ -132,15 +133,17 @@ class Assignment:
                 victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
                 is_free = (victim.id in supplied or victim.state != "ready") and not self._is_coming(victim, move.span)
                 if is_free and self._is_new_to(thief, move.span):
-                    victim.steals_from = now + ROBBED_S
+                    is_blocked = victim.is_blocked(LEAST_OVERDUE_S)
+                    self._reliefs[victim] += is_blocked
+                    victim.steals_from = now + ROBBED_S * 2 ** min(is_blocked * self._reliefs[victim], MOST_DOUBLINGS)
                     self._offer([move.span], victim, thief)
         for member in supplied.values():
             if not (member.status and member.status.awaits_items and member.stalled_s < AWAITING_ITEMS_S):
                 self._help(member, idle, overdue_s, now)
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
-        """Let idle nodes have the items of one that cannot run them. It waits twice as long each time."""
-        patience_s = overdue_s * 2 ** min(self._reliefs[member], MOST_DOUBLINGS)
+        """Let idle nodes have the items of one that cannot run them. It waits twice as long each time, up to a limit."""
+        patience_s = min(overdue_s * 2 ** min(self._reliefs[member], MOST_DOUBLINGS), max(overdue_s, BLOCKED_S))
         if not member.is_blocked(patience_s) or member.offered or not self._roster.is_up_to_date(member):
             return
         free = [other for other in idle if other is not member and other.has_free_slot and not other.is_doubted]
