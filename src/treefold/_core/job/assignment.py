@@ -142,7 +142,7 @@ class Assignment:
                 self._help(member, idle, overdue_s, now)
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
-        """Let idle nodes have the items of one that cannot run them. It waits twice as long each time, up to a limit."""
+        """Let idle nodes have the items of one that cannot run them. The wait doubles each time, up to a limit."""
         patience_s = min(overdue_s * 2 ** min(self._reliefs[member], MOST_DOUBLINGS), max(overdue_s, BLOCKED_S))
         if not member.is_blocked(patience_s) or member.offered or not self._roster.is_up_to_date(member):
             return
