@@ -258,7 +258,7 @@ class Scheduler:
             if tenant.admitted:
                 self._pin(tenant)
         elif not tenant.orders or message.serial > tenant.orders.serial:
-            tenant.orders = message
+            tenant.orders, tenant.ballast = message, message.ballast
             if tenant.admitted:
                 self._obey(tenant)
 
@@ -311,10 +311,11 @@ class Scheduler:
         self._commands.append(ForgetDriver(driver))
 
     def _report(self, tenant: Tenant, now: float) -> None:
-        tenant.reported, tenant.reported_at = tenant.news(), now
         work = tenant.folding.work
         work.peak_memory = max(work.peak_memory, self.room.used_bytes())
         self._commands.append(Report(tenant.driver, self.status(tenant, now)))
+        tenant.ballast = b""
+        tenant.reported, tenant.reported_at = tenant.news(), now
 
     def status(self, tenant: Tenant, now: float) -> Status:
         running = [w.running(w.task, now) for w in self.crew.busy.values() if w.task and w.task.job == tenant.admit.job]

@@ -29,6 +29,8 @@ class Tenant:
     pinned: int = 0
     """How many of `keys` it has pinned."""
     orders: Orders | None = None
+    ballast: bytes = b""
+    """It goes back once, or a slow link would be filled with it."""
     failure: Failure | None = None
     broken: list[Broken] = field(default_factory=list)
     traffic: Traffic = field(default_factory=Traffic)
@@ -69,7 +71,7 @@ class Tenant:
             bool(folding.backlog.unstarted),
             self.broken[-1:],
             folding.backlog.changes,
-            self.orders and self.orders.ballast,
+            self.ballast,
             self.state == "ready" and not folding.running,
         )
 
@@ -103,5 +105,5 @@ class Tenant:
             awaits_items=folding.awaits_items(),
             is_adding=any(step.kind == "add" for step in folding.running.values()),
             most_jobs=most_jobs,
-            ballast=self.orders.ballast if self.orders else b"",
+            ballast=self.ballast,
         )
