@@ -14,11 +14,12 @@ from treefold._errors import OutOfMemory
 from treefold._values.arrays import Array, array_over, is_plain, memory_order, usable_array_over, write_array
 from treefold._values.boxes import index_boxes, paint
 from treefold._values.containers import ATOMS, build, summed_kind, take_apart
-from treefold._values.elementwise import LEAFWISE_ADD
+from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD
 from treefold._values.layout import (
     SCALAR_CODES,
     ArrayLeaf,
     Layout,
+    ScalarLeaf,
     Sparse,
     aligned,
     dense_layout,
@@ -26,6 +27,7 @@ from treefold._values.layout import (
     read_scalar,
     write_scalar,
 )
+from treefold._values.operations import Operation
 from treefold._values.pickled import Codec
 from treefold._values.sparse import read_boxes, write_boxes
 from treefold._values.window import Window, window_of
@@ -62,8 +64,9 @@ class FlatValue:
                 skeleton_bytes *= 4
         else:
             self._take_array(value)
-        codes = tuple([SCALAR_CODES[type(scalar)] for scalar in self._scalars])
-        self._layout = Layout(op_name, skeleton_bytes, codes, tuple(map(_describe, self._arrays)))
+        operation = Operation(ELEMENTWISE[op_name].ufunc.__name__, in_place=op_name == IN_PLACE_ADD)
+        scalars = tuple([ScalarLeaf(Operation("+"), SCALAR_CODES[type(scalar)]) for scalar in self._scalars])
+        self._layout = Layout(skeleton_bytes, scalars, tuple([_describe(array, operation) for array in self._arrays]))
         self._places = places_of(self._layout)
         sparse = any(leaf.sparse for leaf in self._layout.arrays)
         dense = places_of(dense_layout(self._layout)) if sparse else self._places
@@ -129,7 +132,7 @@ def unflatten(layout: Layout, partial: memoryview, codec: Codec) -> Any:
     arrays = (_read_array(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True))
     if not layout.skeleton_bytes:
         return next(arrays)
-    scalars = (read_scalar(partial, start, code) for start, code in zip(places.scalars, layout.scalars, strict=True))
+    scalars = (read_scalar(partial, at, leaf.code) for at, leaf in zip(places.scalars, layout.scalars, strict=True))
     return _fill(codec.load(partial[places.skeleton], []), {_ARRAY: arrays, _SCALAR: scalars})
 
 
@@ -159,14 +162,14 @@ def _is_literal(key: Any) -> bool:
     return key is None or ((type(key) in ATOMS or isinstance(key, np.integer | np.str_)) and key == key)
 
 
-def _describe(array: Array | Window) -> ArrayLeaf:
+def _describe(array: Array | Window, operation: Operation) -> ArrayLeaf:
     if not isinstance(array, Window):
-        return ArrayLeaf(array.dtype.char, array.shape, memory_order(array))
+        return ArrayLeaf(operation, array.dtype.char, array.shape, memory_order(array))
     elements = array.nbytes // array.dtype.itemsize
     if 2 * elements > prod(array.shape):  # dense is at most twice the size, and is read and combined with no copy
-        return ArrayLeaf(array.dtype.char, array.shape)
+        return ArrayLeaf(operation, array.dtype.char, array.shape)
     sparse = Sparse(len(array._boxes), elements, array._boxes.cell, array._has_nan)
-    return ArrayLeaf(array.dtype.char, array.shape, sparse=sparse)
+    return ArrayLeaf(operation, array.dtype.char, array.shape, sparse=sparse)
 
 
 def _write_window(out: memoryview, leaf: ArrayLeaf, window: Window) -> None:

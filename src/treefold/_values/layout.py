@@ -15,6 +15,7 @@ import numpy as np
 from msgspec import Struct
 
 from treefold._values.arrays import PLAIN_CODES, Index
+from treefold._values.operations import Operation
 
 ALIGNMENT = 64
 SCALAR_BYTES = 16
@@ -48,6 +49,7 @@ class Sparse(Struct, frozen=True, array_like=True):
 
 
 class ArrayLeaf(Struct, frozen=True, array_like=True):
+    operation: Operation
     code: str
     shape: Index
     order: Index = ()
@@ -66,10 +68,14 @@ class ArrayLeaf(Struct, frozen=True, array_like=True):
         return self.table_bytes + (self.sparse.elements if self.sparse else prod(self.shape)) * self.itemsize
 
 
+class ScalarLeaf(Struct, frozen=True, array_like=True):
+    operation: Operation
+    code: str
+
+
 class Layout(Struct, frozen=True, array_like=True, tag=1):
-    op_name: str
     skeleton_bytes: int
-    scalars: tuple[str, ...]
+    scalars: tuple[ScalarLeaf, ...]
     arrays: tuple[ArrayLeaf, ...]
 
 
@@ -119,8 +125,18 @@ def places_of(layout: Layout) -> Places:
 
 @lru_cache(maxsize=64)
 def dense_layout(layout: Layout) -> Layout:
-    arrays = tuple(ArrayLeaf(leaf.code, leaf.shape, leaf.order) for leaf in layout.arrays)
+    arrays = tuple(ArrayLeaf(leaf.operation, leaf.code, leaf.shape, leaf.order) for leaf in layout.arrays)
     return msgspec.structs.replace(layout, arrays=arrays)
+
+
+def combine_headers(layout: Layout, left: memoryview, right: memoryview, out: memoryview) -> None:
+    """Write the header of `op(left, right)`. All three have this layout, and `out` may be an operand."""
+    starts = places_of(layout).scalars
+    out[: starts.start] = left[: starts.start]
+    with np.errstate(all="ignore"):
+        for start, leaf in zip(starts, layout.scalars, strict=True):
+            operands = read_scalar(left, start, leaf.code), read_scalar(right, start, leaf.code)
+            write_scalar(out, start, leaf.operation.on_scalars(*operands))
 
 
 def read_scalar(partial: memoryview, start: int, code: str) -> Any:

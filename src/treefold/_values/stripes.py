@@ -1,6 +1,5 @@
 """Combining stored partials chunk by chunk. This runs in the node, so it unpickles nothing and calls no user code."""
 
-import operator
 from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from functools import lru_cache
@@ -10,15 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._values.arrays import Array
-from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD
-from treefold._values.layout import (
-    Layout,
-    dense_layout,
-    places_of,
-    read_index,
-    read_scalar,
-    write_scalar,
-)
+from treefold._values.layout import Layout, combine_headers, dense_layout, places_of, read_index
 from treefold._values.sparse import SparseArray
 
 SLICE_BYTES = 8 << 20
@@ -100,8 +91,7 @@ class Stripes:
         if not isinstance(layout, Layout):
             raise ValueError("only a partial with a signature can be cut into stripes")
         self._partial, self._layout, self._places = partial, layout, places_of(layout)
-        self._ufunc = ELEMENTWISE[layout.op_name].ufunc
-        dense = dense_layout(layout)
+        self._dense = dense = dense_layout(layout)
         self._dense_places = places_of(dense)
         self.bounds = _cut(dense, chunk_bytes)
         self._sparse = {
@@ -145,24 +135,13 @@ class Stripes:
         with np.errstate(all="ignore"):
             if i == 0:
                 assert left is not None and right is not None, "a header is never all zeros"
-                self._combine_headers(left, right, out)
+                combine_headers(self._dense, left, right, out)
             for run in self.bounds.runs(i):
                 # Zeros are really added: the other operand may come from a dense array, and -0.0 + 0.0 is +0.0.
                 first = _zeros(run.length, run.dtype) if left is None else run.over(left)
                 second = _zeros(run.length, run.dtype) if right is None else run.over(right)
-                if run.length > 1:
-                    self._ufunc(first, second, out=run.over(out))
-                else:  # numpy has another loop for one element in place, so do just what `op` does
-                    first = first.copy()
-                    in_place = self._layout.op_name == IN_PLACE_ADD
-                    run.over(out)[...] = self._ufunc(first, second, out=first if in_place else None)
+                self._layout.arrays[run.array].operation.on_arrays(first, second, run.over(out))
         return out
-
-    def _combine_headers(self, left: memoryview, right: memoryview, out: memoryview) -> None:
-        starts = self._dense_places.scalars
-        out[: starts.start] = left[: starts.start]
-        for start, code in zip(starts, self._layout.scalars, strict=True):
-            write_scalar(out, start, operator.add(read_scalar(left, start, code), read_scalar(right, start, code)))
 
     def _stored(self, run: _Run) -> memoryview:
         start = self._places.arrays[run.array] + run.first * run.dtype.itemsize
