@@ -46,8 +46,8 @@ class Worker:
     item: int | None = None
     activity: int = 0
     storing: bool = False
-    result: tuple[JobSpec, int, float] | None = None
     """It is copying its last result in the background, and says nothing of its next task before that is done."""
+    result: tuple[JobSpec, int, float] | None = None
 
 
 class Workers:

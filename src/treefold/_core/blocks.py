@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 
+from blake3 import blake3
+
 from .tree import ceil_power_of_two
 
 DIGEST_BYTES = 16
@@ -9,6 +11,10 @@ TREES = (0, 1)
 
 BlockKey = tuple[bytes, int]
 """A block's BLAKE3 digest and its size."""
+
+
+def digest(block: memoryview) -> bytes:
+    return blake3(block).digest(DIGEST_BYTES)
 
 
 def block_sizes(buffer_bytes: int) -> list[int]:

@@ -4,8 +4,9 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
+from .._core.blocks import digest
 from .._core.messages import JobId, Names
-from .._ship.copies import AT_ONCE_BYTES, HASH_THREADS, digest
+from .._ship.copies import AT_ONCE_BYTES, HASH_THREADS
 
 INSTALMENTS = (1 / 32, 1 / 4)  # each takes about as long to send as one core takes to hash the next
 

@@ -5,9 +5,7 @@ import threading
 from concurrent.futures import Executor
 from typing import Protocol
 
-from blake3 import blake3
-
-from .._core.blocks import DIGEST_BYTES, BlockKey, chunk_offsets
+from .._core.blocks import BlockKey, chunk_offsets, digest
 from .._libc import prefault
 from .arena import Segment, Storage
 
@@ -24,7 +22,7 @@ class Block:
         """It came with the wrong bytes. Any job's source may have sent those, so each job now asks its own driver."""
 
     def matches(self, data: memoryview) -> bool:
-        return blake3(data).digest(DIGEST_BYTES) == self.key[0]
+        return digest(data) == self.key[0]
 
     def tree_of(self, offset: int) -> int:
         return self.offsets.index(offset) % 2

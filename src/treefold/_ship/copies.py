@@ -9,9 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
 
 import numpy as np
-from blake3 import blake3
 
-from treefold._core.blocks import DIGEST_BYTES, block_sizes
+from treefold._core.blocks import block_sizes, digest
 from treefold._ship.arrays import LARGE_BYTES
 from treefold._values.arrays import Array
 
@@ -25,10 +24,6 @@ def cut_into_blocks(buffers: Iterable[memoryview]) -> list[memoryview]:
         for buffer in buffers
         for size, end in zip(block_sizes(len(buffer)), accumulate(block_sizes(len(buffer))), strict=True)
     ]
-
-
-def digest(block: memoryview) -> bytes:
-    return blake3(block).digest(DIGEST_BYTES)
 
 
 def _new_memory(nbytes: int) -> Array:

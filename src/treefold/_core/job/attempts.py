@@ -116,7 +116,7 @@ class Attempts:
             self._roster.recall_if_needed(now)
             return
         members = self._roster.members.values()
-        self._done = ranges.union(*(member.done for member in self._roster.live))
+        self._done = self._roster.done()
         self._close_sound_items(now)
         self._judge_nodes(now)
         self._present, self._witnesses = [member for member in members if _is_present(member, now)], set()

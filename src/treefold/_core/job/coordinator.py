@@ -141,10 +141,7 @@ class Coordinator:
         self._note_pieces(member, earlier, status, now)
         if status.failure and Cause.FAILED not in member.causes:
             self._node_failed(member, status.failure, now)
-        if status.state == "waiting":
-            self._roster.mark(member, Cause.WAITING, now)
-        else:
-            self._roster.clear(member, Cause.WAITING, now)
+        self._roster.mark_while(member, Cause.WAITING, status.state == "waiting", now)
         self._health.heard(member, status, now)
         self.attempts.heard(member, status, now)
         if not was_silent:
@@ -208,7 +205,7 @@ class Coordinator:
         )
 
     def items_done(self) -> int:
-        return ranges.size(ranges.union(*(member.done for member in self._roster.live)))
+        return ranges.size(self._roster.done())
 
     def _plan(self, live: list[Member], now: float) -> None:
         roster = self._roster

@@ -84,7 +84,7 @@ class Health:
         if (progress := (status.traffic.model_received, status.work.items, status.state)) != record.progress:
             record.progress, record.stuck_since = progress, None
         is_unstoppable = any(task.stopping_s >= STOP_S for task in status.running)
-        (roster.mark if is_unstoppable else roster.clear)(member, Cause.UNSTOPPABLE, now)
+        roster.mark_while(member, Cause.UNSTOPPABLE, is_unstoppable, now)
 
     def challenge(self, member: Member, now: float) -> None:
         """A transfer of its has timed out. Ballast silences it whenever its link loses large packets."""

@@ -1,5 +1,6 @@
 """A job's nodes. Every change to a node's standing goes through here."""
 
+from .. import ranges
 from ..messages import NodeId
 from ..ranges import Ranges
 from ..tree import Span
@@ -31,6 +32,10 @@ class Roster:
             self._live = [member for member in self.members.values() if member.live]
         return self._live
 
+    def done(self) -> Ranges:
+        """The items that live nodes have mapped."""
+        return ranges.union(*(member.done for member in self.live))
+
     def add(self, member: Member) -> None:
         self.members[member.id] = member
         self.changed, self._live = True, None
@@ -54,6 +59,10 @@ class Roster:
             self.returned.append(member)
         self.changed, self._live = True, None
         member.note_activity(now)
+
+    def mark_while(self, member: Member, cause: Cause, holds: bool, now: float) -> None:
+        """For a cause that every status states afresh."""
+        (self.mark if holds else self.clear)(member, cause, now)
 
     def is_up_to_date(self, member: Member) -> bool:
         """Whether its last status reflects all that the driver wants of it."""

@@ -36,7 +36,7 @@ class Stalls:
         works = [member.work for member in roster.members.values()]
         longest_item_s = max(work.longest_item_s for work in works)
         longest_task_s = max(work.longest_task_s for work in works)
-        done = ranges.size(ranges.union(*(member.done for member in roster.live)))
+        done = ranges.size(roster.done())
         stalled = []
         for member, task in long:
             work = task.span if task.item is None else task.item
