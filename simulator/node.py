@@ -138,6 +138,8 @@ class Node(Host):
                 self._add(task)
             case do.Run(task, worker):
                 self.workers.run(task, worker)
+            case do.Stop(_, worker):
+                self.workers.stop(self.workers.processes[worker])
             case do.Place(_, worker):
                 self.workers.place(self.workers.processes[worker])
             case do.Discard(values, blocks):

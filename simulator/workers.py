@@ -1,5 +1,6 @@
 """A node's worker processes, after `_node/runtime.py` and `_worker/worker.py`."""
 
+from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
@@ -7,7 +8,7 @@ from typing import TYPE_CHECKING
 from treefold._core.messages import JobId
 from treefold._core.node.commands import Task, WorkerId
 from treefold._core.node.ledger import WORKER_BYTES
-from treefold._core.tree import Span
+from treefold._core.tree import Span, cover
 from treefold._worker.protocol import INLINE_BYTES
 
 from .scenario import JobSpec
@@ -48,6 +49,11 @@ class Worker:
     storing: bool = False
     """It is copying its last result in the background, and says nothing of its next task before that is done."""
     result: tuple[JobSpec, int, float] | None = None
+    later_bits: list[int] = field(default_factory=list)
+    """The further values of a map that was stopped."""
+    is_to_stop: bool = False
+    mapping: tuple[JobSpec, float, float, int] | None = None
+    """A sound map's job, when it began, how slow the processor is, and the item before which it will end."""
 
 
 class Workers:
@@ -65,13 +71,21 @@ class Workers:
         node, worker = self._node, self.processes.setdefault(worker_id, Worker(worker_id))
         if worker.task or worker.killed:
             raise Violation(f"{node.id} gave {task} to a worker that is not free")
-        worker.task, worker.item, spec = task, None, node.world.specs[task.job]
+        worker.task, worker.item, worker.is_to_stop, spec = task, None, False, node.world.specs[task.job]
         node.world.overlaps.began(node, worker, task)
         operands = [node.values[operand] for operand in task.operands]
         if task.job in worker.loaded:
             self._compute(worker, spec, operands)
         else:
             node.after(LOAD_S * node.world.random.random(), self._load, worker, spec, operands)
+
+    def stop(self, worker: Worker) -> None:
+        worker.is_to_stop = True
+        if worker.mapping:
+            (spec, began, slowdown, end), start = worker.mapping, worker.task.span[0]
+            elapsed_s = spec.elapsed_s[start] + (self._node.clock.now - began) / slowdown
+            if (reached := max(bisect_right(spec.elapsed_s, elapsed_s), start + 1)) < end:
+                self._map_until(worker, spec, began, slowdown, reached)
 
     def kill(self, worker_id: WorkerId) -> None:
         if (worker := self.processes.get(worker_id)) and not worker.killed:
@@ -151,9 +165,22 @@ class Workers:
         elif spec.page_items and not operands[0] == start // spec.page_items == (stop - 1) // spec.page_items:
             raise Violation(f"{node.id} gave page {operands[0]} to {task}")
         else:
-            node.after(
-                seconds, self._computed, worker, spec, reference(node.world.salt(task.job), start, stop), seconds
-            )
+            end = start + 1 if worker.is_to_stop else stop
+            self._map_until(worker, spec, node.clock.now, node.machine.cpu_slowdown, end)
+
+    def _map_until(self, worker: Worker, spec: JobSpec, began: float, slowdown: float, end: int) -> None:
+        seconds = (spec.elapsed_s[end] - spec.elapsed_s[worker.task.span[0]]) * slowdown
+        worker.mapping = spec, began, slowdown, end
+        self._node.after(max(began + seconds - self._node.clock.now, 0), self._mapped, worker, worker.mapping, seconds)
+
+    def _mapped(self, worker: Worker, mapping: tuple[JobSpec, float, float, int], seconds: float) -> None:
+        if mapping is worker.mapping and self._may_reply(worker, self._mapped, mapping, seconds):
+            (spec, _, _, end), task, worker.mapping = mapping, worker.task, None
+            salt = self._node.world.salt(task.job)
+            bits, *worker.later_bits = (reference(salt, *span) for span in cover(task.span[0], end, spec.count))
+            if end < task.span[1]:
+                worker.task = self._scheduler.task_stopped(worker.id, end)
+            self._computed(worker, spec, bits, seconds)
 
     def _computed(self, worker: Worker, spec: JobSpec, bits: int, seconds: float) -> None:
         if self._may_reply(worker, self._computed, spec, bits, seconds):
@@ -181,6 +208,9 @@ class Workers:
         worker.storing = False
         if not worker.killed:
             self._node.task_done(task, worker.id, bits, seconds)
+            if worker.later_bits and (sequel := self._scheduler.sequel(worker.id)):
+                worker.task, bits = sequel, worker.later_bits.pop(0)
+                self._node.after(STORE_S / 4, self._computed, worker, worker.result[0], bits, 0.0)
             self.unload_ended_jobs(worker)
 
     def _raised(self, worker: Worker, exception: bytes) -> None:

@@ -201,7 +201,7 @@ runner = Runner(
     lambda *question, note=b"": split(memoryview(b"".join(job.answer(pickle.dumps(question), note)))),
 )
 for span in [(0, 4), (4, 8), (0, 4), (4, 6)]:
-    encoded = runner.fold(span, memoryview(b"".join(job.page(0))))
+    encoded = runner.fold(span, memoryview(b"".join(job.page(0))))[span]
     encoded.write_into(value := memoryview(bytearray(encoded.form.nbytes)))
     print(decode(value, Originals()))
 """

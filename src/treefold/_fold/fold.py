@@ -4,12 +4,13 @@ import contextlib
 import functools
 import itertools
 import operator
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 
 from treefold._core.node.folding import TRIED_PAIR_STOP
+from treefold._core.tree import Span, cover
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, trial_stop
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_plain_sum, promote
 from treefold._fold.notes import add_note, note_place
@@ -24,6 +25,7 @@ from treefold._values.window import Window, densify
 _WIDEST_RECHECKED = 64
 """Looking through every long list that `op` joins, at every level, would cost more than the joins."""
 _BLOCK_ITEMS = 64
+_NEVER_STOPPED = new_position()
 _PRODUCTS = (operator.mul, operator.imul, np.multiply)
 _NUMBERS = ATOMS - {str, bytes, np.str_, np.bytes_}
 _MERGED_WITHOUT_USER_CODE = ATOMS | {np.ndarray, Window, tuple, list, dict}
@@ -57,6 +59,19 @@ class Folder:
 
     def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
         """The value of the span that begins at `start`. `items` is not empty."""
+        return self._join(*self._map(items, start, observers, _NEVER_STOPPED), start)
+
+    def fold_until_stopped(self, items: Sequence[Any], start: int, observers: Observers | None) -> dict[Span, Any]:
+        """The span's value, or if the node says to stop, those of the subtrees that are finished by then, in order."""
+        stack, done = self._map(items, start, observers, self.position)
+        if done == len(items):
+            return {(start, start + done): self._join(stack, done, start)}
+        return dict(zip(cover(start, start + done, start + len(items)), stack, strict=True))
+
+    def _map(
+        self, items: Iterable[Any], start: int, observers: Observers | None, told: memoryview
+    ) -> tuple[list[Any], int]:
+        """The finished subtrees, and how many items they hold. It stops after an item if `told[1]` is set."""
         fn, tiny, ownership, widen, position = self.fn, SMALLEST, self.ownership, self._promote, self.position
         watched_stop = max(observers or [-1]) + 1 - start
         # One finished subtree for each bit that is set in `done`, the longest first.
@@ -88,7 +103,12 @@ class Folder:
             if not done & 1:
                 self._merge_finished(stack, start, done, 1)
                 if not done % _BLOCK_ITEMS and done >= watched_stop and _is_numbers(stack[-1]) and not ownership.loans:
-                    done = self._fold_numbers(rest, stack, start, done)
+                    done = self._fold_numbers(rest, stack, start, done, told)
+            if told[1]:
+                break
+        return stack, done
+
+    def _join(self, stack: list[Any], done: int, start: int) -> Any:
         boundary = done & done - 1
         while len(stack) > 1:
             first = boundary & boundary - 1
@@ -181,10 +201,10 @@ class Folder:
             self.merge_last_two(stack, (stop - 2 * width, stop - width, stop))
             width *= 2
 
-    def _fold_numbers(self, items: Iterator[Any], stack: list[Any], start: int, done: int) -> int:
+    def _fold_numbers(self, items: Iterator[Any], stack: list[Any], start: int, done: int, told: memoryview) -> int:
         """The same steps a block at a time, for as long as `fn` returns numbers, which are small and never change."""
         fn, numbers, tiny, widen, position = self.fn, _NUMBERS, SMALLEST, self._promote, self.position
-        while not (self._check_op and start + done < trial_stop(start + done)):
+        while not (told[1] or (self._check_op and start + done < trial_stop(start + done))):
             values: list[Any] = []
             for position[0], item in enumerate(itertools.islice(items, _BLOCK_ITEMS), start + done + 1):
                 try:
@@ -195,6 +215,8 @@ class Folder:
                         value = widen(value)
                     if type(value) in numbers or (type(value) is tuple and numbers.issuperset(map(type, value))):
                         values.append(value)
+                        if told[1]:
+                            break
                         continue
                     last = [value]
                     del value
@@ -221,14 +243,16 @@ class Folder:
 
     def _merge_block(self, values: list[Any]) -> Any:
         """The value of a block, or None if `op` did anything that calls for merging it pair by pair instead."""
+        count = len(values)
         with contextlib.suppress(Exception):
-            while len(values) > 1:
+            while count > 1 and len(values) == count:  # it is shorter if `op` has raised StopIteration
                 pairs = iter(values)
-                values = [self.op(left, right) for left, right in zip(pairs, pairs, strict=True)]
+                values = [*map(self.op, pairs, pairs)]
+                count //= 2
         if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
             reset_float_state()
             return None
-        return values[0] if len(values) == 1 and _is_numbers(values[0]) else None
+        return values[0] if count == len(values) == 1 and _is_numbers(values[0]) else None
 
 
 def _is_numbers(value: Any) -> bool:

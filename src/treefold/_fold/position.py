@@ -1,14 +1,15 @@
-"""Which item `fn` is on, in one word of memory that outlives the process if it is shared."""
+"""Two words that a worker shares with its node, and that outlive it: which item `fn` is on, and whether to stop."""
 
-POSITION_BYTES = 8
+WORD_BYTES = 8
+POSITION_BYTES = 2 * WORD_BYTES
 NO_ITEM = 0
-"""Otherwise the word is the item's index plus one."""
+"""Otherwise the first word is the item's index plus one."""
 
 
 def new_position() -> memoryview:
     return memoryview(bytearray(POSITION_BYTES)).cast("q")
 
 
-def item_at(word: bytes) -> int | None:
-    position = memoryview(word).cast("q")[0] if len(word) == POSITION_BYTES else NO_ITEM
+def item_at(words: bytes) -> int | None:
+    position = memoryview(words).cast("q")[0] if len(words) == POSITION_BYTES else NO_ITEM
     return None if position == NO_ITEM else position - 1

@@ -18,7 +18,7 @@ import msgspec
 from .._core.messages import JobId, Message
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
-from .._fold.position import POSITION_BYTES, item_at
+from .._fold.position import POSITION_BYTES, WORD_BYTES, item_at
 from .._libc import adopt_orphans, memfd_create
 from .._machine import THREAD_VARIABLES
 from .._wire.protocol import Logged, Output
@@ -38,6 +38,7 @@ from .._worker.protocol import (
     Kill,
     Need,
     NotForked,
+    Stopped,
     Unloaded,
     framed,
 )
@@ -77,6 +78,7 @@ class WorkerProcess:
         self.unloading: set[JobId] = set()
         self._needs: Task | None = None
         self._offence = ""
+        self._is_to_stop = False
         self._loop = asyncio.get_running_loop()
         with contextlib.ExitStack() as undo:
 
@@ -120,6 +122,12 @@ class WorkerProcess:
 
     def item(self) -> int | None:
         return item_at(os.pread(self._position, POSITION_BYTES, 0))
+
+    def set_stop(self, is_to_stop: bool) -> None:
+        """Not a message, since it is to be seen between any two items at almost no cost."""
+        if is_to_stop != self._is_to_stop:
+            self._is_to_stop = is_to_stop
+            os.pwrite(self._position, bytes([is_to_stop]), WORD_BYTES)
 
     def send(self, message: Message) -> None:
         waiting = bool(self._unsent)
@@ -201,6 +209,8 @@ class WorkerProcess:
             return message.inline is None and message.form.nbytes == len(self.storing[1].view)
         if self.task is None or self.storing or self.task is self._needs:
             return False
+        if isinstance(message, Stopped):
+            return self._is_to_stop and self.task.span[0] < message.reached < self.task.span[1]
         if isinstance(message, Need):
             self._needs = self.task
             return message.nbytes > INLINE_BYTES

@@ -22,7 +22,19 @@ from .._values.stripes import combine_in_place
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled, in_background
 from .._wire.protocol import ClearCache, Later, PullChunks, PullPiece, PullStripes
-from .._worker.protocol import Answer, Ask, Compute, Computed, FromWorker, Need, Raised, Store, Unload, Unloaded
+from .._worker.protocol import (
+    Answer,
+    Ask,
+    Compute,
+    Computed,
+    FromWorker,
+    Need,
+    Raised,
+    Stopped,
+    Store,
+    Unload,
+    Unloaded,
+)
 from .arena import NoRoom, Segment, most_shared_bytes
 from .block_store import Block, BlockStore
 from .broadcast import STARVED_S
@@ -245,6 +257,8 @@ class Runtime:
                 self._adders.submit(self._work_for, task.job, self._add, task, self._forms[task.operands[0]], *operands)
             case do.Run(task, int(worker)):
                 self._run(task, worker)
+            case do.Stop(_, worker) if worker in self._nursery.processes:
+                self._nursery.processes[worker].set_stop(True)
             case do.Place(task, worker, nbytes):
                 self._place_result(self._nursery.processes[worker], task, nbytes)
                 self._decide_soon()
@@ -305,6 +319,7 @@ class Runtime:
             load, process.loaded[task.job] = job.load()
             process.send(load)
         process.task, process.began_at = task, time.monotonic()
+        process.set_stop(False)
         operands = [self._values[operand] for operand in task.operands]
         process.send(Compute(task.job, task.span, [operand.extent or bytearray(operand.view) for operand in operands]))
 
@@ -323,6 +338,8 @@ class Runtime:
             with self._owned_by(task.job):
                 if isinstance(message, Ask):
                     self._pass_on(process, message)
+                elif isinstance(message, Stopped):
+                    process.task = self.scheduler.task_stopped(process.id, message.reached)
                 elif isinstance(message, Need):
                     self._place_result(process, task, message.nbytes)
                 else:
@@ -369,7 +386,7 @@ class Runtime:
         task, result = process.storing or (process.task, None)
         assert task
         process.storing = None
-        if task is process.task:
+        if is_its_latest := task is process.task:
             process.task = None
             process.forget_output()
         if isinstance(message, Raised):
@@ -379,6 +396,8 @@ class Runtime:
         else:
             result = result or Segment(memoryview(message.inline or b""))
             self._task_done(task, process.id, result, message.form, message.seconds)
+            if is_its_latest:
+                process.task = self.scheduler.sequel(process.id)
         self._unload_ended_jobs(process)
 
     def _task_done(self, task: Task, worker: WorkerId | None, result: Segment, form: Form, seconds: float) -> None:
@@ -435,7 +454,7 @@ def _owner_of(command: do.Command) -> JobId | None:
             return command.status.job
         case do.Open():
             return command.admit.job
-        case do.Run() | do.Place():
+        case do.Run() | do.Stop() | do.Place():
             return command.task.job
         case _:
             return command.job

@@ -16,7 +16,7 @@ from threadpoolctl import ThreadpoolController
 from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._errors import NotSerializable
-from treefold._fold.fold import Folder, Observers
+from treefold._fold.fold import Folder
 from treefold._fold.initial import NO_INITIAL
 from treefold._fold.notes import note_place
 from treefold._machine import THREAD_VARIABLES
@@ -138,20 +138,16 @@ class LoadedJob(Originals):
         vars(self).clear()  # these refer to each other
         return left
 
-    def fold(
-        self,
-        span: Span,
-        page: memoryview | None,
-        observers: Observers | None = None,
-        on_items: Callable[[], None] = lambda: None,
-    ) -> Any:
-        """With no page, one that is needed is fetched. `on_items` is called once the items are loaded."""
+    def fold(self, span: Span, page: memoryview | None) -> Any:
+        return self.with_items(span, page, lambda items: self.folder.fold(items, span[0]))
+
+    def with_items(self, span: Span, page: memoryview | None, fold: Callable[[Sequence[Any]], Any]) -> Any:
+        """With no page, one that is needed is fetched."""
         self.enter()
         self.folder.ownership.loans.clear()
         items = self._unused_items(*span, page)
-        on_items()
         try:
-            return self.folder.fold(items, span[0], observers)
+            return fold(items)
         finally:
             if self.refusals and not isinstance(sys.exception(), NotSerializable):
                 raise NotSerializable(self.refusals[0])

@@ -66,6 +66,12 @@ class Ask(Message):
     note: bytes
 
 
+class Stopped(Message):
+    """It has mapped only the items before this one. A result follows for each of the spans that cover those."""
+
+    reached: int
+
+
 class Need(Message):
     nbytes: int
 
@@ -90,7 +96,7 @@ class Unloaded(Message):
 
 
 ToWorker = Load | Compute | Store | Unload | Answer | ClearCache
-FromWorker = Ask | Need | Computed | Raised | Unloaded
+FromWorker = Ask | Stopped | Need | Computed | Raised | Unloaded
 
 
 class Fork(Message):

@@ -8,7 +8,7 @@ import contextlib
 import pickle
 import secrets
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from treefold._core import ranges
@@ -20,13 +20,14 @@ from treefold._ship.requests import Change
 from treefold._ship.variables import Mark, quoted
 from treefold._worker import generators
 from treefold._worker.loaded import Ask, LoadedJob
-from treefold._worker.replays import SEED_FROM_THE_ITEM, Replayer, impure, tries
+from treefold._worker.replays import SEED_FROM_THE_ITEM, Replayer, impure, summarize_each, tries
 from treefold._worker.watch import Watch
 
 _TESTS_S, _TESTS_SHARE = 1.0, 0.05
 """Tests may add so many seconds to a job, or this share of its time."""
 _FEWEST_AUDITED_CALLS = 3
 _SMALL_SHARE = 0.25
+_Observers = dict[int, Callable[[Any], object]]
 
 
 class Guard:
@@ -59,18 +60,20 @@ class Guard:
             self._restores_slowly |= is_changed and time.perf_counter() - began > _SMALL_SHARE * self._item_s
         self.job.enter()
 
-    def fold(self, span: Span, page: memoryview | None, observers: dict[int, Callable[[Any], object]]) -> Any:
+    def fold(self, span: Span, page: memoryview | None, observers: _Observers) -> dict[Span, Any]:
+        """See `Folder.fold_until_stopped`."""
         self._enter(span)
-        self._mapped = ranges.union(self._mapped, [span])
         if self._watch is None:
-            return self.job.fold(span, page, observers)
+            return self._fold(span, page, observers)
         watch, last, kept = self._watch, (span[1] - 1, span[1]), list[Summary]()
-        was_unchanged = not watch.changed
+        was_unchanged, on_changed_state = not watch.changed, self._on_changed_state
         if not was_unchanged and self._is_due(watch, length(span)):
             observers.setdefault(last[0], lambda value: kept.append(summarize(value)))
         generators.begin_span()
         began = time.perf_counter()
-        value = self.job.fold(span, page, observers, watch.before_first_item)
+        values = self._fold(span, page, observers)
+        if span not in values:
+            span, self._on_changed_state = (span[0], max(values)[1]), on_changed_state  # a test is still due
         item_s = (time.perf_counter() - began) / length(span)
         self._item_s = item_s if was_unchanged else self._item_s
         draws, new = generators.unseeded_draws(length(span)), watch.look(length(span))
@@ -78,13 +81,25 @@ class Guard:
         is_cached = self._fills_a_cache and item_s < _SMALL_SHARE * self._item_s
         with self._testing():
             if draws:
-                self._test_draws(draws, span, page, value)
+                self._test_draws(draws, length(span), page, values)
             if kept and not is_cached and self._replayer.differs(kept[0], lambda job: summarize(job.fold(last, page))):
                 raise impure(watch.changed, _generators_in(watch.changed))
         if new and was_unchanged:
             self._decide_on_restoring(new)
         self._report(new, span[0])
-        return value
+        return values
+
+    def _fold(self, span: Span, page: memoryview | None, observers: _Observers) -> dict[Span, Any]:
+        def fold(items: Sequence[Any]) -> dict[Span, Any]:
+            if self._watch:
+                self._watch.before_first_item()
+            return self.job.folder.fold_until_stopped(items, span[0], observers)
+
+        before, self._mapped = self._mapped, ranges.union(self._mapped, [span])
+        values: dict[Span, Any] = self.job.with_items(span, page, fold)
+        if span not in values:
+            self._mapped = ranges.union(before, values)
+        return values
 
     def merge(self, merge: Callable[[LoadedJob], Any]) -> Any:
         """If `op` has changed something, one worker tests whether a merge gives the same value twice in a row."""
@@ -125,15 +140,20 @@ class Guard:
         change = Change(sorted(new), drawn, start, max(self._item_s, 1e-6))
         self._ask("changed", change.names, is_audited, _warning(shown, is_untested), note=pickle.dumps(change))
 
-    def _test_draws(self, draws: generators.Draws, span: Span, page: memoryview | None, value: Any) -> None:
+    def _test_draws(
+        self, draws: generators.Draws, items: int, page: memoryview | None, values: dict[Span, Any]
+    ) -> None:
         """Libraries draw for their own purposes, as `SVC.fit` does, so only a changed value is an error."""
         before, self._drawing = self._drawing, self._drawing + 1
-        if before & self._drawing or (before and not self._can_afford(length(span))) or not self._claim("draws"):
+        if before & self._drawing or (before and not self._can_afford(items)) or not self._claim("draws"):
             return
-        actual, is_unseeded = summarize(value), not draws.was_ever_seeded
+        actual, is_unseeded = summarize_each(values.items()), not draws.was_ever_seeded
         for seed in tries() if is_unseeded and not before else [before]:
             if self._replayer.differs(
-                actual, lambda job: summarize(job.fold(span, page)), seed, if_it_raises=is_unseeded
+                actual,
+                lambda job: summarize_each((span, job.fold(span, page)) for span in values),
+                seed,
+                if_it_raises=is_unseeded,
             ):
                 raise ImpureFunction(
                     f"fn or op draws from the global generator of `{draws.generator}`. {SEED_FROM_THE_ITEM}"

@@ -81,12 +81,13 @@ class Replayer:
         return not differences(*(self.run(_after(each, states)) or {} for each in ([second], [first, second])))
 
 
-def each_of(indices: Iterable[int]) -> Replay:
-    def replay(job: LoadedJob) -> Summary:
-        summaries = ((index, summarize(job.fold((index, index + 1), None))) for index in indices)
-        return {f"{index}:{path}": part for index, summary in summaries for path, part in summary.items()}
+def summarize_each(values: Iterable[tuple[object, object]]) -> Summary:
+    """Each is summed up before the next is drawn, under its name."""
+    return {f"{name}:{path}": part for name, value in values for path, part in summarize(value).items()}
 
-    return replay
+
+def each_of(indices: Iterable[int]) -> Replay:
+    return lambda job: summarize_each((index, job.fold((index, index + 1), None)) for index in indices)
 
 
 def _after(indices: list[int], then: Replay) -> Replay:

@@ -69,25 +69,25 @@ class Runner:
         self._guard = self._guard or Guard(Replayer(self._load, self._discard), self._ask)
         return self._guard
 
-    def fold(self, span: Span, page: memoryview | None) -> Encoded:
-        """The value of a span. `page` holds its items, unless the job has no pages."""
+    def fold(self, span: Span, page: memoryview | None) -> dict[Span, Encoded]:
+        """See `Folder.fold_until_stopped`. `page` holds its items, unless the job has no pages."""
         if self._manifest.audited:
             for change in self._manifest.audited:
                 Replayer(self._load, self._discard).audit(change, self._manifest.item_count)
-            return encode(None, None, Originals())
+            return {span: encode(None, None, Originals())}
         verified = (index for index in self._manifest.verified if span[0] <= index < span[1])
         observers: dict[int, Callable[[Any], object]] = {
             each: functools.partial(self._verify, each) for each in verified
         }
         guard = self.load()
-        return self._encode(guard.fold(span, page, observers), span, guard.job)
+        return self._encode(guard.fold(span, page, observers), guard.job)
 
     def merge(self, operands: list[Callable[[], memoryview]], span: Span) -> Encoded:
         """`op` of the encoded partials of the span's children. Each operand gives a copy-on-write view of one."""
         guard = self.load()
         if joined := join_lists(guard.job.folder.op_name, operands[0](), operands[1]()):
             return joined
-        return self._encode(guard.merge(functools.partial(_merge, operands, span)), span, guard.job)
+        return self._encode({span: guard.merge(functools.partial(_merge, operands, span))}, guard.job)[span]
 
     def capture(self, error: BaseException) -> bytes:
         return capture(error, self._jobs[0] if self._jobs else Originals())
@@ -104,17 +104,19 @@ class Runner:
                 return True
         return False
 
-    def _encode(self, value: Any, span: Span, job: LoadedJob) -> Encoded:
+    def _encode(self, values: dict[Span, Any], job: LoadedJob) -> dict[Span, Encoded]:
+        encoded = {span: self._encode_one(value, span, job) for span, value in values.items()}
+        job.folder.first_values, job.local = {}, {}
+        return encoded
+
+    def _encode_one(self, value: Any, span: Span, job: LoadedJob) -> Encoded:
         folder = job.folder
         if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
             folder.try_op()
-        first_values, folder.first_values = folder.first_values, {}
+        first_values = {index: each for index, each in folder.first_values.items() if span[0] <= index < span[1]}
         if first_values and span[1] <= trial_stop(span[0]):
-            value = _WithFirstValues(value, first_values)
-            return encode(value, None, job)
-        encoded = encode(value, folder.op_name if self._may_stripe else None, job)
-        job.local = {}
-        return encoded
+            return encode(_WithFirstValues(value, first_values), None, job)
+        return encode(value, folder.op_name if self._may_stripe else None, job)
 
     def _verify(self, index: int, value: Any) -> None:
         expected, text = self._ask("expected", index)[0]

@@ -42,6 +42,7 @@ from .protocol import (
     Load,
     Need,
     Raised,
+    Stopped,
     Store,
     ToWorker,
     Unload,
@@ -108,9 +109,9 @@ class Worker:
             began = time.perf_counter()
             operands = [functools.partial(self._read, operand) for operand in task.operands]
             if len(operands) == 2:
-                result = runner.merge([*operands], task.span)
+                results = {task.span: runner.merge([*operands], task.span)}
             else:
-                result = runner.fold(task.span, operands[0]() if operands else None)
+                results = runner.fold(task.span, operands[0]() if operands else None)
         except BaseException as error:
             if os.getpid() != self._pid:
                 _end_fork(error)
@@ -120,6 +121,13 @@ class Worker:
             return
         if os.getpid() != self._pid:
             _end_fork(None)
+        if task.span not in results:
+            self._reply(Stopped(max(results)[1]))
+        for span in list(results):
+            self._deliver(results.pop(span), began)
+            began = time.perf_counter()
+
+    def _deliver(self, result: Encoded, began: float) -> None:
         left_files = self._folder.has_grown()
         if result.form.nbytes <= INLINE_BYTES:
             inline = bytearray(result.form.nbytes)

@@ -81,6 +81,14 @@ class Run:
 
 
 @dataclass(frozen=True)
+class Stop:
+    """This worker's items cost more than was foreseen. It is to begin no more of them."""
+
+    task: Task
+    worker: WorkerId
+
+
+@dataclass(frozen=True)
 class Place:
     """This worker's result has waited for memory. Ask again where it goes."""
 
@@ -145,6 +153,7 @@ Command = (
     | FetchPage
     | FetchPiece
     | Run
+    | Stop
     | Place
     | EndWorker
     | Publish

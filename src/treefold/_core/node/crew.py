@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from itertools import count
+from math import inf
 
 from ..messages import DriverId, Running
 from .commands import Command, EndWorker, Task, WorkerId
@@ -29,6 +30,8 @@ class Worker:
     bytes_before_task: int = 0
     promised_bytes: int = 0
     """What its task was expected to reach when it began."""
+    stop_at: float = inf
+    """When its task will have overrun."""
     ending: bool = False
     unplaced_bytes: int = 0
     """Its result, if that is waiting for memory."""
@@ -84,6 +87,7 @@ class Crew:
             for surplus in sorted(self.dispensable(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
                 self.end(surplus)
             worker = Worker(next(self._ids), tenant.driver, tenant.admit.environment, now)
+        worker.stop_at = now + tenant.folding.longest_s(task)
         worker.task, worker.tenant, worker.since, worker.bytes_before_task = task, tenant, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes = worker.expected_bytes, 0
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0

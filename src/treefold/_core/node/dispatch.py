@@ -2,8 +2,9 @@
 
 import heapq
 from collections import Counter
+from math import inf
 
-from .commands import Command, Place, Run
+from .commands import Command, Place, Run, Stop
 from .crew import Crew
 from .folding import Step
 from .room import Room
@@ -29,6 +30,12 @@ class Dispatch:
             if worker.task and (owed <= free or is_stuck or now >= worker.waits_until):
                 self._commands.append(Place(worker.task, worker.id, worker.unplaced_bytes))
                 free, is_stuck = free - owed, False
+
+    def stop_overruns(self, now: float) -> None:
+        for worker in self._crew.busy.values():
+            if now >= worker.stop_at and worker.task:
+                worker.stop_at = inf
+                self._commands.append(Stop(worker.task, worker.id))
 
     def start_merges(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
         """Merges free memory and finish jobs, so each job may run one even when every core is taken."""

@@ -1,18 +1,20 @@
 """One job's tree inside one node: what to map next, what to merge, and what is a finished piece."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from math import inf
 from typing import Literal
 
 from .. import ranges
 from ..form import Form
 from ..messages import Admit, FailedAttempt, Orders, Round, Work, WorkKind
 from ..ranges import Ranges
-from ..tree import Span, children, floor_power_of_two, length, parent
+from ..tree import Span, children, first_span, floor_power_of_two, length, parent
 from .backlog import Backlog
 from .commands import Command, FetchPage, FetchPiece, Publish, SetRound, Task, ValueId
 from .ledger import Ledger, least_bytes
 
 TASK_S = 0.05  # long enough to hide the cost of a task, short enough to share cores and move work
+OVERRUN = 3  # a map that takes so many times as long hands back the items that it has not begun
 LONG_PAGE_ITEMS = 4096
 LONG_PAGE_TASK_S = 0.25  # several times what it takes to unpickle such a page
 PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
@@ -37,6 +39,8 @@ class Step:
     operands: tuple[Partial, ...] = ()
     for_round: bool = False
     is_probe: bool = False
+    is_sequel: bool = False
+    """A map that was stopped has a value for each span of its items. It gives the first, and a sequel has the rest."""
 
 
 class Folding:
@@ -44,6 +48,7 @@ class Folding:
         self._admit, self._count, self._slots = admit, admit.count, slots
         self._ledger, self._commands = ledger, commands
         self._spare_bytes = max(usable - least_bytes(admit), 0) // 4
+        self._task_s = LONG_PAGE_TASK_S if admit.page_items >= LONG_PAGE_ITEMS else TASK_S
         self.work = Work()
         self.item_s = 0.0
         self.backlog = Backlog(admit.count)
@@ -80,30 +85,46 @@ class Folding:
             self._fetched[what] = Partial(value, form)
         return True
 
-    def finished(self, task: Task, form: Form, seconds: float) -> None:
-        step = self.running.pop(task.id)
+    def shorten(self, task: Task, reached: int) -> Task:
+        span = task.span[0], reached
+        self.running[task.id] = replace(self.running[task.id], span=span)
+        self.backlog.changes += 1
+        self._rethink()
+        return replace(task, span=span)
+
+    def finished(self, task: Task, form: Form, seconds: float) -> Task | None:
+        """Gives its sequel, which has begun in the same worker."""
+        step, sequel = self.running.pop(task.id), None
         self.work.busy_s += seconds
         self.work.longest_task_s = max(self.work.longest_task_s, seconds)
         self.work.partial_bytes = max(self.work.partial_bytes, form.nbytes)
         self.work.dense_bytes = max(self.work.dense_bytes, form.dense_bytes)
         if step.kind == "map":
-            self._measure(step.span, form, seconds)
-            self.work.last_mapped = max(self.work.last_mapped, task.id)
+            if not step.is_sequel:
+                self._measure(step.span, form, seconds)
+                self.work.last_mapped = max(self.work.last_mapped, task.id)
+            if self.has_a_sequel(task):
+                step = replace(step, span=self._first_span(task))
+                rest = step.span[1], task.span[1]
+                sequel = Task(self._ledger.reserve(task.job, 0), task.job, "map", rest, ())
+                self.running[sequel.id] = Step("map", rest, is_sequel=True)
+            self.work.items += length(step.span)
         self.work.merges += step.kind == "merge"
         if step.is_probe:
             self._ledger.discard(task.id)
             self.backlog.changes += 1
             self._rethink()
-            return
+            return None
         if step.for_round:
             self._ledger.discard(*(self._fetched.pop(s).value for s in children(step.span) if s in self._fetched))
             self._publish(step.span, Partial(task.id, form))
             self._rethink()
-            return
+            return None
         if step.kind == "add":
             self._ledger.move(step.operands[0].value, task.id)
         self._ledger.discard(*(operand.value for operand in step.operands))
         self._settle(step.span, Partial(task.id, form))
+        return sequel
 
     def interrupted(self, task: Task, failure: FailedAttempt | None = None) -> None:
         """Workers never write to operands, so the task can simply run again."""
@@ -150,6 +171,13 @@ class Folding:
             return False
         page = self._pages.get(self.backlog.queue[0][0] // self._admit.page_items)
         return page is None or page in self._fetching
+
+    def longest_s(self, task: Task) -> float:
+        """Spans are sized by what earlier items cost, and the next ones may cost far more."""
+        return OVERRUN * self._task_s if task.kind == "map" and length(task.span) > 1 else inf
+
+    def has_a_sequel(self, task: Task) -> bool:
+        return self._first_span(task) != task.span
 
     def output_bytes(self, step: Step) -> int:
         if step.kind == "map":
@@ -211,6 +239,9 @@ class Folding:
         return [partial.value for partial in everything if partial not in in_use] + pages
 
     # Internals
+
+    def _first_span(self, task: Task) -> Span:
+        return first_span(*task.span, self._count, self._count)
 
     def _rethink(self) -> None:
         self._mergeable = ranges.subtract(self.backlog.wanted, ranges.union(self.pieces))
@@ -276,7 +307,6 @@ class Folding:
         self.item_s += weight * (item_s - self.item_s)
         self._longest_span = max(self._longest_span, length(span))
         self._mapped_bytes = max(form.nbytes, self._mapped_bytes // 2)
-        self.work.items += length(span)
         self.work.longest_item_s = max(self.work.longest_item_s, item_s)
 
     def _span_limit(self) -> int:
@@ -286,9 +316,9 @@ class Folding:
         private_bytes = min(PRIVATE_PARTIAL_BYTES, self._spare_bytes // self._slots)
         levels = min(max(private_bytes // max(self._mapped_bytes, 1) - 3, 0), 40)
         share = ranges.size(self.backlog.unstarted) / (2 * self._slots)
-        task_s, per_page = TASK_S, self._admit.page_items
+        task_s, per_page = self._task_s, self._admit.page_items
         if per_page >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page has to unpickle all of it
-            task_s, share = LONG_PAGE_TASK_S, max(share, min(per_page, LONG_PAGE_TASK_S / 2 / self.item_s))
+            share = max(share, min(per_page, task_s / 2 / self.item_s))
         limits = (task_s / self.item_s, 1 << levels, share, 64 * self._longest_span, per_page or share)
         return floor_power_of_two(min(limits))
 

@@ -140,7 +140,7 @@ class Scheduler:
         It then holds one more partial, so only small ones qualify, and only while memory is ample.
         """
         worker = self.crew.workers[worker_id]
-        if worker.task is None or worker.tenant is None:
+        if worker.task is None or worker.tenant is None or worker.tenant.folding.has_a_sequel(worker.task):
             return False
         nbytes = self.ledger.in_memory(worker.task.id)
         if not 0 < nbytes <= MOST_OVERLAP_BYTES or self.room.free_bytes() < 4 * self.cores * nbytes:
@@ -159,22 +159,35 @@ class Scheduler:
         self.ledger.resize(value, nbytes, on_disk)
         return on_disk
 
+    def task_stopped(self, worker_id: WorkerId, reached: int) -> Task | None:
+        """A worker has mapped only the items before `reached`. Says what its task is now."""
+        worker = self.crew.workers[worker_id]
+        if worker.tenant and worker.task and not worker.ending:
+            worker.task = worker.tenant.folding.shorten(worker.task, reached)
+        return worker.task
+
+    def sequel(self, worker_id: WorkerId) -> Task | None:
+        """After its task is done: the one that a worker goes on with unasked, if it holds further values."""
+        worker = self.crew.workers[worker_id]
+        return None if worker.ending else worker.task
+
     def task_done(self, task: Task, worker_id: WorkerId | None, form: Form, seconds: float, now: float) -> bool:
         """False if its result is not to be kept."""
-        if worker_id is not None:
-            worker = self.crew.workers[worker_id]
-            if worker.ending:
-                return False
-            if worker.task is task:
-                self.crew.rest(worker, now)
-            else:
-                worker.storing = None
-        tenant = self._admitted(task.job)
-        if tenant is None or task.id not in tenant.folding.running:
+        worker = None if worker_id is None else self.crew.workers[worker_id]
+        if worker and worker.ending:
             return False
-        tenant.progress_at = now
-        tenant.folding.finished(task, form, seconds)
-        return True
+        tenant, sequel = self._admitted(task.job), None
+        is_kept = tenant is not None and task.id in tenant.folding.running
+        if tenant and is_kept:
+            tenant.progress_at = now
+            sequel = tenant.folding.finished(task, form, seconds)
+        if worker and worker.task is not task:
+            worker.storing = None
+        elif worker and sequel:
+            worker.task, worker.waits_until = sequel, None
+        elif worker:
+            self.crew.rest(worker, now)
+        return is_kept
 
     def task_raised(self, worker_id: WorkerId, item: int | None, exception: bytes, passing: str, now: float) -> None:
         """`passing` sums the exception up if another attempt may be spared it, and is otherwise empty."""
@@ -216,6 +229,7 @@ class Scheduler:
         if hopeless := self.room.stop_overflow():
             self.job_failed(hopeless[0].admit.job, Failure("memory", hopeless[1]))
         self._dispatch.place_results(now)
+        self._dispatch.stop_overruns(now)
         silent = [tenant for tenant in self.tenants.values() if now - self._heard_at[tenant.driver] > SILENT_S]
         needs_room = self._admission.admit_in_turn(list(self.tenants.values()), silent, self._admit)
         # A job that was forgotten and is back waits until its earlier tasks have stopped.
