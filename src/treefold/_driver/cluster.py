@@ -75,6 +75,7 @@ class Cluster:
         raise_descriptor_limit()
         self.address = ",".join(seeds)
         self._pid = os.getpid()
+        self._own_nodes = False
         self._jobs: set[Job[Any]] = set()
         self._copies = Copies()
         self._last_reporter: Callable[[], Report] | None = None
@@ -104,6 +105,7 @@ class Cluster:
             started = stack.enter_context(contextlib.closing(LocalNodes(nodes, workers, memory, key)))
             cluster = cls(started.address, min_nodes=nodes, key=key)
             cluster._resources.push(stack.pop_all())
+        cluster._own_nodes = True
         return cluster
 
     def map_reduce(
@@ -275,6 +277,7 @@ class Cluster:
                 updates,
                 session.links,
                 session.pool,
+                own_nodes=self._own_nodes,
                 flush_output=session.flush_output,
                 on_closed=session.run_closed,
                 run_audit=functools.partial(self._run_audit, admit, tally.called_at, timeout, policy.retries),

@@ -15,6 +15,7 @@ from .._wire.channel import Channel
 from .._wire.pool import Pool, Scope, in_background_for
 from .._wire.protocol import Chunk, PullPiece, PullStripes
 from .._wire.streams import new_buffer, pull_stripes, pull_value
+from . import borrowing
 
 IN_FLIGHT_BYTES = 2 << 20
 """Dozens of flows left to themselves overflow the queue of the driver's link, and heartbeats are lost with them."""
@@ -55,15 +56,15 @@ class Collector:
         self._prefix = (b"", 0)
         self.received_bytes = 0
 
-    def collect(self, part: Round, form: Form, root: bytes) -> None:
-        """`root` is the whole value, if that has come already."""
+    def collect(self, part: Round, form: Form, root: bytes, may_borrow: bool) -> None:
+        """`root` is the whole value, if that has come already. `may_borrow`: it will be a piece of our own node's."""
         self._scope.cancel()
         self._scope = Scope()
         if root:
             self.received_bytes += len(root)
             self._in_background(self._on_root, memoryview(root))
         else:
-            self._thread = self._in_background(self._collect, part, form, self._scope, self._thread)
+            self._thread = self._in_background(self._collect, part, form, may_borrow, self._scope, self._thread)
 
     def prefix(self) -> tuple[bytes, int]:
         """The signature of the striped root, and how many of its first chunks are here."""
@@ -73,16 +74,39 @@ class Collector:
         self._scope.cancel()
         self._thread, self._root = None, memoryview(b"")
 
-    def _collect(self, part: Round, form: Form, scope: Scope, earlier: threading.Thread | None) -> None:
+    def _collect(
+        self, part: Round, form: Form, may_borrow: bool, scope: Scope, earlier: threading.Thread | None
+    ) -> None:
         if earlier:
             earlier.join()  # only one round at a time may write to the result
         try:
             scope.check()
-            root = self._collect_stripes(part, form, scope) if part.chunk_bytes else self._collect_whole(part, scope)
+            root = self._borrow(part, form, scope) if may_borrow and form.nbytes >= borrowing.LEAST_BYTES else None
+            if root is None:
+                root = (
+                    self._collect_stripes(part, form, scope) if part.chunk_bytes else self._collect_whole(part, scope)
+                )
         except OSError:
             self._on_broken(part.id, None if part.chunk_bytes else part.inbound[0].peer.id)
             return
         self._on_root(root)
+
+    def _borrow(self, part: Round, form: Form, scope: Scope) -> memoryview | None:
+        """None if that fails in any way. The socket then serves, or shows who is at fault."""
+        if part.skip:  # the caller has no room for a second root
+            return None
+        flow = part.inbound[0]
+        try:
+            with (
+                self._pool.channel(flow.peer, part.patience_s, scope) as channel,
+                borrowing.borrow(channel, PullPiece(self._job, flow.span, borrow=True), scope) as loan,
+            ):
+                check_room_for(loan.nbytes)
+                root = loan.copy_densely(form.dense_bytes) if part.chunk_bytes and form.sparse else loan.copy()
+        except OSError:
+            return None
+        self.received_bytes += loan.nbytes
+        return root
 
     def _collect_whole(self, part: Round, scope: Scope) -> memoryview:
         self._signature, self._root, self._prefix = b"", memoryview(b""), (b"", 0)

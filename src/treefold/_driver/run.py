@@ -57,6 +57,7 @@ class Run:
         links: Links,
         pool: Pool,
         *,
+        own_nodes: bool,
         flush_output: Callable[[], None],
         on_closed: Callable[["Run"], None],
         run_audit: Callable[[Job[Any], PackedJob], None],
@@ -64,7 +65,7 @@ class Run:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
         self._blocks, self._requirements = blocks, packed.requirements
-        self._updates, self._links = updates, links
+        self._updates, self._links, self._own_nodes = updates, links, own_nodes
         self._flush_output, self._on_closed, self._run_audit = flush_output, on_closed, run_audit
         self._loop = asyncio.get_running_loop()
         self._scope = Scope()
@@ -241,7 +242,9 @@ class Run:
                         link.send(message)
                 case Collect(part, form):
                     holder = self.coordinator.members[part.inbound[0].peer.id].status
-                    self._collector.collect(part, form, holder.root if holder and not part.chunk_bytes else b"")
+                    root = holder.root if holder and not part.chunk_bytes else b""
+                    is_a_piece = not part.chunk_bytes or len(self.coordinator.reduction.holders) == 1
+                    self._collector.collect(part, form, root, self._own_nodes and is_a_piece)
                 case Fail(error):
                     in_background(self.settle, functools.partial(_raise, error))
                 case Reraise(exception, address) if self._packed:

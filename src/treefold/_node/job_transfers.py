@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import os
 import threading
 from collections import Counter
 from collections.abc import Callable
@@ -15,7 +16,7 @@ from .._core.tree import Span
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope
-from .._wire.protocol import Later, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
+from .._wire.protocol import Done, Later, Lent, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
 from .._wire.streams import KEEPALIVE_S, PASSING_ERRORS, pull_value, send_value
 from .._worker.protocol import Load
 from .arena import Segment
@@ -131,7 +132,10 @@ class JobTransfers:
                 self.broadcast.serve(channel, request)
             elif isinstance(request, PullPiece):
                 piece = self._await(lambda: self._values.get(self._pieces.get(request.span, 0)), channel)
-                send_value(channel, [piece.view], request.offset, self._count_sent)
+                if request.borrow:
+                    self._lend(channel, piece)
+                else:
+                    send_value(channel, [piece.view], request.offset, self._count_sent)
             else:
                 self._await(lambda: self._round(request.round), channel).serve(channel, request)
 
@@ -139,6 +143,15 @@ class JobTransfers:
         self._scope.cancel()
         self.set_round(None)
         self.broadcast.close()
+
+    def _lend(self, channel: Channel, piece: Segment) -> None:
+        """A piece never changes, and its range is not reused while this refers to it."""
+        if piece.extent:
+            fd = self._storage.fd_of(piece.extent)
+            channel.send(Lent(f"/proc/{os.readlink('/proc/self')}/fd/{fd}", os.fstat(fd).st_ino, *piece.extent[1:]))
+            channel.receive()
+            self._count_sent(len(piece.view))
+        channel.send(Done())
 
     def _round(self, round_id: int) -> StripedRound | None:
         if self._striped and self._striped.plan.id > round_id:

@@ -7,7 +7,7 @@ from msgspec import field
 from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.tree import Span
 
-VERSION = 3
+VERSION = 4
 
 
 class Hello(Message):
@@ -112,6 +112,8 @@ class PullPiece(Message):
     job: JobId
     span: Span
     offset: int = 0
+    borrow: bool = False
+    """Answered by `Lent`, or by `Done` if the piece is in no file."""
 
 
 class PullStripes(Message):
@@ -152,9 +154,18 @@ class Ready(Message):
     """In a paced flow: the next chunk is at hand, and follows when the receiver says this too."""
 
 
+class Lent(Message):
+    """Where a process of the node's own user and machine can read a piece, until both ends have said `Done`."""
+
+    path: str
+    inode: int
+    offset: int
+    nbytes: int
+
+
 class Done(Message):
     pass
 
 
 Request = PullChunks | PullPage | PullAnswer | PullPiece | PullStripes | Relay | Register
-Reply = Chunk | Later | Ready | Done | Members
+Reply = Chunk | Later | Ready | Lent | Done | Members
