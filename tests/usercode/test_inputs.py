@@ -174,8 +174,25 @@ def test_the_driver_does_not_hold_a_copy_of_the_items(packed, wrap, container):
     finally:
         tracemalloc.stop()
     assert len(job.buffers) == 1
-    assert max(sizes) <= job.largest_page_bytes < 2 * PAGE_BYTES
+    assert max(sizes) <= job.largest_page_bytes < 10 * PAGE_BYTES
     assert peak < 80e6
+
+
+def test_records_are_pickled_once_whatever_the_order_of_their_sizes(packed):
+    class Record:
+        times_pickled = 0
+
+        def __init__(self, trace):
+            self.trace = trace
+
+        def __getstate__(self):
+            Record.times_pickled += 1
+            return vars(self)
+
+    items = [Record(row[: 1 + i**2 // 1000]) for i, row in enumerate(np.zeros((5000, 25_000), np.float32))]
+    job = packed(id, max, items)
+    assert sum(len(part) for k in range(-(-5000 // job.page_items)) for part in job.page(k)) > 160e6
+    assert Record.times_pickled < 1.2 * 5000
 
 
 def test_pages_shrink_when_later_items_are_larger(packed, cluster):
@@ -185,9 +202,9 @@ def test_pages_shrink_when_later_items_are_larger(packed, cluster):
 
 
 def test_an_item_that_grows_during_a_blocking_call_is_named(packed):
-    items = [[np.zeros(125_000)] for _ in range(50)]
+    items = [[os.urandom(10**6)] for _ in range(50)]
     job = packed(len, max, items)
-    items[49].append(np.zeros(125_000))
+    items[49].append(os.urandom(10**6))
     with pytest.raises(InputChanged, match="49"):
         job.page(49)
 

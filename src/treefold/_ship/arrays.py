@@ -3,23 +3,35 @@
 Strides are kept, because `view.sum()` and `view.copy().sum()` can differ in their last bits.
 """
 
-import bisect
+import ctypes
 import itertools
 import mmap
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
+from treefold._core import ranges
 from treefold._values.arrays import Array, Index
-from treefold._values.layout import aligned
+from treefold._values.layout import ALIGNMENT, aligned
 
 LARGE_BYTES = 256 << 10
 """Memory of this size or more is sent without a copy. Smaller regions are packed together."""
 _ITEM_ALIGNMENT = 16
 _NEIGHBOURS = 64
 _MOST_WORK: Any = 10_000
+_C_CONTIGUOUS, _WRITABLE = 0x1, 0x400
+_PADDING = np.array([bytes(count) for count in range(ALIGNMENT)], object)
+_word_at, _DATA_FIELD = ctypes.c_size_t.from_address, object.__basicsize__
+"""The C API fixes where an array keeps its address. Reading that is five times quicker than `array.ctypes.data`."""
+_ROW = np.dtype(
+    [(name, np.int64) for name in ("low", "high", "number", "offset", "home", "home_offset", "home_bytes", "cost")]
+    + [("is_writable", bool)]
+)
+"""An array's extent in the caller; its place; the address (0 if gathered), offset and size of the memory that it
+travels in; and that size again for the first array there. One that an earlier pickle has sent has only a place."""
 
 Place = tuple[int, int, Index | int]
 """A region's number, an array's offset in it, and its strides. For a plain buffer, its length instead of strides."""
@@ -27,7 +39,7 @@ Place = tuple[int, int, Index | int]
 
 def extent_of(array: Array) -> tuple[int, int, int]:
     """The lowest address that it uses, the end of the highest, and the address of its first element."""
-    first = array.ctypes.data
+    first = _word_at(id(array) + _DATA_FIELD).value
     if array.flags.forc:
         return first, first + array.nbytes, first
     before, nbytes = _extent(array.shape, array.strides, array.itemsize)
@@ -56,8 +68,6 @@ class Region(NamedTuple):
     nbytes: int
     array: Array
     """It begins there. This keeps the memory alive."""
-    place: tuple[int, int] = (0, 0)
-    """The number of the region that it travels in, and its offset there."""
 
     def read(self) -> memoryview:
         array = self.array
@@ -75,111 +85,143 @@ class Region(NamedTuple):
 class Layout:
     """Where the arrays of one pickle go. It reads no memory until `read` is called."""
 
-    def __init__(self, arrays: Sequence[tuple[Array, Any]], *sent: Sequence[Region]) -> None:
-        """`sent` are lists of the job's regions, by address. An array inside one refers to it by a negative number."""
-        self.places: list[Place] = [(0, 0, 0)] * len(arrays)
-        self.regions: list[Region] = []
+    def __init__(self, arrays: Sequence[tuple[Array, Any]], *sent: "Sent") -> None:
+        """An array that lies inside what was `sent` refers to that region by a negative number."""
+        self.arrays, self._are_buffers = [each for each, _ in arrays], [order is None for _, order in arrays]
+        self.rows = np.zeros(len(arrays), _ROW)
         self.sizes = [0]
         """Of each region that travels. The first packs the small ones."""
         self.files: list[Place] = []
         """The regions that are a file's writable memory map."""
         self.overlapping: list[Place] = []
         """The regions that several arrays use, or several elements of one."""
-        self._arrays = arrays
-        extents = []
-        for index, (array, _) in enumerate(arrays):
-            low, high, first = extent_of(array)
-            for regions in filter(None, sent):
-                home = regions[bisect.bisect(regions, low, key=lambda region: region.start) - 1]
-                if home.start <= low and high <= home.start + home.nbytes:
-                    self._put(index, -1 - home.place[0], home.place[1] + first - home.start, array.strides)
-                    break
-            else:
-                extents.append((low, high, first, index))
-        # In the pickle's order and not that of the addresses, so that unchanged inputs give the same bytes.
-        for group in sorted(_overlapping(extents), key=lambda group: min(extent[3] for extent in group)):
-            self._add(group)
+        self._lone: list[Array] = []
+        self._small: list[Region] = []
+        self._large: list[Region] = []
+        self._strides: dict[int, Index] = {}
+        if arrays:
+            self._lay_out(sent)
+
+    @property
+    def places(self) -> list[Place]:
+        hows = [
+            each.nbytes if flat else each.strides for each, flat in zip(self.arrays, self._are_buffers, strict=True)
+        ]
+        for index, strides in self._strides.items():
+            hows[index] = strides
+        return [*zip(self.rows["number"].tolist(), self.rows["offset"].tolist(), hows, strict=True)]
 
     def read(self) -> list[memoryview]:
-        packed = np.zeros(self.sizes[0], np.uint8).data
-        for region in self.regions:
-            if not region.place[0]:
-                packed[region.place[1] : region.place[1] + region.nbytes] = region.read()
-        return [packed, *(region.read() for region in self.regions if region.place[0])]
+        small: list[Any] = [*self._lone, *(region.read() for region in self._small)]
+        padding = _PADDING[-_column(small, "nbytes") % ALIGNMENT] if small else ()
+        packed = b"".join(itertools.chain.from_iterable(zip(small, padding, strict=True)))
+        return [memoryview(packed), *(region.read() for region in self._large)]
+
+    def homes(self, which: Array) -> list[Place]:
+        """The memory that some of the arrays travel in, with neighbours joined."""
+        rows = self.rows[which & (self.rows["number"] >= 0)]
+        found = set(rows[["number", "home_offset", "home_bytes"]].tolist())
+        packed = ranges.union((offset, aligned(offset + nbytes)) for number, offset, nbytes in found if not number)
+        return [*((0, start, stop - start) for start, stop in packed), *(each for each in found if each[0])]
+
+    def _lay_out(self, sent: Sequence["Sent"]) -> None:
+        """Small contiguous arrays that overlap nothing can be millions, so they are placed all at once."""
+        arrays, rows = self.arrays, self.rows
+        firsts = np.array([_word_at(id(each) + _DATA_FIELD).value for each in arrays])
+        flags, sizes = _column(arrays, "flags.num"), _column(arrays, "nbytes")
+        rows["low"], rows["high"], rows["is_writable"] = firsts, firsts + sizes, flags & _WRITABLE
+        lows, highs = rows["low"], rows["high"]
+        for index in np.flatnonzero(~flags & _C_CONTIGUOUS).tolist():
+            lows[index], highs[index], _ = extent_of(arrays[index])
+        new = np.arange(len(arrays))
+        for each in filter(lambda each: len(each.starts), sent):
+            at = np.searchsorted(each.starts, lows[new], "right") - 1
+            inside = (at >= 0) & (highs[new] <= each.stops[at])
+            found, at, new = new[inside], at[inside], new[~inside]
+            rows["number"][found], rows["offset"][found] = -1 - each.numbers[at], firsts[found] + each.shifts[at]
+        groups = overlap_groups(lows[new], highs[new])
+        is_lone = (np.bincount(groups)[groups] == 1) & (sizes[new] < LARGE_BYTES) & (flags[new] & _C_CONTIGUOUS > 0)
+        bases = [*map(attrgetter("base"), arrays)]
+        if any(
+            isinstance(owner_of(each), mmap.mmap) for each in dict(zip(map(id, bases), bases, strict=True)).values()
+        ):
+            is_lone[:] = False
+        if len(lone := new[is_lone]):
+            room = sizes[lone] + -sizes[lone] % ALIGNMENT
+            rows["offset"][lone] = rows["home_offset"][lone] = np.cumsum(room) - room
+            rows["home"][lone], rows["home_bytes"][lone], rows["cost"][lone] = lows[lone], sizes[lone], sizes[lone]
+            self._lone, self.sizes[0] = [arrays[index] for index in lone.tolist()], int(room.sum())
+        # In the pickle's order and not that of the addresses, so that unchanged inputs give the same bytes.
+        members: dict[int, list[tuple[int, int, int, int]]] = {}
+        rest = new[~is_lone]
+        extents = zip(lows[rest].tolist(), highs[rest].tolist(), firsts[rest].tolist(), rest.tolist(), strict=True)
+        for group, extent in zip(groups[~is_lone].tolist(), extents, strict=True):
+            members.setdefault(group, []).append(extent)
+        for each_group in members.values():
+            self._add(sorted(each_group))
 
     def _add(self, group: list[tuple[int, int, int, int]]) -> None:
-        members = [self._arrays[extent[3]][0] for extent in group]
+        members = [self.arrays[extent[3]] for extent in group]
         start, stop = group[0][0], max(extent[1] for extent in group)
         is_sparse = stop - start > 2 * sum(array.nbytes for array in members)
-        if len(group) > 1 and (not is_sparse or _any_share_memory(members)):
+        if len(group) > 1 and (not is_sparse or any_share_memory(members)):
             start, is_sparse = start - start % _ITEM_ALIGNMENT, False  # so that each type is as well aligned as here
         if not is_sparse:
-            number, offset = self._new_region(start, stop - start, members[0])
-            if len(group) > 1 or (members[0].nbytes > stop - start and members[0].flags.writeable):
-                self.overlapping.append((number, offset, stop - start))
-            for (_, _, first, index), array in zip(group, members, strict=True):
-                self._put(index, number, offset + first - start, array.strides)
+            number, offset = self._new_region(start, nbytes := stop - start, members[0])
+            if len(group) > 1 or (members[0].nbytes > nbytes and members[0].flags.writeable):
+                self.overlapping.append((number, offset, nbytes))
+            for (low, high, first, index), array in zip(group, members, strict=True):
+                home = start, offset, nbytes, nbytes * (index == group[0][3])
+                self.rows[index] = low, high, number, offset + first - start, *home, array.flags.writeable
             return
-        for extent, array in zip(group, members, strict=True):
-            before, nbytes = _extent(array.shape, strides := _tight_strides(array), array.itemsize)
+        for (low, high, _, index), array in zip(group, members, strict=True):
+            self._strides[index] = strides = _tight_strides(array)
+            before, nbytes = _extent(array.shape, strides, array.itemsize)
             number, offset = self._new_region(0, nbytes, array)
-            self._put(extent[3], number, offset + before, strides)
+            self.rows[index] = low, high, number, offset + before, 0, offset, nbytes, nbytes, array.flags.writeable
 
     def _new_region(self, start: int, nbytes: int, array: Array) -> tuple[int, int]:
         if nbytes >= LARGE_BYTES:
             place = len(self.sizes), 0
             self.sizes.append(nbytes)
         else:
-            place = 0, aligned(self.sizes[0])
-            self.sizes[0] = place[1] + nbytes
-        self.regions.append(Region(start, nbytes, array, place))
+            place = 0, self.sizes[0]
+            self.sizes[0] += aligned(nbytes)
+        (self._large if place[0] else self._small).append(Region(start, nbytes, array))
         if array.base is not None and is_a_files_memory(array):
             self.files.append((*place, nbytes))
         return place
 
-    def _put(self, index: int, number: int, offset: int, strides: Index) -> None:
-        array, order = self._arrays[index]
-        self.places[index] = number, offset, array.nbytes if order is None else strides
+
+class Sent:
+    """The memory that a part of the job has taken to every node, by address."""
+
+    def __init__(self, layout: Layout, first_number: int) -> None:
+        self._alive = layout.arrays  # or their addresses could be used again
+        rows = layout.rows[(layout.rows["cost"] > 0) & (layout.rows["home"] > 0)]
+        rows = rows[np.argsort(rows["home"])]
+        self.starts, self.stops = rows["home"], rows["home"] + rows["home_bytes"]
+        self.numbers, self.shifts = first_number + rows["number"], rows["home_offset"] - rows["home"]
 
 
-def any_overlap(arrays: list[Array], sent: Sequence[Region]) -> bool:
-    """Whether a `Layout` would have to keep any of these with another, or to watch it."""
-    bases = {id(array.base): array for array in arrays}
-    if bases.keys() <= {id(None)} and {id(region.array) for region in sent}.isdisjoint(map(id, arrays)):
-        return any(region.array.base is not None for region in sent) and _extents_overlap(arrays, sent)
-    return any(map(is_a_files_memory, bases.values())) or _extents_overlap(arrays, sent)
-
-
-def memory_across(arrays: list[Any], pages: list[int], *, are_aliases: bool) -> Iterator[Array]:
-    """The memory that arrays of several pages share, if `fn` could edit it, or if it is large and recurs whole."""
-    for group in _overlapping([(*extent_of(array), index) for index, array in enumerate(arrays) if array is not None]):
-        if len(group) > 1 and len({pages[extent[3]] for extent in group}) > 1:
-            members, start, stop = [arrays[each[3]] for each in group], group[0][0], max(each[1] for each in group)
-            recurs = stop - start >= LARGE_BYTES and sum(extent[:2] == (start, stop) for extent in group) > 1
-            may_be_edited = any(each.flags.writeable for each in members) and not is_a_files_memory(members[0])
-            if (recurs or (are_aliases and may_be_edited)) and _any_share_memory(members):
-                start -= start % _ITEM_ALIGNMENT
-                yield np.asarray(Region(start, stop - start, members[0]).read())
-
-
-def _extents_overlap(arrays: list[Array], sent: Sequence[Region]) -> bool:
-    extents = [extent_of(array)[:2] for array in arrays] + [(each.start, each.start + each.nbytes) for each in sent]
-    starts, stops = np.sort(np.array(extents).reshape(-1, 2), axis=0).T
-    return bool((starts[1:] < stops[:-1]).any())
-
-
-def _overlapping(extents: list[tuple[int, int, int, int]]) -> list[list[tuple[int, int, int, int]]]:
-    groups: list[list[tuple[int, int, int, int]]] = []
-    stop = 0
-    for extent in sorted(extents):
-        if extent[0] >= stop:
-            groups.append([])
-        groups[-1].append(extent)
-        stop = max(stop, extent[1])
+def overlap_groups(lows: Array, highs: Array) -> Array:
+    """A number for each extent, which those that overlap have in common. The numbers rise with the addresses."""
+    order, groups = np.argsort(lows), np.zeros(len(lows), np.int64)
+    groups[order[1:]] = np.cumsum(lows[order[1:]] >= np.maximum.accumulate(highs[order[:-1]]))
     return groups
 
 
-def _any_share_memory(arrays: list[Array]) -> bool:
+def memory_between(start: int, stop: int, array: Array) -> Array:
+    """The bytes at those addresses. `array` must keep them alive."""
+    start -= start % _ITEM_ALIGNMENT
+    return np.asarray(Region(start, stop - start, array).read())
+
+
+def _column(objects: list[Any], attribute: str) -> Array:
+    return np.fromiter(map(attrgetter(attribute), objects), np.int64, len(objects))
+
+
+def any_share_memory(arrays: list[Array]) -> bool:
     """The columns of one table interleave, but share nothing. `arrays` are in the order of their addresses."""
     if len({(array.shape, array.strides) for array in arrays}) == 1:
         pairs: Any = itertools.chain(itertools.pairwise(arrays), itertools.product(arrays[:1], arrays[2:]))

@@ -14,17 +14,27 @@ from blake3 import blake3
 
 from treefold._fold.objects import attributes, compares_by_identity, reachable, shows_all_its_state
 from treefold._ship import caches
-from treefold._ship.arrays import LARGE_BYTES, Layout, Region, array_at, extent_of, owner_of
+from treefold._ship.arrays import LARGE_BYTES, Layout, Sent, array_at, extent_of, owner_of
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of, module_space
 from treefold._ship.left_behind import Culprit, culprits, refusal, resemblance
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
-from treefold._ship.pickling import STAND_IN, Call, Pickler, by_name, dump, is_library_function, receive, set_attributes
+from treefold._ship.pickling import (
+    STAND_IN,
+    Call,
+    Pickler,
+    by_name,
+    dump,
+    has_special_instances,
+    is_library_function,
+    receive,
+    set_attributes,
+)
 from treefold._ship.reach import Reach, Setting, label
 from treefold._ship.settings import capture_variables, current_folder
 from treefold._ship.variables import is_plain_user_class
-from treefold._values.arrays import Array, reduce_tiny
+from treefold._values.arrays import Array
 
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 
@@ -32,10 +42,10 @@ _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 class ItemPickler(Pickler):
     """It notes in `reach` what the items refer to, and leaves that to the job's own parts."""
 
-    def __init__(self, reach: Reach, primed: Sequence[Any] = (), *, inline: bool = False) -> None:
-        """With `inline`, tiny arrays go in the stream. That is several times quicker, but they then share no memory."""
+    def __init__(self, reach: Reach, primed: Sequence[Any] = ()) -> None:
         super().__init__(primed)
-        self.inlined: list[Array] | None = [] if inline else None
+        self._ordinary: dict[type, bool] = {}
+        """Types whose instances need nothing of ours, and whether they compare by identity."""
         self.reach = reach
         self._needs: dict[types.FunctionType, Any] = {}
         self.noted: dict[int, Any] = {}
@@ -48,16 +58,17 @@ class ItemPickler(Pickler):
         self.dump(self.noted.copy())
 
     def reducer_override(self, obj: Any) -> Any:
-        if type(obj) is np.ndarray and obj.dtype.kind == "f" and obj.size:  # the usual item, by the shortest way
+        if (kind := type(obj)) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # by the shortest way
             return self.reduce_array(obj)
         if id(obj) in self.reach.originals:
             return receive, ("original", id(obj))
-        return super().reducer_override(obj)
+        if (by_identity := self._ordinary.get(kind)) is None:
+            return NotImplemented if obj is array_at or obj is np.dtype else super().reducer_override(obj)
+        if by_identity:
+            self.noted[id(obj)] = obj
+        return NotImplemented
 
     def reduce_array(self, array: Array) -> Any:
-        if self.inlined is not None and array.flags.writeable and (tiny := reduce_tiny(array)):
-            self.inlined.append(array)
-            return tiny
         if self.buffer_owners and id(owner := owner_of(array)) in self.buffer_owners:
             offset = extent_of(array)[2] - extent_of(np.frombuffer(owner, np.uint8))[0]
             return array_at, ((owner, offset, array.strides), array.dtype, array.shape, array.flags.writeable)
@@ -107,6 +118,7 @@ class ItemPickler(Pickler):
             return receive, ("module", self.reach.add_space(globals_of(obj), as_object=True))
         if callable(obj) and isinstance(module := getattr(obj, "__module__", None), str) and module != SCRIPT:
             self.reach.add_module(module)
+        kind: Any = type(obj)
         if (reduction := super().reduce_object(obj)) is not NotImplemented:
             if reduction[0] is by_name:
                 self.reach.add_module(reduction[1][0])
@@ -114,6 +126,8 @@ class ItemPickler(Pickler):
             return self.reduce_cache(obj, recipe)
         elif _is_a_decorator(obj) or _would_not_load(obj):
             reduction = object.__new__, (type(obj),), vars(obj), None, None, set_attributes
+        elif not (callable(obj) or has_special_instances(kind)):
+            self._ordinary[kind] = compares_by_identity(obj)
         if compares_by_identity(obj):
             self.noted[id(obj)] = obj
         return reduction
@@ -191,8 +205,8 @@ class Part(NamedTuple):
 class Shipment:
     def __init__(self, left_behind: dict[int, Culprit] | None = None, *, is_stamp: bool = False) -> None:
         self.reach = Reach()
-        self.regions: list[list[Region]] = []
-        """Each part's, by address, and numbered through the parts. A later part's may contain an earlier one's."""
+        self.sent: list[Sent] = []
+        """Each part's memory. A later part's may contain an earlier one's."""
         self.left_behind = {} if left_behind is None else left_behind
         self.buffer_owners: set[int] = set()
         self.is_stamp = is_stamp
@@ -218,9 +232,8 @@ class Shipment:
             self.buffer_owners |= owners
         self.reach = pickler.reach
         self.reach.originals |= pickler.noted
-        layout = Layout(pickler.arrays, *self.regions)
-        moved = (each._replace(place=(self._region_count + each.place[0], each.place[1])) for each in layout.regions)
-        self.regions = [*self.regions, sorted((each for each in moved if each.start), key=lambda each: each.start)]
+        layout = Layout(pickler.arrays, *self.sent)
+        self.sent = [*self.sent, Sent(layout, self._region_count)] if pickler.arrays else self.sent
         self._region_count += len(layout.sizes)
         return Part(pickler.frames, layout)
 

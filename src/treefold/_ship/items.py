@@ -3,30 +3,37 @@
 import functools
 import gc
 import itertools
+import operator
 import statistics
 import sys
-import weakref
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
-from treefold._core import ranges
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import InputChanged, NotSerializable
 from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger, is_tensor
 from treefold._fold.ownership import ONE_HOLDER
-from treefold._ship.arrays import Layout, any_overlap, extent_of, memory_across
+from treefold._ship.arrays import Layout
 from treefold._ship.code import ItemPickler, Part, Shipment
 from treefold._ship.copies import Copies
 from treefold._ship.left_behind import Culprit, culprits, refusal
+from treefold._ship.overlaps import Overlaps, find_overlaps
 from treefold._ship.packet import Packet, join
 from treefold._ship.pickling import dump
 from treefold._ship.reach import Reach
 from treefold._ship.snapshot import Snapshot
+from treefold._values.arrays import Array
 from treefold._values.garbage import no_collections
 
 PAGE_BYTES = 1 << 20
+_MOST_PAGE_BYTES = 8 << 20
+_RECORD_BYTES = 1024
+_PAGES_A_WORKER = 16
+_ALL_WORKERS_PAGE_BYTES = 256 << 20
+_PAGES_IN_MEMORY = 128
+_LIGHT_PAGE_SHARE = 1 / 8
 _MOST_INLINE_ITEMS = 1024
 _MOST_INLINE_BYTES = 16 << 10
 _MOST_CACHED_BYTES = 32 << 20
@@ -34,7 +41,7 @@ _SAMPLED_PAIRS = 128
 _MANY_PAGES = 1024
 _SMALL_PAGE_BYTES = 64 << 10
 _ODD_PAGE_BYTES = 16 << 20
-_TYPICAL_OF_ITEMS = 9
+_SAMPLES = 9
 _PLACE_BYTES = 64
 _WORTH_SHARING_BYTES = 4096
 
@@ -80,13 +87,20 @@ class Pages:
     """Every item is pickled once at the start, to learn its size and what it refers to."""
 
     def __init__(
-        self, items: Sequence[Any], shipment: Shipment, shared: list[Any], workers: int, memory: int, snapshot: bool
+        self,
+        items: Sequence[Any],
+        shipment: Shipment,
+        shared: list[Any],
+        workers: int,
+        memory: int,
+        snapshot: bool,
+        may_stream: bool,
     ) -> None:
-        self._memory, self._unshared = memory, list[tuple[int, int]]()
-        """The addresses of memory in which items overlap, but which is too large to send to every node."""
+        """With `may_stream`, memory that a few items share need not go to every node."""
         self._items, self._shipment, self._shared, self._snapshot = items, shipment, shared, snapshot
-        self._regions = shipment.regions
-        self._inline = self._aliases = True
+        self._memory, self._may_stream, self._sent = memory, may_stream, shipment.sent
+        self._aliases = True
+        self.overlaps: Overlaps | None = None
         self._kept: dict[int, Part | list[memoryview]] = {}
         self.parts: list[Part] = []
         """What the job's own pickle must be followed by, for the items' sake."""
@@ -95,9 +109,11 @@ class Pages:
         self.page_items = self.largest_bytes = 0
         self.inline: range | bytes | None = items if isinstance(items, range) else self._few_tiny_items()
         if self.inline is None:
-            self.page_items = self._guess_page_items(floor_power_of_two(len(items) / (4 * max(workers, 1))))
-            while not self._survey():
-                pass
+            self._page_bytes = self._choose_page_bytes(workers := max(workers, 1))
+            self.page_items = self._guess_page_items(floor_power_of_two(len(items) / (4 * workers)))
+            with no_collections():
+                while not self._survey():
+                    pass
         if pending := shipment.reach.take_pending():
             shipment.reach.pending = pending
             self.parts.append(shipment.add({}))
@@ -118,35 +134,31 @@ class Pages:
                 raise InputChanged(
                     f"an item from {start} to {start + self.page_items - 1} grew while the job was running"
                 )
-        return _message(page) if isinstance(page, Part) else page
+        return self._message(page) if isinstance(page, Part) else page
 
-    def _pickle(self, start: int, stop: int, scratch: Reach | None = None, own: list[Any] | None = None) -> Part:
-        """`own` is filled with the arrays of the page that another page may overlap."""
+    def _message(self, page: Part) -> list[memoryview]:
+        is_watched = self.overlaps and len(self.overlaps.watched[0])
+        watched = page.layout.homes(self.overlaps.are_watched(page.layout.rows)) if self.overlaps and is_watched else []
+        return join(lambda beside: Packet.of(*page, beside)._replace(files=page.layout.files + watched))
+
+    def _pickle(self, start: int, stop: int, scratch: Reach | None = None) -> Part:
+        frames, arrays = self._dump(start, stop, scratch)
+        return Part(frames, Layout(arrays, *self._sent))
+
+    def _dump(self, start: int, stop: int, scratch: Reach | None = None) -> tuple[list[Any], list[Any]]:
         items = self._items[start:stop]
         try:
-            pickler = dump(
-                lambda: ItemPickler(scratch or self._shipment.reach, self._shared, inline=self._inline), items
-            )
+            pickler = dump(lambda: ItemPickler(scratch or self._shipment.reach, self._shared), items)
         except Exception as error:
             raise self._refusal(items, start, error) from error
-        inlined, beside = pickler.inlined or [], [each for each, _ in pickler.arrays]
-        if not scratch and inlined and any_overlap(inlined + beside, [*itertools.chain(*self._regions)]):
-            self._inline = False
-            return self._pickle(start, stop, None, own)
-        part, noted = Part(pickler.frames, Layout(pickler.arrays, *self._regions)), pickler.noted
-        part.layout.files += (
-            (*region.place, region.nbytes)
-            for region in part.layout.regions
-            if ranges.intersect([(region.start, region.start + region.nbytes)], self._unshared)
-        )
-        if own is not None:  # pandas copies on write, so an edit of one slice of a frame does not reach another
-            self._aliases &= not any(type(each).__name__.endswith("BlockManager") for each in noted.values())
-            own[:] = (each for each, place in zip(beside, part.layout.places, strict=True) if place[0] >= 0)
-            own += (each for each in inlined if each.base is not None)
+        frames, arrays, noted = pickler.frames, pickler.arrays, pickler.noted
         del pickler
-        if not scratch:  # what pickling made must not be kept, since it may be a copy of all that an item holds
+        if not scratch and noted:
+            # pandas copies on write, so an edit of one slice of a frame does not reach another.
+            self._aliases &= not any(kind.__name__.endswith("BlockManager") for kind in {*map(type, noted.values())})
+            # What pickling made must not be kept, since it may be a copy of all that an item holds.
             self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > ONE_HOLDER}
-        return part
+        return frames, arrays
 
     def _few_tiny_items(self) -> bytes | None:
         count = len(self._items)
@@ -154,13 +166,23 @@ class Pages:
         if count > _MOST_INLINE_ITEMS or _size(self._pickle(0, 1)) > _MOST_INLINE_BYTES:
             return None
         page = self._pickle(0, count)
-        return b"".join(_message(page)) if _size(page) <= _MOST_INLINE_BYTES else None
+        return b"".join(self._message(page)) if _size(page) <= _MOST_INLINE_BYTES else None
+
+    def _choose_page_bytes(self, workers: int) -> float:
+        """Each page costs a request and a task. But large ones delay the start, and small objects load slowly."""
+        item_bytes = statistics.mean(self._samples.values())
+        even = min(item_bytes * len(self._items) / _PAGES_A_WORKER, _ALL_WORKERS_PAGE_BYTES) / workers
+        most = min(even, _MOST_PAGE_BYTES, self._memory / _PAGES_IN_MEMORY)
+        return max(PAGE_BYTES, most * (item_bytes > _RECORD_BYTES))
 
     def _guess_page_items(self, most: int) -> int:
-        page_items, size = 1, _size(self._pickle(0, 1))
+        """By the pages around the largest item that was sampled."""
+        at = max(self._samples, key=self._samples.__getitem__)
+        page_items, size = 1, self._samples[at]
         while page_items < most:
-            doubled = _size(self._pickle(0, 2 * page_items))
-            if doubled > max(PAGE_BYTES, 1.1 * size) and self._halving_helps(0, 2 * page_items, doubled):
+            start = min(at - at % (2 * page_items), len(self._items) - 2 * page_items)
+            doubled = _size(self._pickle(start, start + 2 * page_items))
+            if doubled > max(self._page_bytes, 1.1 * size) and self._halving_helps(start, 2 * page_items, doubled):
                 break
             page_items, size = 2 * page_items, doubled
         return page_items
@@ -168,35 +190,34 @@ class Pages:
     def _survey(self) -> bool:
         """Pickle every page. False if that must be done again, with shorter pages or with more memory broadcast."""
         self._kept.clear()
-        own, views, seen, numbers = list[Any](), list[Any](), list[weakref.ref[Any]](), list[int]()
-        sizes, kept_bytes = [], 0
-        inline = self._inline
+        rows, arrays, sizes, kept_bytes = list[Any](), list[Any](), [], 0
         for number, start in enumerate(range(0, len(self._items), self.page_items)):
-            page = self._pickle(start, start + self.page_items, None, own)
-            if inline != self._inline and number:  # the sizes so far no longer hold
-                return False
-            inline = self._inline
+            frames, beside = self._dump(start, start + self.page_items)
+            is_callers = _are_held_elsewhere(beside)
+            page = Part(frames, Layout(beside, *self._sent))
             sizes.append(size := _size(page))
-            if size > 2 * PAGE_BYTES and self._halving_helps(start, self.page_items, size):
+            if size > 2 * self._page_bytes and self._halving_helps(start, self.page_items, size):
                 self.page_items //= 2
                 return False
-            # Views of the caller's memory are kept until they are compared. What pickling has allocated is not.
-            views += filter(_is_a_view, own)
-            seen += map(weakref.ref, own)
-            numbers += [number] * len(own)
-            if self._snapshot or kept_bytes + size <= _MOST_CACHED_BYTES:
+            # The caller's memory is kept until it is compared. What pickling has allocated is not.
+            layout, own_bytes = page.layout, size
+            if layout.arrays:
+                is_callers &= layout.rows["number"] >= 0
+                rows.append(layout.rows if is_callers.all() else layout.rows[is_callers])
+                arrays += itertools.compress(layout.arrays, is_callers.tolist())
+                own_bytes -= int(rows[-1]["cost"].sum())
+            own_bytes *= own_bytes > _LIGHT_PAGE_SHARE * size
+            if self._snapshot or kept_bytes + own_bytes <= _MOST_CACHED_BYTES:
                 self._kept[number] = page
-                kept_bytes += size
-        arrays = [] if self.parts or self._unshared else [each() for each in seen]
-        with no_collections():
-            shared = [*memory_across(arrays, numbers, are_aliases=self._aliases)]
-        if sum(each.nbytes for each in shared) > self._memory // 2:  # so it streams, and a write to it is an error
-            self._unshared, self._inline = ranges.union(extent_of(each)[:2] for each in shared), False
-            return False
-        if shared:
-            self.parts.append(self._shipment.add({"shared": shared}))
-            self._regions = self._shipment.regions
-            return False
+                kept_bytes += own_bytes
+        if len(rows) > 1 and arrays and not self.overlaps:
+            self.overlaps = find_overlaps(
+                rows, arrays.__getitem__, room=self._memory // 2, are_aliases=self._aliases, may_stream=self._may_stream
+            )
+            if self.overlaps.shared:
+                self.parts.append(self._shipment.add({"shared": self.overlaps.shared}))
+                self._sent = self._shipment.sent
+                return False
         # Pickling the same items again can differ a little, in what the pickler remembers.
         self.largest_bytes = max(sizes) + (max(sizes) // 16 if len(self._kept) < len(sizes) else 0)
         return True
@@ -205,15 +226,16 @@ class Pages:
         """All pages hold as many items, and each costs a task, so a few large items must not make them all tiny."""
         half = count // 2
         is_odd = len(self._items) > _MANY_PAGES * half and size <= _ODD_PAGE_BYTES
-        if not half or (is_odd and half * self._typical_item_bytes < _SMALL_PAGE_BYTES):
+        if not half or (is_odd and half * statistics.median(self._samples.values()) < _SMALL_PAGE_BYTES):
             return False
         # A page that hardly shrinks consists of one item, or of something that its items share.
         return all(_size(self._pickle(at, at + half)) < 0.9 * size for at in (start, start + half))
 
     @functools.cached_property
-    def _typical_item_bytes(self) -> float:
-        places = (len(self._items) * k // _TYPICAL_OF_ITEMS for k in range(_TYPICAL_OF_ITEMS))
-        return statistics.median(_size(self._pickle(at, at + 1)) for at in places)
+    def _samples(self) -> dict[int, int]:
+        """The sizes of a few items from the first to the last, by index."""
+        places = {(len(self._items) - 1) * k // (_SAMPLES - 1) for k in range(_SAMPLES)}
+        return {at: _size(self._pickle(at, at + 1)) for at in sorted(places)}
 
     def _refusal(self, items: Sequence[Any], start: int, error: Exception) -> NotSerializable:
         failure = self._shipment.failure
@@ -224,13 +246,13 @@ class Pages:
         return refusal(f"item {start} holds {next(culprits(suspect, failure, set()), suspect).describe()}")
 
 
-def _is_a_view(array: Any) -> bool:
-    return array.base is not None and (sys.getrefcount(array.base) > ONE_HOLDER or is_tensor(array.base))
+def _are_held_elsewhere(beside: list[tuple[Array, Any]]) -> Array:
+    held = np.fromiter(map(sys.getrefcount, map(operator.itemgetter(0), beside)), int, len(beside)) > ONE_HOLDER
+    for index in np.flatnonzero(~held).tolist():
+        array = beside[index][0]
+        held[index] = array.base is not None and (sys.getrefcount(array.base) > ONE_HOLDER or is_tensor(array.base))
+    return held
 
 
 def _size(page: Part) -> int:
-    return sum(map(len, page.frames)) + sum(page.layout.sizes) + _PLACE_BYTES * (len(page.layout.places) + 4)
-
-
-def _message(page: Part) -> list[memoryview]:
-    return join(functools.partial(Packet.of, *page))
+    return sum(map(len, page.frames)) + sum(page.layout.sizes) + _PLACE_BYTES * (len(page.layout.arrays) + 4)

@@ -115,7 +115,7 @@ class PackedJob:
         if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch
         parts = [shipment.add(roots)]
-        self._pages = Pages(items, shipment, shared, workers, memory, self._needs_copies)
+        self._pages = Pages(items, shipment, shared, workers, memory, self._needs_copies, False)
         parts += self._pages.parts
         self._shipment, self._answers = shipment, Answers(shipment, len(parts))
         self._expected: dict[int, tuple[str, str]] = {}

@@ -77,6 +77,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 arrays.append((np.frombuffer(buffer.raw(), np.uint8), None))
             return buffer is not STAND_IN and not is_kept
 
+        # cloudpickle's is a ChainMap, in which a miss costs as much as pickling a small object.
+        self.dispatch_table = copyreg.dispatch_table | cloudpickle.Pickler._dispatch_table
         super().__init__(types.SimpleNamespace(write=self.frames.append), protocol=5, buffer_callback=set_aside)
         if primed:
             self.memo = {id(obj): (index, obj) for index, obj in enumerate(primed)}
@@ -363,6 +365,17 @@ def _place_in_a_library(obj: Any) -> tuple[str, str] | None:
         return _bare_markers(len(sys.modules)).get(id(obj))
     is_marker = compares_by_identity(obj) and kind.__base__ is object and not getattr(obj, "__dict__", None)
     return _find_in(str(kind.__module__) if is_marker else top_of(str(kind.__module__)), obj)
+
+
+@functools.lru_cache(maxsize=1024)
+def has_special_instances(kind: Any) -> bool:
+    """Whether some objects of a type may travel by name, while others do not."""
+    if kind is object or issubclass(kind, enum.Enum | np.random.RandomState):
+        return True
+    modules = {str(kind.__module__), top_of(str(kind.__module__))}
+    return any(
+        type(vars(sys.modules[each]).get(name)) is kind for each in modules for name in _instances_in(each).values()
+    )
 
 
 def _find_in(module: str, obj: Any) -> tuple[str, str] | None:
