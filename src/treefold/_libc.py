@@ -1,11 +1,13 @@
 """The few C library calls that Python lacks, or makes without releasing the GIL."""
 
 import ctypes
+import errno
 import mmap
 import os
 import signal
 
 import numpy as np
+import numpy.typing as npt
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
@@ -14,8 +16,10 @@ _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _MFD_CLOEXEC = 1
 _PUNCH_HOLE_KEEP_SIZE = 3
-_MADV_POPULATE_WRITE = 23
+_MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
+
+HUGE_PAGE_BYTES = 2 << 20
 
 
 def adopt_orphans() -> None:
@@ -40,19 +44,38 @@ def punch_hole(fd: int, offset: int, nbytes: int) -> None:
     _libc.fallocate(fd, _PUNCH_HOLE_KEEP_SIZE, ctypes.c_int64(offset), ctypes.c_int64(nbytes))
 
 
-def prefault(view: memoryview) -> None:
-    """Ready a page-aligned mapping for writing in one call. It is only advice, so failure does no harm."""
-    _libc.madvise(ctypes.c_void_p(np.asarray(view).ctypes.data), ctypes.c_size_t(len(view)), _MADV_POPULATE_WRITE)
+def prefault(*views: memoryview) -> None:
+    """Ready page-aligned shared memory for writing. It is only advice, so failure does no harm.
+
+    Huge pages are ten times quicker to make, and cost other processes almost nothing to map and unmap. Few systems give
+    them to shared memory by default, but Linux 6.1 does on request, for a range that has a page already.
+    """
+    runs: list[list[int]] = []
+    for start, nbytes in ((np.asarray(view).ctypes.data, whole_pages(len(view))) for view in views):
+        runs.append([runs.pop()[0] if runs and runs[-1][1] == start else start, start + nbytes])
+    for start, stop in runs:
+        for huge in range(start + -start % HUGE_PAGE_BYTES, stop - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES):
+            _advise(huge, mmap.PAGESIZE, _MADV_POPULATE_WRITE)
+            if not _advise(huge, HUGE_PAGE_BYTES, _MADV_COLLAPSE) and ctypes.get_errno() != errno.EAGAIN:
+                break
+        _advise(start, stop - start, _MADV_POPULATE_WRITE)
+
+
+def _advise(address: int, nbytes: int, advice: int) -> bool:
+    return not _libc.madvise(ctypes.c_void_p(address), ctypes.c_size_t(nbytes), advice)
 
 
 def whole_pages(nbytes: int) -> int:
     return -(-nbytes // mmap.PAGESIZE) * mmap.PAGESIZE
 
 
-def reserve(nbytes: int) -> tuple[mmap.mmap, int]:
-    """Private zeros that cost nothing until they are written, and their address."""
-    region = mmap.mmap(-1, nbytes, mmap.MAP_PRIVATE | _MAP_NORESERVE)
-    return region, ctypes.addressof(ctypes.c_char.from_buffer(region))
+def reserve(nbytes: int, offset: int = 0) -> tuple[npt.NDArray[np.uint8], int]:
+    """Private zeros that cost nothing until they are written, and their address. Huge pages at `offset` fit there."""
+    slack = HUGE_PAGE_BYTES if nbytes >= HUGE_PAGE_BYTES else mmap.PAGESIZE
+    region = mmap.mmap(-1, nbytes + slack - mmap.PAGESIZE, mmap.MAP_PRIVATE | _MAP_NORESERVE)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(region))
+    skipped = (offset - address) % slack
+    return np.frombuffer(region, np.uint8, nbytes, skipped), address + skipped
 
 
 def map_over(address: int, fd: int, offset: int, nbytes: int, *, shared: bool) -> None:
@@ -62,11 +85,11 @@ def map_over(address: int, fd: int, offset: int, nbytes: int, *, shared: bool) -
         raise OSError(ctypes.get_errno(), f"cannot map shared memory: {os.strerror(ctypes.get_errno())}")
 
 
-def map_file(fd: int, offset: int, nbytes: int, *, shared: bool) -> mmap.mmap:
+def map_file(fd: int, offset: int, nbytes: int, *, shared: bool) -> memoryview:
     """Python's own would hold a descriptor for each mapping."""
-    region, address = reserve(nbytes)
+    region, address = reserve(nbytes, offset)
     map_over(address, fd, offset, nbytes, shared=shared)
-    return region
+    return region.data
 
 
 def flush_c_streams() -> None:

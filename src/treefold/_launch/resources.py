@@ -5,12 +5,14 @@ import os
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
 
+from treefold._cores import own_cores
+
 _OWN_PROC = Path("/proc/self")
 
 
 def available_cores(proc: Path = _OWN_PROC) -> int:
     """The least of the affinity mask, the Slurm allocation and every cgroup CPU quota above this process."""
-    limits = [len(os.sched_getaffinity(0))]
+    limits = [len(own_cores())]
     if allocated := _slurm("CPUS_ON_NODE"):
         limits.append(allocated)
     for group in _groups("cpu", proc):

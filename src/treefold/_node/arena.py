@@ -19,9 +19,10 @@ from typing import IO
 import numpy as np
 
 from .._core.tree import floor_power_of_two
-from .._libc import map_file, memfd_create, punch_hole, whole_pages
+from .._libc import HUGE_PAGE_BYTES, map_file, memfd_create, punch_hole, whole_pages
 from .._machine import free_address_space, limit
 from .._sizes import format_size
+from .._values.arrays import Array
 from .._worker.protocol import INLINE_BYTES, MOST_FILES, Extent
 
 SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a process may have only 65,530
@@ -56,7 +57,7 @@ class _Range:
 
 
 class Gaps:
-    """Free space. The smallest gap that fits is used, and neighbours join."""
+    """Free space. The smallest gap that fits is used, and neighbours join. A large range begins on a huge page."""
 
     def __init__(self) -> None:
         self._by_size: list[tuple[int, int]] = []
@@ -64,12 +65,16 @@ class Gaps:
         self._start_of: dict[int, int] = {}
 
     def take(self, nbytes: int) -> int | None:
-        if (index := bisect.bisect(self._by_size, (nbytes, -1))) == len(self._by_size):
-            return None
-        start, stop = self._remove(self._by_size[index][1])
-        if start + nbytes < stop:
-            self.give(start + nbytes, stop)
-        return start
+        step = HUGE_PAGE_BYTES if nbytes >= HUGE_PAGE_BYTES else 1
+        for index in range(bisect.bisect(self._by_size, (nbytes, -1)), len(self._by_size)):
+            size, low = self._by_size[index]
+            if (start := low + -low % step) + nbytes <= low + size:
+                self._remove(low)
+                for rest in ((low, start), (start + nbytes, low + size)):
+                    if rest[0] < rest[1]:
+                        self.give(*rest)
+                return start
+        return None
 
     def give(self, start: int, stop: int) -> None:
         if start in self._start_of:
@@ -129,7 +134,7 @@ class Arena:
             self.files.append(_new_file(on_disk))
             self._gaps.give(number * self._stride, number * self._stride + self._file_bytes)
         self._lock, self._punching = threading.Lock(), threading.Lock()
-        self._slabs: weakref.WeakValueDictionary[int, mmap.mmap] = weakref.WeakValueDictionary()
+        self._slabs: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
         self._freed: deque[tuple[_Range, float]] = deque()  # a finalizer may run anywhere, so it takes no lock
         self._unwanted: deque[_Range] = deque()
         self._pool: list[tuple[_Range, float]] = []
@@ -212,10 +217,10 @@ class Arena:
                 self._reserve_disk(start, nbytes)
             slab, offset = divmod(start, SLAB_BYTES)
             if offset + nbytes > SLAB_BYTES:
-                return _Range(start, nbytes, memoryview(self._map(start, nbytes)), next(_serials))
+                return _Range(start, nbytes, self._map(start, nbytes), next(_serials))
             if (mapping := self._slabs.get(slab)) is None:
-                mapping = self._slabs[slab] = self._map(start - offset, SLAB_BYTES)
-            return _Range(start, nbytes, memoryview(mapping)[offset : offset + nbytes], next(_serials))
+                mapping = self._slabs[slab] = np.asarray(self._map(start - offset, SLAB_BYTES))
+            return _Range(start, nbytes, mapping.data[offset : offset + nbytes], next(_serials))
         except NoRoom:
             self._free(start, nbytes)
             raise
@@ -228,7 +233,7 @@ class Arena:
         except OSError as error:
             raise NoRoom(f"its memory is full, and so is the folder for temporary files ($TMPDIR): {error}") from None
 
-    def _map(self, start: int, nbytes: int) -> mmap.mmap:
+    def _map(self, start: int, nbytes: int) -> memoryview:
         if nbytes + SPARE_ADDRESS_BYTES > free_address_space():
             most = format_size(limit(resource.RLIMIT_AS))
             raise NoRoom(

@@ -53,8 +53,8 @@ class BlockStore:
             if key not in self._blocks
         }
         self._blocks.update(new)
-        if large := [block.segment.view for block in new.values() if len(block.offsets) > 1]:
-            self._chores.submit(_prefault_all, large)  # ahead of the threads that receive
+        if any(len(block.offsets) > 1 for block in new.values()):
+            self._chores.submit(prefault, *(block.segment.view for block in new.values()))  # ahead of the receivers
         return [self._blocks[key] for key in keys]
 
     def held(self, keys: list[BlockKey]) -> list[Block]:
@@ -97,9 +97,3 @@ class BlockStore:
             for listener in list(self.listeners):
                 listener.block_checked(block)
             self.changed.notify_all()
-
-
-def _prefault_all(views: list[memoryview]) -> None:
-    views.reverse()
-    while views:
-        prefault(views.pop())

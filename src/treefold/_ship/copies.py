@@ -4,18 +4,21 @@ import contextlib
 import mmap
 import threading
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from itertools import accumulate
+from itertools import accumulate, chain
+from typing import TypeVar
 
 import numpy as np
 
 from treefold._core.blocks import block_sizes, digest
+from treefold._cores import own_cores, run_on
 from treefold._ship.arrays import LARGE_BYTES
 from treefold._values.arrays import Array
 
 HASH_THREADS = 8
 AT_ONCE_BYTES = 4 << 20
+_Result = TypeVar("_Result")
 
 
 def cut_into_blocks(buffers: Iterable[memoryview]) -> list[memoryview]:
@@ -24,6 +27,22 @@ def cut_into_blocks(buffers: Iterable[memoryview]) -> list[memoryview]:
         for buffer in buffers
         for size, end in zip(block_sizes(len(buffer)), accumulate(block_sizes(len(buffer))), strict=True)
     ]
+
+
+def in_parallel(work: Callable[[memoryview], _Result], blocks: list[memoryview]) -> Iterator[_Result]:
+    """`map`, in batches that are worth handing to a thread."""
+    batches, nbytes = [list[memoryview]()], 0
+    for block in blocks:
+        if nbytes > AT_ONCE_BYTES:
+            batches.append([])
+            nbytes = 0
+        batches[-1].append(block)
+        nbytes += len(block)
+    if len(batches) == 1:
+        yield from map(work, blocks)
+        return
+    with ThreadPoolExecutor(HASH_THREADS, "treefold-hash", run_on, (own_cores(),)) as threads:
+        yield from chain.from_iterable(threads.map(lambda batch: [*map(work, batch)], batches))
 
 
 def _new_memory(nbytes: int) -> Array:
@@ -43,11 +62,7 @@ class Copies:
 
     def keep(self, blocks: list[memoryview]) -> tuple[list[memoryview], bytes]:
         """Read-only copies, which last as long as any job has them, and their digests."""
-        if sum(map(len, blocks)) <= AT_ONCE_BYTES:
-            kept = list(map(self._keep, blocks))
-        else:
-            with ThreadPoolExecutor(HASH_THREADS, "treefold-copy") as copiers:
-                kept = list(copiers.map(self._keep, blocks))
+        kept = list(in_parallel(self._keep, blocks))
         return [copy for copy, _ in kept], b"".join(name for _, name in kept)
 
     def keep_array(self, array: Array) -> Callable[[], Array]:

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
+from treefold._cores import BINDING_VARIABLES
 from treefold._environment import VARIABLES_AT_START
 from treefold._machine import THREAD_VARIABLES
 
@@ -23,7 +24,7 @@ Settings = dict[str, bytes]
 """Pickles, by the module that they are for. A worker loads one only once it has imported that module."""
 
 _NODES_OWN_VARIABLES = re.compile(
-    "|".join(THREAD_VARIABLES)
+    "|".join(THREAD_VARIABLES + BINDING_VARIABLES)
     + r"|TREEFOLD_.*|TMPDIR|PYTHONHASHSEED|HOSTNAME|SLURM_(PROCID|NODEID|LOCALID)|SLURMD_.*|.*_VISIBLE_DEVICES"
 )
 

@@ -1,17 +1,21 @@
 """A job's large inputs in a worker: one copy a node, writable, with writes kept private and visible."""
 
 import bisect
+import contextlib
+import fcntl
 import itertools
 import mmap
 import os
 import resource
+import struct
 import sys
+import time
 import weakref
 
 import numpy as np
 from blake3 import blake3
 
-from treefold._libc import map_over, reserve, whole_pages
+from treefold._libc import HUGE_PAGE_BYTES, map_over, reserve, whole_pages
 from treefold._ship.arrays import extent_of
 from treefold._ship.snapshot import digest_of
 from treefold._values.arrays import Array
@@ -23,6 +27,9 @@ _PAGE = mmap.PAGESIZE
 _PAGES_A_READ = 8192
 _BYTES_A_READ = 1 << 20
 _HELD_ONLY_HERE = 2
+_GAP = -1  # in the place of a descriptor
+_PAGEMAP_SCAN, _IS_FILE, _IS_PRESENT, _IS_SWAPPED = 0xC0606610, 4, 8, 16
+_SCANS_SHARE = 0.02
 _MOST_RUNS = 50_000  # Linux allows a process 65,530 mappings
 
 
@@ -50,7 +57,8 @@ class Mapping:
         self._starts = [0, *itertools.accumulate(nbytes for _, _, nbytes in self._runs)]
         self.nbytes = self._starts[-1] - -extents[-1][2] % _PAGE
         self._region, self.address = reserve(self.nbytes)
-        by_size = sorted(zip(self._starts, self._runs, strict=False), key=lambda each: -each[1][2])
+        placed = (each for each in zip(self._starts, self._runs, strict=False) if each[1][0] != _GAP)
+        by_size = sorted(placed, key=lambda each: -each[1][2])
         count = min(len(by_size), max(_MOST_RUNS - Mapping._mapped_runs, 0))
         for start, run in by_size[:count]:
             map_over(self.address + start, *run, shared=False)
@@ -60,7 +68,7 @@ class Mapping:
             for at in range(0, nbytes, _BYTES_A_READ):
                 data = os.pread(fd, min(_BYTES_A_READ, nbytes - at, self.nbytes - start - at), offset + at)
                 if data != bytes(len(data)):
-                    self._region[start + at : start + at + len(data)] = data
+                    self.view()[start + at : start + at + len(data)] = data
         self.written: Array = np.zeros(0, int)
         """The numbers of the pages that this process had written to at the last scan."""
 
@@ -69,11 +77,13 @@ class Mapping:
         Mapping._mapped_runs += runs
 
     def view(self) -> memoryview:
-        return memoryview(self._region)
+        return self._region.data
 
     def scan(self) -> None:
         pages, found = -(-self.nbytes // _PAGE), []
         with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+            if not len(self.written) and self._is_surely_unwritten(pagemap.fileno()):
+                return
             for first in range(0, pages, _PAGES_A_READ):
                 entries = os.pread(
                     pagemap.fileno(), 8 * min(_PAGES_A_READ, pages - first), 8 * (self.address // _PAGE + first)
@@ -82,6 +92,15 @@ class Mapping:
                 flags = np.frombuffer(entries, np.uint64) >> np.uint64(61)
                 found.append(first + np.flatnonzero((flags == 0b100) | (flags == 0b010)))
         self.written = np.concatenate(found)
+
+    def _is_surely_unwritten(self, pagemap: int) -> bool:
+        """Linux 6.7 can search for a private page itself, and then takes a huge page in one step."""
+        found, stop = np.zeros(3, np.uint64), self.address + whole_pages(self.nbytes)
+        where = 96, 0, self.address, stop, 0, found.ctypes.data, 1, 1
+        what = _IS_FILE, _IS_FILE, _IS_PRESENT | _IS_SWAPPED, _IS_PRESENT  # inverted, all of, any of, to report
+        with contextlib.suppress(OSError):
+            return not fcntl.ioctl(pagemap, _PAGEMAP_SCAN, bytearray(struct.pack("12Q", *where, *what)))
+        return False
 
     def digest_of_writes(self, start: int, stop: int) -> bytes:
         """Empty if these bytes are as they came."""
@@ -110,34 +129,46 @@ class Inputs:
     def __init__(self, buffers: list[list[Extent]]) -> None:
         self._buffers = buffers
         self._sizes = [sum(nbytes for _, _, nbytes in buffer) for buffer in buffers]
-        self._starts = [0, *itertools.accumulate(map(whole_pages, self._sizes))]
+        self._starts: list[int] = []
+        self._extents: list[Extent] = []
+        at = 0
+        for buffer, nbytes in zip(buffers, self._sizes, strict=True):
+            # A huge page can be mapped whole only where it lies as it does in its file.
+            if gap := (buffer[0][1] - at) % HUGE_PAGE_BYTES if nbytes >= HUGE_PAGE_BYTES or not at else 0:
+                self._extents.append((_GAP, 0, gap))
+            self._extents += buffer
+            self._starts.append(at + gap)
+            at += gap + whole_pages(nbytes)
         self.mappings: list[Mapping] = []
         """One for all the buffers, once one is viewed."""
         self._faults = self._private_pages = -1
+        self._scan_at = 0.0
 
     def view(self, number: int) -> memoryview:
-        self.mappings = self.mappings or [Mapping([*itertools.chain(*self._buffers)])]
+        self.mappings = self.mappings or [Mapping(self._extents)]
         return self.mappings[0].view()[self._starts[number] :][: self._sizes[number]]
 
     def read(self, number: int) -> memoryview:
         """For a buffer that `fn` cannot reach."""
         return Mapping(self._buffers[number]).view()
 
-    def scan(self, *, only_if_grown: bool = False) -> bool:
-        """Find the written pages, which takes 3 to 15 ms a GB. True if there are new ones.
+    def scan(self, *, only_if_cheap: bool = False) -> bool:
+        """Find the written pages, which takes up to 15 ms a GB. True if there are new ones.
 
         The first write to a page is a page fault, and makes a private copy of the page.
         """
+        began = time.perf_counter()
         if (
             not self.mappings
             or self._faults == _page_faults()
-            or (only_if_grown and self._private_pages == _private_pages())
+            or (only_if_cheap and (began < self._scan_at or self._private_pages == _private_pages()))
         ):
             return False
         before = sum(len(each.written) for each in self.mappings)
         for mapping in self.mappings:
             mapping.scan()
         self._faults, self._private_pages = _page_faults(), _private_pages()
+        self._scan_at = began + (time.perf_counter() - began) / _SCANS_SHARE
         return sum(len(each.written) for each in self.mappings) > before
 
     def digest(self, array: Array) -> bytes:

@@ -40,7 +40,7 @@ class Watch:
         self._items += items
         is_due = began >= self._look_at or self._items >= _LOOKS_GROWTH * self._items_at_look
         new: dict[str, Mark] = {}
-        if job.inputs.scan(only_if_grown=not (is_due or job.files)) or is_due or self._wrote_to_a_file():
+        if job.inputs.scan(only_if_cheap=not (is_due or job.files)) or is_due or self._wrote_to_a_file():
             new = changes(self._marks, self._take(job.variables()), self.changed)
             self._spent_s += (seconds := time.perf_counter() - began)
             self._items_at_look = self._items

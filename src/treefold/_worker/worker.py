@@ -61,7 +61,7 @@ class Worker:
     def __init__(self, node: int, logs: int, position: int, shared_files: list[int], folder: str) -> None:
         self._node, self._logs, self._files = Connection(node), logs, shared_files
         self._identities = {fd: os.fstat(fd) for fd in (node, logs, *shared_files)}
-        self._position = memoryview(map_file(position, 0, POSITION_BYTES, shared=True)).cast("q")
+        self._position = map_file(position, 0, POSITION_BYTES, shared=True).cast("q")
         os.close(position)
         # A folder of its own, so that a lock file left by a killed worker stops no other.
         self._folder = TempFolder(folder)
@@ -238,7 +238,7 @@ class Worker:
 
     def _map(self, extent: Extent, *, shared: bool) -> memoryview:
         file, offset, nbytes = extent
-        return memoryview(map_file(self._files[file], offset, nbytes, shared=shared))
+        return map_file(self._files[file], offset, nbytes, shared=shared)
 
     def _send(self, message: Message) -> None:
         with self._sending:

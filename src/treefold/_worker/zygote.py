@@ -13,6 +13,7 @@ from typing import NoReturn
 
 import msgspec
 
+from .._cores import ignore_binding
 from .._libc import adopt_orphans, die_with_parent
 from .orphans import end_all_children, end_orphans, mark_descendants
 from .protocol import MOST_FILES, Exited, Fork, Forked, Kill, NotForked
@@ -34,6 +35,7 @@ class Zygote:
         signal.set_wakeup_fd(self._waker, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         adopt_orphans()
+        ignore_binding()
         gc.freeze()  # or each worker's first collection would copy every page
         try:
             with contextlib.suppress(ConnectionError):

@@ -12,7 +12,8 @@ DAEMON_BYTES = 96 << 20  # the node's own process, the one that forks workers, a
 WORKER_BYTES = 16 << 20  # what a forked worker no longer shares once it has run a small task
 HEADROOM = 0.04  # for what workers allocate between two measurements
 CACHE_SHARE = 0.25
-MOST_CACHED_BLOCKS = 4096
+MOST_TINY_BLOCKS = 4096  # each job leaves one in the cache
+LEAST_MEAN_BLOCK_BYTES = 128 << 10  # of any other input
 
 
 def usable_bytes(memory: int) -> int:
@@ -43,6 +44,7 @@ class Ledger:
         self._commands = commands
         self._blocks: dict[BlockKey, _Block] = {}
         self._cached: dict[BlockKey, None] = {}  # unpinned, least recently used first
+        self._oversized: set[BlockKey] = set()  # of the last job whose inputs exceeded the cache's share
         self._values: dict[ValueId, _Value] = {}
         self._ids = count(1)
         self.pinned_bytes = self.cached_bytes = self.value_bytes = 0
@@ -121,7 +123,7 @@ class Ledger:
     # Jobs
 
     def release(self, job: JobId, keys: list[BlockKey]) -> None:
-        """Drop a job's values. Its blocks stay cached, even if they alone exceed the cache's share."""
+        """Drop a job's values. Its blocks stay cached, beside the cache's share if they alone exceed it."""
         self.discard(*(value for value, entry in self._values.items() if entry.job == job))
         for key in dict.fromkeys(keys):
             block = self._blocks[key]
@@ -133,7 +135,14 @@ class Ledger:
                 self._cached[key] = None
                 self.pinned_bytes -= key[1]
                 self.cached_bytes += key[1]
-        self.evict(self.cached_bytes - int(CACHE_SHARE * self._usable), set(keys), MOST_CACHED_BLOCKS)
+        share, keep = int(CACHE_SHARE * self._usable), set(keys)
+        if sum(key[1] for key in keep) > share:
+            self._oversized = keep
+        else:
+            self._oversized &= self._blocks.keys()
+            share += sum(key[1] for key in self._oversized if key in self._cached)
+        most_blocks = MOST_TINY_BLOCKS + self.cached_bytes // LEAST_MEAN_BLOCK_BYTES
+        self.evict(self.cached_bytes - share, keep | self._oversized, most_blocks)
 
     def spill(self, nbytes: int, values: Iterable[ValueId], blocks_of: set[JobId], needy: JobId) -> bool:
         """Move `nbytes` to disk: of `values`, then of the blocks that only `blocks_of` pin. False if nothing moves."""
