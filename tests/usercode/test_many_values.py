@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.values.samples import rule
 from treefold._ship.identity import Originals
 from treefold._ship.variables import changes, take_marks
 from treefold._values.encoding import decode, encode
@@ -44,13 +45,13 @@ def test_only_plain_lists_under_plus_are_joined_as_pickles():
             return list(other) + list(self)
 
     numbers = list(range(20_000))
-    plain = stored(encode(numbers, "operator.add", Originals()))
+    plain = stored(encode(numbers, rule("operator.add"), Originals()))
     joined = stored(join_lists("operator.add", plain, plain))
     assert decode(stored(join_lists("operator.iadd", joined, plain)), Originals()) == numbers * 3
     for name in (None, "treefold.add", "np.add"):
         assert join_lists(name, plain, plain) is None
     for other in (Reversing(numbers), tuple(numbers), np.array(numbers)):
-        assert join_lists("operator.add", stored(encode(other, "operator.add", Originals())), plain) is None
+        assert join_lists("operator.add", stored(encode(other, rule("operator.add"), Originals())), plain) is None
 
 
 @pytest.mark.parametrize("entry", [lambda i: [i], lambda i, text="x" * 100_000: [text]])

@@ -4,7 +4,9 @@ import numpy as np
 from hypothesis import settings
 from hypothesis import strategies as st
 
+from treefold._fold.rule import Rule
 from treefold._ship.identity import Originals
+from treefold._values.elementwise import ELEMENTWISE
 from treefold._values.encoding import decode, encode
 from treefold._values.window import Window
 
@@ -50,9 +52,14 @@ def fold(op, values):
     return op(left, right)
 
 
+def rule(op):
+    """For a function, the name of a listed one, or None."""
+    return op and Rule(ELEMENTWISE[op].op if isinstance(op, str) else op)
+
+
 def store(value, op_name):
     """The value's form and bytes, written over garbage."""
-    encoded = encode(value, op_name, Originals())
+    encoded = encode(value, rule(op_name), Originals())
     out = np.full(encoded.form.nbytes, 0xA5, np.uint8).data
     encoded.write_into(out)
     return encoded.form, out

@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from tests.values.samples import assert_same, load, store
+from tests.values.samples import assert_same, load, rule, store
 from treefold._errors import NotSerializable
 from treefold._ship.identity import Originals
 from treefold._values.encoding import encode
@@ -124,15 +124,18 @@ def test_signatures_differ_whenever_stripes_would_be_wrong():
     x = np.ones((2, 3))
     values = [x, x.T, x.T.copy(), x.T.copy().T, x.astype("f"), (x,), [x], (x, None), (x, 1), (x, 1.0), (1.0, x)]
     values += [(x, np.float64(1)), {"a": x}, {"b": x}, OrderedDict(a=x), namedtuple("One", "a")(x), ((x,),)]
-    signatures = [encode(value, "treefold.add", Originals()).form.signature for value in values]
-    signatures.append(encode(x, "np.maximum", Originals()).form.signature)
+    signatures = [encode(value, rule("treefold.add"), Originals()).form.signature for value in values]
+    signatures.append(encode(x, rule("np.maximum"), Originals()).form.signature)
     assert all(signatures)
     assert len(set(signatures)) == len(signatures)
 
 
 def test_a_window_shares_the_signature_of_its_dense_array():
     window = Window(np.ones((2, 2)), (5, 5), (100, 100))
-    sparse, dense = encode(window, "np.add", Originals()).form, encode(np.asarray(window), "np.add", Originals()).form
+    sparse, dense = (
+        encode(window, rule("np.add"), Originals()).form,
+        encode(np.asarray(window), rule("np.add"), Originals()).form,
+    )
     assert (sparse.sparse, dense.sparse) == (True, False)
     assert (sparse.signature, sparse.dense_bytes) == (dense.signature, dense.nbytes)
     assert sparse.nbytes < 300
@@ -163,7 +166,7 @@ def _loop():
     ],
 )
 def test_says_why_there_is_no_signature(value, op_name, why):
-    form = encode(value, op_name, Originals()).form
+    form = encode(value, rule(op_name), Originals()).form
     assert not form.signature
     assert why in form.why_whole
 
@@ -171,7 +174,7 @@ def test_says_why_there_is_no_signature(value, op_name, why):
 @pytest.mark.parametrize("op_name", [None, "treefold.add"])
 def test_an_unpicklable_value_is_named(op_name):
     with pytest.raises(NotSerializable, match=r"tuple cannot be pickled.*lock"):
-        encode((CUBE, threading.Lock()), op_name, Originals())
+        encode((CUBE, threading.Lock()), rule(op_name), Originals())
 
 
 @pytest.mark.parametrize("op_name", [None, "np.add", "treefold.add"])
@@ -186,4 +189,4 @@ def test_an_array_is_freed_with_no_help_from_the_garbage_collector(op_name):
 @pytest.mark.parametrize("op_name", [None, "treefold.add"])
 def test_offsets_beyond_4_gib(op_name):
     huge = np.broadcast_to(np.float64(1), (1 << 29) + 1)
-    assert encode((huge, CUBE), op_name, Originals()).form.nbytes > huge.nbytes > 1 << 32
+    assert encode((huge, CUBE), rule(op_name), Originals()).form.nbytes > huge.nbytes > 1 << 32

@@ -4,6 +4,7 @@ import queue
 
 import numpy as np
 
+from tests.values.samples import rule
 from treefold._core.messages import Flow, Peer, Round, Traffic
 from treefold._node.striped_round import StripedRound
 from treefold._ship.identity import Originals
@@ -25,7 +26,7 @@ class Recorder:
 
 
 def test_lost_chunks_are_sent_again_while_the_flow_is_held_back():
-    encoded = encode(np.ones(100_000), "np.add", Originals())
+    encoded = encode(np.ones(100_000), rule("np.add"), Originals())
     piece = np.empty(encoded.form.nbytes, np.uint8).data
     encoded.write_into(piece)
     # Nobody pulls the odd chunks, so the even ones are held back after two periods.

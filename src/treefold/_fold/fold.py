@@ -12,14 +12,15 @@ import numpy as np
 from treefold._core.node.folding import TRIED_PAIR_STOP
 from treefold._core.tree import Span, cover
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, trial_stop
-from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_plain_sum, promote
+from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
 from treefold._fold.notes import add_note, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
 from treefold._fold.objects import ATOMS, is_larger
 from treefold._fold.ownership import Ownership
 from treefold._fold.position import NO_ITEM, new_position
+from treefold._fold.rule import Rule
 from treefold._libc import return_freed_memory
-from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned, elementwise_name
+from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned
 from treefold._values.window import Window, densify
 
 _WIDEST_RECHECKED = 64
@@ -43,7 +44,8 @@ class Folder:
         """`initial` is only read, for its types and for the trial of `op`."""
         self.fn = fn
         self.op = op
-        self.op_name = elementwise_name(op)
+        self.rule = Rule(op)
+        self.op_name = self.rule.name
         self.ownership = Ownership(op)
         self.first_values: dict[int, Any] = {}
         """Copies for the trial of `op`, by index."""
@@ -165,8 +167,19 @@ class Folder:
         trial.on_values([trial.operand(values[index]) for index in sorted(values)])
         reset_float_state()
 
+    def awaits_its_trial(self, value: Any, span: tuple[int, int]) -> bool:
+        """Whether this is one of the two large values that `op` is tried on, which only a worker can do."""
+        is_of_the_pair = span[1] - span[0] == 1 and self._pair_stop - 2 < span[1] <= self._pair_stop
+        return self._check_op and is_of_the_pair and self._needs_a_trial(value)
+
     def _needs_a_trial(self, value: Any) -> bool:
-        return not (self.op_name and is_plain_sum(self._initial, value, leafwise=self._leafwise))
+        if self.op_name and is_plain_sum(self._initial, value, leafwise=self._leafwise):
+            return False
+        # Leaves are promoted only for listed operators, so for others `initial` can show that a loop would differ.
+        is_alike = self._initial is NO_INITIAL or (
+            is_plain_sum(self._initial, value, leafwise=True) and not is_narrower(value, self._initial)
+        )
+        return not (is_alike and self.rule.explains(value))
 
     def _keep_for_the_trial(self, index: int, value: Any) -> None:
         most_bytes = LARGEST_TRIAL_BYTES if index < TRIAL_ITEMS else _SMALL_ARRAY_BYTES

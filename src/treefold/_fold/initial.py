@@ -88,6 +88,17 @@ def numeric_leaves(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
             yield from numeric_leaves(part, f"{path}.{key}" if kind == "dataclass" else f"{path}[{key!r}]")
 
 
+def is_narrower(value: Any, initial: Any) -> bool:
+    """Whether some leaf could overflow in its own type, where a loop from `initial` might add in a wider one."""
+    starts = dict(numeric_leaves(initial))
+    return any(
+        isinstance(own, np.dtype)
+        and own.itemsize < (8 if own.kind in "biu" else 4)
+        and not (isinstance(starts.get(path), np.dtype) and starts[path] == own)
+        for path, own in numeric_leaves(value)
+    )
+
+
 def is_plain_sum(initial: Any, value: Any, *, leafwise: bool) -> bool:
     """Whether `+` on these is known to be associative, so that a known `op` needs no trial."""
     if leafwise and (kind := summed_kind(value.__class__)):

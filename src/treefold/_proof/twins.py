@@ -20,7 +20,7 @@ STANDARD_CONTAINERS = (tuple, list, dict, collections.OrderedDict, collections.C
 _OPERATORS = ("add", "iadd", "mul", "imul", "or_", "ior", "and_", "iand", "xor", "ixor")
 _HARMLESS = (tuple, list, dict, set, collections.OrderedDict, enumerate, len, map, range, reversed, zip)
 _COUNTING_NAMES = frozenset({"enumerate", "getattr", "keys", "len", "map", "zip"})
-_NAMEDTUPLE = vars(collections.namedtuple("_Sample", "field"))  # type: ignore[name-match]
+_NAMEDTUPLE = vars(collections.namedtuple("_Sample", "field"))
 _NEVER_CALLED = ("__annotate__", "__annotate_func__", "__class_getitem__", "__dict__", "__doc__", "__weakref__")
 
 
@@ -114,7 +114,7 @@ class Twins:
                 try:
                     space[name] = self.of(real.__globals__[name])
                 except KeyError:
-                    space[name] = self.of(real.__builtins__[name])
+                    space[name] = self.of(real.__builtins__[name])  # type: ignore[attr-defined]
             except (KeyError, Unproved):
                 continue
         for cell, theirs in zip(cells, real.__closure__ or (), strict=True):
@@ -127,8 +127,9 @@ class Twins:
     def _class(self, real: Any) -> type:
         """A dataclass or a namedtuple. Its methods are twins too, or else they raise."""
         is_tuple = issubclass(real, tuple)
+        base: type
         if is_tuple and hasattr(real, "_fields"):
-            fields, base = real._fields, collections.namedtuple(real.__name__, real._fields)  # type: ignore[misc]
+            fields, base = real._fields, collections.namedtuple(real.__name__, real._fields)
         elif dataclasses.is_dataclass(real) and all(field.init for field in dataclasses.fields(real)):
             fields, base = [field.name for field in dataclasses.fields(real)], object
         else:

@@ -3,7 +3,7 @@
 from typing import Any, Protocol
 
 from treefold._core.form import Form
-from treefold._values.flat import FlatValue, NotFlat, unflatten
+from treefold._values.flat import FlatValue, NotFlat, Rule, unflatten
 from treefold._values.garbage import no_collections
 from treefold._values.joined import list_parts
 from treefold._values.layout import Layout, Pickled, read_index
@@ -19,14 +19,12 @@ class Encoded(Protocol):
         """Fill `form.nbytes` bytes, which the value itself must not be using."""
 
 
-def encode(value: Any, op_name: str | None, codec: Codec) -> Encoded:
-    """`op_name` is the job's `elementwise_name(op)`."""
-    if op_name is None:
-        return PickledValue(
-            value, "op is not one of the operators known to be elementwise, such as operator.add", codec
-        )
+def encode(value: Any, rule: Rule | None, codec: Codec) -> Encoded:
+    """With no `rule`, only `op` itself will combine it."""
+    if rule is None:
+        return PickledValue(value, "op itself has to see the partial results, to check them", codec)
     try:
-        return FlatValue(value, op_name, codec)
+        return FlatValue(value, rule, codec)
     except NotFlat as reason:
         why_whole = str(reason)
     except RecursionError:

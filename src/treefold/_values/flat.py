@@ -2,9 +2,9 @@
 
 import sys
 from collections import Counter, OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from math import prod
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from blake3 import blake3
@@ -13,8 +13,7 @@ from treefold._core.form import Form
 from treefold._errors import OutOfMemory
 from treefold._values.arrays import Array, array_over, is_plain, memory_order, usable_array_over, write_array
 from treefold._values.boxes import index_boxes, paint
-from treefold._values.containers import ATOMS, build, summed_kind, take_apart
-from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD
+from treefold._values.containers import ATOMS, Kind, build, summed_kind, take_apart
 from treefold._values.layout import (
     SCALAR_CODES,
     ArrayLeaf,
@@ -46,27 +45,86 @@ class NotFlat(Exception):
     """Says why a value cannot be stored flat."""
 
 
-class FlatValue:
-    def __init__(self, value: Any, op_name: str, codec: Codec) -> None:
-        self._arrays: list[Array | Window] = []
-        self._scalars: list[Any] = []
-        self._skeleton, description, skeleton_bytes = b"", b"", 0
-        if op_name == LEAFWISE_ADD and summed_kind(value.__class__):
-            self._classes: set[type] = set()
-            self._parts = 0
-            skeleton = self._flatten(value)
-            if not self._arrays:
+class Rule(Protocol):
+    """What a job's `op` does to a value's parts. Both methods raise `NotFlat` if that is not known."""
+
+    def kinds(self, value: Any) -> Callable[[type], Kind | None]: ...
+
+    def operations(self, value: Any, leaves: list[Any]) -> list[Operation]: ...
+
+
+class Flattened:
+    """A value's arrays and scalars, depth first, with the operation that combines each."""
+
+    def __init__(self, value: Any, rule: Rule) -> None:
+        self._kind_of, self._parts = rule.kinds(value), 0
+        self.leaves: list[Any] = []
+        self.classes: set[type] = set()
+        self.skeleton = None
+        if self._kind_of(value.__class__):
+            self.skeleton = self._flatten(value)
+            if all(type(leaf) in SCALAR_CODES for leaf in self.leaves):
                 raise NotFlat("the partial results hold no array")
-            self._skeleton, description = _pickle_skeleton(skeleton, codec), repr(skeleton).encode()
-            # A pickle's length can differ between processes, and the layout must not. So it gets ample room.
-            skeleton_bytes = aligned(2 * len(description)) + _CLASS_BYTES * len(self._classes)
-            while skeleton_bytes < len(self._skeleton):
-                skeleton_bytes *= 4
         else:
             self._take_array(value)
-        operation = Operation(ELEMENTWISE[op_name].ufunc.__name__, in_place=op_name == IN_PLACE_ADD)
-        scalars = tuple([ScalarLeaf(Operation("+"), SCALAR_CODES[type(scalar)]) for scalar in self._scalars])
-        self._layout = Layout(skeleton_bytes, scalars, tuple([_describe(array, operation) for array in self._arrays]))
+        self.operations = rule.operations(value, self.leaves)
+
+    def _flatten(self, value: Any) -> Any:
+        """Collect the leaves. Returns the skeleton: None, a leaf's sort, or a container's (class, keys, children)."""
+        self._parts += 1
+        if self._parts > MAX_PARTS:
+            raise NotFlat(f"a partial result has more than {MAX_PARTS:,} parts")
+        if value is None:
+            return None
+        cls = value.__class__
+        if cls in SCALAR_CODES:
+            if cls is int and value.bit_length() > 64:  # the other 63 bits of its slot are room for the sum
+                raise NotFlat("a partial result holds an integer of more than 64 bits")
+            self.leaves.append(value)
+            return _SCALAR
+        kind = self._kind_of(cls)
+        if kind is None:
+            self._take_array(value)
+            return _ARRAY
+        keys, children = take_apart(value, kind)
+        if cls not in _STANDARD_CONTAINERS:
+            is_record = kind == "dataclass" or hasattr(cls, "_fields")
+            if not is_record or not set(getattr(value, "__dict__", ())) <= set(keys):
+                raise NotFlat(f"a partial result holds a {cls.__name__} that may have more state than its items")
+            self.classes.add(cls)
+        skeletons = [self._flatten(child) for child in children]
+        if kind == "mapping" and not all(map(_is_literal, keys)):
+            raise NotFlat("a partial result has dict keys other than strings, numbers and tuples of them")
+        return cls, () if kind == "sequence" else keys, skeletons
+
+    def _take_array(self, value: Any) -> None:
+        if type(value) is np.ndarray:
+            if not is_plain(value.dtype):
+                raise NotFlat(f"a partial result holds an array of dtype {value.dtype}, not of plain numbers")
+            if not value.ndim:
+                raise NotFlat("a partial result holds an array with no axes")
+        elif type(value) is not Window:
+            hint = "; treefold.add sums containers of arrays" if summed_kind(value.__class__) else ""
+            raise NotFlat(f"a partial result holds a {type(value).__name__}, not a plain numpy array{hint}")
+        self.leaves.append(value)
+
+
+class FlatValue:
+    def __init__(self, value: Any, rule: Rule, codec: Codec) -> None:
+        parts = Flattened(value, rule)
+        self._arrays: list[Array | Window] = [leaf for leaf in parts.leaves if type(leaf) not in SCALAR_CODES]
+        self._scalars = [leaf for leaf in parts.leaves if type(leaf) in SCALAR_CODES]
+        self._skeleton, description, skeleton_bytes = b"", b"", 0
+        if parts.skeleton:
+            self._skeleton, description = _pickle_skeleton(parts.skeleton, codec), repr(parts.skeleton).encode()
+            # A pickle's length can differ between processes, and the layout must not. So it gets ample room.
+            skeleton_bytes = aligned(2 * len(description)) + _CLASS_BYTES * len(parts.classes)
+            while skeleton_bytes < len(self._skeleton):
+                skeleton_bytes *= 4
+        pairs = list(zip(parts.leaves, parts.operations, strict=True))
+        scalars = [ScalarLeaf(how, SCALAR_CODES[type(leaf)]) for leaf, how in pairs if type(leaf) in SCALAR_CODES]
+        arrays = [_describe(leaf, how) for leaf, how in pairs if type(leaf) not in SCALAR_CODES]
+        self._layout = Layout(skeleton_bytes, tuple(scalars), tuple(arrays))
         self._places = places_of(self._layout)
         sparse = any(leaf.sparse for leaf in self._layout.arrays)
         dense = places_of(dense_layout(self._layout)) if sparse else self._places
@@ -86,45 +144,6 @@ class FlatValue:
                 _write_window(out[start:], leaf, array)
             else:
                 write_array(out[start:], array, leaf.order)
-
-    def _flatten(self, value: Any) -> Any:
-        """Collect the leaves. Returns the skeleton: None, a leaf's sort, or a container's (class, keys, children)."""
-        self._parts += 1
-        if self._parts > MAX_PARTS:
-            raise NotFlat(f"a partial result has more than {MAX_PARTS:,} parts")
-        if value is None:
-            return None
-        cls = value.__class__
-        if cls in SCALAR_CODES:
-            if cls is int and value.bit_length() > 64:  # the other 63 bits of its slot are room for the sum
-                raise NotFlat("a partial result holds an integer of more than 64 bits")
-            self._scalars.append(value)
-            return _SCALAR
-        kind = summed_kind(cls)
-        if kind is None:
-            self._take_array(value)
-            return _ARRAY
-        keys, children = take_apart(value, kind)
-        if cls not in _STANDARD_CONTAINERS:
-            is_record = kind == "dataclass" or hasattr(cls, "_fields")
-            if not is_record or not set(getattr(value, "__dict__", ())) <= set(keys):
-                raise NotFlat(f"a partial result holds a {cls.__name__} that may have more state than its items")
-            self._classes.add(cls)
-        skeletons = [self._flatten(child) for child in children]
-        if kind == "mapping" and not all(map(_is_literal, keys)):
-            raise NotFlat("a partial result has dict keys other than strings, numbers and tuples of them")
-        return cls, () if kind == "sequence" else keys, skeletons
-
-    def _take_array(self, value: Any) -> None:
-        if type(value) is np.ndarray:
-            if not is_plain(value.dtype):
-                raise NotFlat(f"a partial result holds an array of dtype {value.dtype}, not of plain numbers")
-            if not value.ndim:
-                raise NotFlat("a partial result holds an array with no axes")
-        elif type(value) is not Window:
-            hint = "; treefold.add sums containers of arrays" if summed_kind(value.__class__) else ""
-            raise NotFlat(f"a partial result holds a {type(value).__name__}, not a plain numpy array{hint}")
-        self._arrays.append(value)
 
 
 def unflatten(layout: Layout, partial: memoryview, codec: Codec) -> Any:
@@ -166,7 +185,8 @@ def _describe(array: Array | Window, operation: Operation) -> ArrayLeaf:
     if not isinstance(array, Window):
         return ArrayLeaf(operation, array.dtype.char, array.shape, memory_order(array))
     elements = array.nbytes // array.dtype.itemsize
-    if 2 * elements > prod(array.shape):  # dense is at most twice the size, and is read and combined with no copy
+    # Dense is then at most twice the size, and is read and combined with no copy.
+    if 2 * elements > prod(array.shape) or not operation.keeps_zeros:
         return ArrayLeaf(operation, array.dtype.char, array.shape)
     sparse = Sparse(len(array._boxes), elements, array._boxes.cell, array._has_nan)
     return ArrayLeaf(operation, array.dtype.char, array.shape, sparse=sparse)

@@ -8,10 +8,13 @@ import numpy as np
 from msgspec import Struct
 
 UFUNCS: dict[str, np.ufunc] = {
-    each.__name__: each
-    for each in vars(np).values()
-    if isinstance(each, np.ufunc) and (each.nin, each.nout, each.signature) == (2, 1, None)
+    name: getattr(np, name)
+    for name in (
+        *("add", "multiply", "maximum", "minimum", "fmax", "fmin", "hypot", "logaddexp", "logaddexp2", "gcd", "lcm"),
+        *("bitwise_and", "bitwise_or", "bitwise_xor", "logical_and", "logical_or", "logical_xor"),
+    )
 }
+"""These are associative, never raise, and are tested to give the same bits when an array is cut."""
 _FOR_SCALARS: dict[str, Callable[[Any, Any], Any]] = {"+": operator.add, "max": max, "min": min}
 
 
@@ -28,6 +31,11 @@ class Operation(Struct, frozen=True, array_like=True):
         """For two arrays of its leaf's dtype it has a loop that gives that dtype."""
         return UFUNCS[self.name]
 
+    @property
+    def keeps_zeros(self) -> bool:
+        """Whether two zeros give zero, so that what neither operand touches can be skipped."""
+        return not self.name.startswith("logaddexp")
+
     def on_scalars(self, left: Any, right: Any) -> Any:
         function = _FOR_SCALARS.get(self.name) or self.ufunc
         return function(right, left) if self.swapped else function(left, right)
@@ -40,3 +48,14 @@ class Operation(Struct, frozen=True, array_like=True):
         else:  # numpy has another loop for one element in place, so do just what `op` does
             first = first.copy()
             out[...] = self.ufunc(first, second, out=first if self.in_place else None)
+
+
+def is_allowed(name: str, like: Any) -> bool:
+    """Whether a node can apply that operation to two arrays or scalars like this one, and get a third."""
+    if name in _FOR_SCALARS:
+        is_ordered = not isinstance(like, complex | np.complexfloating)
+        return isinstance(like, int | float | complex | np.generic) and (name == "+" or is_ordered)
+    code = like.dtype.char if hasattr(like, "dtype") else ""  # a ufunc would turn Python's numbers into numpy's
+    if name == "multiply" and code in "FD":  # in some numpys, the rounding depends on where the result is stored
+        return False
+    return f"{code}{code}->{code}" in UFUNCS[name].types

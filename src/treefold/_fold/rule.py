@@ -1,0 +1,99 @@
+"""What is known of a job's `op`: which operation it applies to each array and scalar of a value."""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from treefold._proof.closed import Unproved
+from treefold._proof.prove import SIDE, Prover
+from treefold._values.containers import Kind, container_kind, summed_kind, take_apart
+from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD, elementwise_name
+from treefold._values.flat import Flattened, NotFlat
+from treefold._values.operations import Operation
+from treefold._values.window import Window
+
+_UNKNOWN = "op is not known to be elementwise"
+_KEPT_PROOFS = 16
+
+
+class Rule:
+    def __init__(self, op: Callable[[Any, Any], Any]) -> None:
+        self.op, self.name = op, elementwise_name(op)
+        self._proofs: dict[object, list[Operation] | str] = {}
+        self._unproved = 0
+        """How many values it has been shown before the first proof."""
+
+    def kinds(self, value: Any) -> Callable[[type], Kind | None]:
+        """Which classes in this value are containers."""
+        if self._is_listed(value):
+            return summed_kind if self.name == LEAFWISE_ADD else _no_kind
+        if not (container_kind(value.__class__) or type(value) in (np.ndarray, Window)):
+            raise NotFlat(f"{_UNKNOWN} for a {type(value).__name__}")
+        if isinstance(self._prover, str):
+            raise NotFlat(self._prover)
+        if not any(isinstance(proof, list) for proof in self._proofs.values()):
+            self._unproved += 1
+            if self._unproved > _KEPT_PROOFS and self._unproved.bit_count() > 1:  # walking large values in vain is slow
+                raise NotFlat(f"{_UNKNOWN} for these partial results")
+        return container_kind
+
+    def operations(self, value: Any, leaves: list[Any]) -> list[Operation]:
+        """One for each of the value's arrays and scalars, which come depth first."""
+        if not (self.name and self._is_listed(value)):
+            return self._proved(value)
+        for_arrays = Operation(ELEMENTWISE[self.name].ufunc.__name__, in_place=self.name == IN_PLACE_ADD)
+        return [for_arrays if type(leaf) in (np.ndarray, Window) else Operation("+") for leaf in leaves]
+
+    def explains(self, value: Any) -> bool:
+        """Whether `op` is proved to apply only associative operations to values like this."""
+        try:
+            return not self._is_listed(value) and bool(Flattened(value, self).operations)
+        except (NotFlat, RecursionError):
+            return False
+
+    def _is_listed(self, value: Any) -> bool:
+        """A listed operator needs a proof only where it calls a container's own `+`."""
+        cls = value.__class__
+        return bool(self.name) and (bool(summed_kind(cls)) or not container_kind(cls))
+
+    @functools.cached_property
+    def _prover(self) -> Prover | str:
+        try:
+            return Prover(self.op)
+        except Unproved as reason:
+            return f"{_UNKNOWN}: {reason}"
+
+    def _proved(self, pattern: Any) -> list[Operation]:
+        assert isinstance(self._prover, Prover)
+        key = _describe(pattern, set())
+        if (proof := self._proofs.pop(key, None)) is None:
+            try:
+                proof = self._prover.operations(pattern)
+            except Unproved as reason:
+                proof = f"{_UNKNOWN}: {reason}"
+        self._proofs[key] = proof
+        if len(self._proofs) > _KEPT_PROOFS:
+            del self._proofs[next(iter(self._proofs))]
+        if isinstance(proof, str):
+            raise NotFlat(proof)
+        return proof
+
+
+def _no_kind(_: type) -> None:
+    return None
+
+
+def _describe(part: Any, seen: set[int]) -> object:
+    """All that a proof depends on."""
+    kind, is_array = container_kind(part.__class__), type(part) in (np.ndarray, Window)
+    if not (kind or is_array):
+        return part if part is SIDE else type(part)
+    if id(part) in seen and not (type(part) is tuple and not part):
+        raise NotFlat("a partial result holds one object twice, which op might change twice")
+    seen.add(id(part))
+    if kind is None:
+        return type(part), part.dtype.char, part.shape, type(part) is Window or part.flags.c_contiguous
+    keys, children = take_apart(part, kind)
+    return type(part), repr(keys), *[_describe(child, seen) for child in children]
