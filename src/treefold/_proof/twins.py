@@ -1,6 +1,7 @@
 """Copies of a user's functions and classes that can reach nothing but stand-ins, constants and each other."""
 
 import collections
+import contextlib
 import dataclasses
 import functools
 import operator
@@ -20,7 +21,7 @@ STANDARD_CONTAINERS = (tuple, list, dict, collections.OrderedDict, collections.C
 _OPERATORS = ("add", "iadd", "mul", "imul", "or_", "ior", "and_", "iand", "xor", "ixor")
 _HARMLESS = (tuple, list, dict, set, collections.OrderedDict, enumerate, len, map, range, reversed, zip)
 _COUNTING_NAMES = frozenset({"enumerate", "getattr", "keys", "len", "map", "zip"})
-_NAMEDTUPLE = vars(collections.namedtuple("_Sample", "field"))
+_NAMEDTUPLE = dict(vars(collections.namedtuple("_Sample", "field")))
 _NEVER_CALLED = ("__annotate__", "__annotate_func__", "__class_getitem__", "__dict__", "__doc__", "__weakref__")
 
 
@@ -110,18 +111,11 @@ class Twins:
         twin.__kwdefaults__ = {name: self.of(each) for name, each in (real.__kwdefaults__ or {}).items()}
         self._made[id(real)] = real, twin
         for name in facts.globals:
-            try:
-                try:
-                    space[name] = self.of(real.__globals__[name])
-                except KeyError:
-                    space[name] = self.of(real.__builtins__[name])  # type: ignore[attr-defined]
-            except (KeyError, Unproved):
-                continue
+            with contextlib.suppress(Exception):
+                space[name] = self.of(_look_up(name, real))
         for cell, theirs in zip(cells, real.__closure__ or (), strict=True):
-            try:
+            with contextlib.suppress(Exception):
                 cell.cell_contents = self.of(theirs.cell_contents)
-            except (ValueError, Unproved):
-                continue
         return twin
 
     def _class(self, real: Any) -> type:
@@ -154,6 +148,7 @@ class Twins:
         return twin
 
     def _method(self, name: str, real: Any) -> Any:
+        forbidden = refuse if name.startswith("__") else _Forbidden()  # `==` may ignore a lookup that raises
         try:
             if type(real) in (classmethod, staticmethod):
                 return type(real)(self.of(real.__func__))
@@ -162,9 +157,16 @@ class Twins:
             if not real.__code__.co_qualname.startswith("__create_fn__."):
                 return self.of(real)
         except Unproved:
-            return _Forbidden()
+            return forbidden
         # `dataclasses` wrote it.
-        return {"__init__": _with_every_argument(real), "__setattr__": real}.get(name, _Forbidden())
+        return {"__init__": _with_every_argument(real), "__setattr__": real}.get(name, forbidden)
+
+
+def _look_up(name: str, function: Any) -> Any:
+    try:
+        return function.__globals__[name]
+    except KeyError:
+        return function.__builtins__[name]
 
 
 def _is_method(attribute: Any) -> bool:
