@@ -4,6 +4,7 @@ import numpy as np
 from hypothesis import settings
 from hypothesis import strategies as st
 
+from treefold._fold.objects import attributes
 from treefold._fold.rule import Rule
 from treefold._ship.identity import Originals
 from treefold._values.elementwise import ELEMENTWISE
@@ -83,7 +84,7 @@ def assert_same(actual, expected):
         for pair in zip(actual, expected, strict=True):
             assert_same(*pair)
     elif hasattr(expected, "__dataclass_fields__"):
-        assert_same(vars(actual), vars(expected))
+        assert_same(attributes(actual), attributes(expected))
     elif isinstance(expected, float | complex | np.generic):
         assert np.asarray(actual).tobytes() == np.asarray(expected).tobytes()
     else:

@@ -3,6 +3,8 @@
 from typing import Any, Protocol
 
 from treefold._core.form import Form
+from treefold._fold.rule import Rule as OpRule
+from treefold._values.elementwise import ELEMENTWISE
 from treefold._values.flat import FlatValue, NotFlat, Rule, unflatten
 from treefold._values.garbage import no_collections
 from treefold._values.joined import list_parts
@@ -19,10 +21,12 @@ class Encoded(Protocol):
         """Fill `form.nbytes` bytes, which the value itself must not be using."""
 
 
-def encode(value: Any, rule: Rule | None, codec: Codec) -> Encoded:
+def encode(value: Any, rule: Rule | str | None, codec: Codec) -> Encoded:
     """With no `rule`, only `op` itself will combine it."""
     if rule is None:
-        return PickledValue(value, "op itself has to see the partial results, to check them", codec)
+        return PickledValue(value, "op is not known to be elementwise", codec)
+    if isinstance(rule, str):
+        rule = OpRule(ELEMENTWISE[rule].op)
     try:
         return FlatValue(value, rule, codec)
     except NotFlat as reason:
