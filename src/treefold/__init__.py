@@ -29,12 +29,15 @@ if TYPE_CHECKING:
     from ._fold.serial import serial_map_reduce
     from ._report.model import Progress, Report
     from ._values.add import add
+    from ._values.chunked import elementwise
+    from ._values.collect import Collect
     from ._values.window import Window
 
 __all__ = [
     "AuthenticationFailed",
     "Cluster",
     "ClusterUnreachable",
+    "Collect",
     "EnvironmentMismatch",
     "ImpureFunction",
     "InputChanged",
@@ -53,6 +56,7 @@ __all__ = [
     "Window",
     "WorkerCrashed",
     "add",
+    "elementwise",
     "map_reduce",
     "serial_map_reduce",
 ]
@@ -60,11 +64,13 @@ __all__ = [
 # Loaded on first use, so that a node or a worker imports only its own side, and can set up numpy before it loads.
 _HOMES = {
     "Cluster": "._driver.cluster",
+    "Collect": "._values.collect",
     "Job": "._driver.job",
     "Progress": "._report.model",
     "Report": "._report.model",
     "Window": "._values.window",
     "add": "._values.add",
+    "elementwise": "._values.chunked",
     "map_reduce": "._api",
     "serial_map_reduce": "._fold.serial",
 }

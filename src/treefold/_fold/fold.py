@@ -20,6 +20,8 @@ from treefold._fold.ownership import Ownership
 from treefold._fold.position import NO_ITEM, new_position
 from treefold._fold.rule import Rule
 from treefold._libc import return_freed_memory
+from treefold._values.chunked import carry_out, elementwise, plan
+from treefold._values.collect import with_lists
 from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned
 from treefold._values.window import Window, densify
 
@@ -52,6 +54,8 @@ class Folder:
         self.position = new_position()
         self._initial, self._check_op = initial, check_op
         self._op_in_place = functools.partial(combine_owned, self.op_name) if self.op_name else op
+        if type(op) is elementwise:
+            self._op_in_place = lambda left, right: carry_out(plan(op.op, left, right), owned=True)
         self._leafwise = self.op_name == LEAFWISE_ADD
         self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
         self._promote = None
@@ -158,7 +162,7 @@ class Folder:
                 stack = [self.ownership.copy(stack.pop())]
                 self.ownership.settle([], undo=True)
             root = stack.pop()
-        return densify(root)
+        return densify(with_lists(root))
 
     def try_op(self) -> None:
         """Call when the items of a trial have all been mapped. It does nothing a second time."""

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from treefold._fold.objects import is_tensor
+from treefold._values.collect import Collect, with_lists
 from treefold._values.containers import build, container_kind, summed_kind, take_apart
 from treefold._values.window import Window, cast, densify
 
@@ -28,7 +29,7 @@ _PARTS_COMPARED = 1000
 def empty_result(initial: Any) -> Any:
     if initial is NO_INITIAL:
         raise TypeError("map_reduce() of empty iterable with no initial value")
-    return densify(initial)
+    return densify(with_lists(initial))
 
 
 def promote(initial: Any, value: Any, *, leafwise: bool) -> Any:
@@ -107,6 +108,8 @@ def is_plain_sum(initial: Any, value: Any, *, leafwise: bool) -> bool:
         starts = dict(zip(*take_apart(initial, kind), strict=True)) if same else {}
         pairs = zip(keys[:_PARTS_COMPARED], parts, strict=False)
         return all(is_plain_sum(starts.get(key, NO_INITIAL), part, leafwise=True) for key, part in pairs)
+    if type(value) is Collect:
+        return True
     if _number_type(value) is not None:
         return initial is NO_INITIAL or initial is None or _number_type(initial) is not None
     return type(value) in (list, tuple, str, bytes, type(None)) and (

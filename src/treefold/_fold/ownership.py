@@ -31,6 +31,7 @@ from treefold._fold.objects import (
     shows_all_its_state,
 )
 from treefold._values.add import add
+from treefold._values.chunked import elementwise
 from treefold._values.window import Window
 
 _COLLECTIONS = {tuple, list, dict, collections.Counter}
@@ -58,7 +59,7 @@ class _TreeMemo(_Memo):
 
 class Ownership:
     def __init__(self, op: Any = None) -> None:
-        self._memo = _TreeMemo if op is add else _Memo
+        self._memo = _TreeMemo if op is add or type(op) is elementwise else _Memo
         self.loans: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The objects that are lent, by id, with their attributes at that time."""
         self.loan_has_changed = False

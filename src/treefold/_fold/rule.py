@@ -2,12 +2,14 @@
 
 import functools
 from collections.abc import Callable
+from math import prod
 from typing import Any
 
 import numpy as np
 
 from treefold._proof.closed import Unproved
 from treefold._proof.prove import SIDE, Prover
+from treefold._values.chunked import elementwise
 from treefold._values.containers import Kind, container_kind, summed_kind, take_apart
 from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD, elementwise_name
 from treefold._values.flat import Flattened, NotFlat
@@ -21,6 +23,7 @@ _KEPT_PROOFS = 16
 class Rule:
     def __init__(self, op: Callable[[Any, Any], Any]) -> None:
         self.op, self.name = op, elementwise_name(op)
+        self._for_chunks = op.op if type(op) is elementwise else None
         self._proofs: dict[object, list[Operation] | str] = {}
         self._unproved = 0
         """How many values it has been shown before the first proof."""
@@ -41,6 +44,8 @@ class Rule:
 
     def operations(self, value: Any, leaves: list[Any]) -> list[Operation]:
         """One for each of the value's arrays and scalars, which come depth first."""
+        if self._for_chunks:
+            return [self._proved(_chunk_of(leaf), any_shape=True)[0] for leaf in leaves]
         if not (self.name and self._is_listed(value)):
             return self._proved(value)
         for_arrays = Operation(ELEMENTWISE[self.name].ufunc.__name__, in_place=self.name == IN_PLACE_ADD)
@@ -61,16 +66,16 @@ class Rule:
     @functools.cached_property
     def _prover(self) -> Prover | str:
         try:
-            return Prover(self.op)
+            return Prover(self._for_chunks or self.op)
         except Unproved as reason:
             return f"{_UNKNOWN}: {reason}"
 
-    def _proved(self, pattern: Any) -> list[Operation]:
+    def _proved(self, pattern: Any, *, any_shape: bool = False) -> list[Operation]:
         assert isinstance(self._prover, Prover)
         key = _describe(pattern, set())
         if (proof := self._proofs.pop(key, None)) is None:
             try:
-                proof = self._prover.operations(pattern)
+                proof = self._prover.operations(pattern, any_shape=any_shape)
             except Unproved as reason:
                 proof = f"{_UNKNOWN}: {reason}"
         self._proofs[key] = proof
@@ -83,6 +88,10 @@ class Rule:
 
 def _no_kind(_: type) -> None:
     return None
+
+
+def _chunk_of(leaf: Any) -> Any:
+    return np.empty(min(prod(leaf.shape), 2), leaf.dtype) if type(leaf) in (np.ndarray, Window) else leaf
 
 
 def _describe(part: Any, seen: set[int]) -> object:

@@ -29,6 +29,8 @@ class Unproved(Exception):
 
 class Closed(NamedTuple):
     globals: frozenset[str]
+    names: frozenset[str]
+    """The globals and attributes that it mentions."""
     tests_for_none: bool
     is_straight: bool
     """It has no loop, branch or inner function."""
@@ -41,7 +43,8 @@ def is_open_attribute(name: str) -> bool:
 
 @functools.lru_cache(maxsize=256)
 def closed(code: CodeType) -> Closed | None:
-    names, tests_for_none, is_straight = set(), False, True
+    names, tests_for_none, is_straight = set(code.co_names), False, True
+    used: set[str] = set()
     steps = list(dis.get_instructions(code))
     for index, step in enumerate(steps):
         name = step.opname
@@ -61,12 +64,13 @@ def closed(code: CodeType) -> Closed | None:
         if not is_allowed:
             return None
         if name == "LOAD_GLOBAL":
-            names.add(step.argval)
+            used.add(step.argval)
         tests_for_none |= name.endswith("_NONE")
         is_straight &= not name.startswith(_JUMPS)
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
             if not (inner := closed(constant)):
                 return None
-            names, tests_for_none, is_straight = names | inner.globals, tests_for_none | inner.tests_for_none, False
-    return Closed(frozenset(names), tests_for_none, is_straight)
+            names, used = names | inner.names, used | inner.globals
+            tests_for_none, is_straight = tests_for_none | inner.tests_for_none, False
+    return Closed(frozenset(used), frozenset(names), tests_for_none, is_straight)

@@ -24,7 +24,7 @@ class Prover:
         self._twins = Twins()
         self._op = self._twins.of(op)
 
-    def operations(self, pattern: Any) -> list[Operation]:
+    def operations(self, pattern: Any, *, any_shape: bool = False) -> list[Operation]:
         """What `op` does to each array and scalar, depth first, if its result has the same pattern. Or `Unproved`."""
         keys: list[object] = []
         found: set[int] = set()
@@ -62,6 +62,7 @@ class Prover:
             raise
         except Exception:
             refuse()
+        is_proved &= not (any_shape and self._twins.reads_shapes)
         # One key stood for any number of them, which is true only if they were just passed on.
         if not is_proved or (keys and (self._twins.can_count or len(found) < len(keys))):
             refuse()

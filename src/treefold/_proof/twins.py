@@ -74,6 +74,7 @@ class Twins:
     def __init__(self) -> None:
         self._made: dict[int, tuple[Any, Any]] = {}
         self.tests_for_none = False
+        self.reads_shapes = False
         self.can_count = False
         """Whether any of the code could tell how many keys a dict has."""
 
@@ -102,7 +103,8 @@ class Twins:
         if not (facts := closed(code)):
             raise Unproved("its code does more than look up, call and loop")
         self.tests_for_none |= facts.tests_for_none
-        self.can_count |= not (facts.is_straight and _COUNTING_NAMES.isdisjoint(code.co_names))
+        self.reads_shapes |= not {"shape", "getattr"}.isdisjoint(facts.names)
+        self.can_count |= not (facts.is_straight and _COUNTING_NAMES.isdisjoint(facts.names))
         cells = tuple(CellType() for _ in code.co_freevars)
         space: dict[str, Any] = {"__builtins__": {}}
         twin = FunctionType(code, space, closure=cells)

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from treefold._values.arrays import can_hold_result
+from treefold._values.collect import Collect
 from treefold._values.containers import ATOMS, build, summed_kind, take_apart
 from treefold._values.window import Window, absorb
 
@@ -71,7 +72,7 @@ def _sum(left: Any, right: Any, path: _Path, writes: _Writes | None) -> Any:
     if left is None or right is None:
         return _keep(right if left is None else left, writes)
     kind, other_kind = summed_kind(cls), summed_kind(other)
-    if kind is None and other_kind is None:
+    if (kind is None and other_kind is None) or (cls is list and other is Collect):
         return _sum_leaves(left, right, path, writes)
     if kind == other_kind == "mapping":
         total = left.copy() if cls is dict else copy.copy(left)

@@ -1,8 +1,10 @@
 """The containers that `treefold.add` looks into: how to take one apart and build another like it."""
 
+import copy
 import dataclasses
+import operator
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 from typing import Any, Literal
 
@@ -50,6 +52,34 @@ def build(cls: Any, keys: Iterable[Any], children: Iterable[Any]) -> Any:
         for key, child in zip(keys, children, strict=True):
             put(value, key, child)
     return value
+
+
+def replace_leaves(value: Any, replace: Callable[[Any], Any], seen: dict[int, Any] | None = None) -> Any:
+    """`value` with `replace` of each leaf, which leaves atoms alone. A container is copied only if it would change."""
+    kind = container_kind(value.__class__)
+    if kind is None:
+        return replace(value)
+    seen = {} if seen is None else seen
+    if id(value) in seen:
+        return seen[id(value)]
+    seen[id(value)] = value
+    if kind != "dataclass" and ATOMS.issuperset(map(type, value.values() if kind == "mapping" else value)):
+        return value
+    keys, children = take_apart(value, kind)
+    replaced = [replace_leaves(child, replace, seen) for child in children]
+    if not all(map(operator.is_, replaced, children)):
+        seen[id(value)] = with_children(value, keys, replaced)
+    return seen[id(value)]
+
+
+def with_children(container: Any, keys: list[Any], children: list[Any]) -> Any:
+    """A copy that holds these under its keys, and keeps whatever other state it has."""
+    if isinstance(container, tuple):
+        return build(type(container), keys, children)
+    result = copy.copy(container)
+    for key, child in zip(keys, children, strict=True):
+        put(result, key, child)
+    return result
 
 
 def put(container: Any, key: Any, child: Any) -> None:

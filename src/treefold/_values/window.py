@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from treefold._values.arrays import PLAIN_CODES, Array, Index
 from treefold._values.boxes import Boxes, add_boxes, boxes_of, overlaps, paint, single
-from treefold._values.containers import ATOMS, build, container_kind, put, take_apart
+from treefold._values.containers import replace_leaves
 
 _FLOAT_PARTS = {"e": ("e", "i2"), "f": ("f", "i4"), "d": ("d", "i8"), "F": ("f", "i4"), "D": ("d", "i8")}
 
@@ -131,30 +131,7 @@ def absorb(left: Window, right: Window, *, own_left: bool = True, own_right: boo
 
 def densify(value: Any) -> Any:
     """`value` with each Window in it replaced by its dense array. What holds no Window is returned as it is."""
-    return _densify(value, {}) if Window._any_made else value
-
-
-def _densify(value: Any, seen: dict[int, Any]) -> Any:
-    kind = container_kind(value.__class__)
-    if kind is None:
-        return _dense(value)
-    if id(value) in seen:
-        return seen[id(value)]
-    seen[id(value)] = value
-    if kind != "dataclass" and ATOMS.issuperset(map(type, value.values() if kind == "mapping" else value)):
-        return value
-    keys, children = take_apart(value, kind)
-    dense = [_densify(child, seen) for child in children]
-    if all(map(operator.is_, dense, children)):
-        return value
-    if isinstance(value, tuple):
-        result = build(type(value), keys, dense)
-    else:
-        result = copy.copy(value)
-        for key, child in zip(keys, dense, strict=True):
-            put(result, key, child)
-    seen[id(value)] = result
-    return result
+    return replace_leaves(value, _dense) if Window._any_made else value
 
 
 def _dense(value: Any) -> Any:

@@ -1,0 +1,135 @@
+"""`treefold.elementwise`: an op that is applied to fixed chunks of arrays, and to containers leaf by leaf."""
+
+import copy
+from collections.abc import Callable
+from sys import getrefcount
+from typing import Any
+
+import numpy as np
+
+from treefold._values.arrays import Array, Index, memory_order
+from treefold._values.collect import Collect
+from treefold._values.containers import build, container_kind, replace_leaves, take_apart
+from treefold._values.window import Window
+
+CHUNK_ELEMENTS = 32_768
+SHORTEST_TAIL = 4096
+"""A shorter rest joins the chunk before it. Results depend on these two numbers, so they never change."""
+
+
+class elementwise:  # noqa: N801
+    """`op` on each chunk of two arrays, so that many partials can be combined in one pass.
+
+    `op` gets two one-dimensional chunks, which it may overwrite, and returns one as long. Containers are combined leaf
+    by leaf, as in `treefold.add`, and a leaf that is no array goes to `op` whole.
+    """
+
+    def __init__(self, op: Callable[[Any, Any], Any]) -> None:
+        if not callable(op):
+            raise TypeError(f"treefold.elementwise needs a function of two arrays, not {type(op).__name__}")
+        self.op: Callable[[Any, Any], Any] = op.op if type(op) is elementwise else op
+
+    def __repr__(self) -> str:
+        return f"treefold.elementwise({self.op!r})"
+
+    def __call__(self, left: Any, right: Any) -> Any:
+        """It changes no array of either argument."""
+        return carry_out(plan(self.op, left, right))
+
+
+class _Pending:
+    """`op` of two arrays of one shape, or of an array and a number. Either may be pending too."""
+
+    __slots__ = ("op", "operands", "order", "shape")
+
+    def __init__(self, op: Callable[[Any, Any], Any], operands: list[Any], shape: Index, order: Index) -> None:
+        self.op, self.operands, self.shape, self.order = op, operands, shape, order
+
+
+def plan(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
+    """`elementwise(op)(left, right)`, with the work on arrays left to `carry_out`. It takes its own results."""
+    if left is None or right is None:
+        return right if left is None else left
+    if type(right) is Collect:
+        return left + right
+    kind, other_kind = container_kind(left.__class__), container_kind(right.__class__)
+    if kind is None and other_kind is None:
+        return _plan_leaves(op, left, right)
+    if kind == other_kind == "mapping":
+        total = copy.copy(left)
+        for key, value in right.items():
+            total[key] = plan(op, left[key], value) if key in left else value
+        return total
+    if kind is None or type(left) is not type(right):
+        raise TypeError(f"treefold.elementwise cannot combine {_name(left)} and {_name(right)}")
+    (keys, lefts), (other_keys, rights) = take_apart(left, kind), take_apart(right, kind)
+    if keys != other_keys:
+        raise ValueError(f"treefold.elementwise cannot combine {_name(left)}s of {len(lefts)} and {len(rights)} parts")
+    return build(type(left), keys, [plan(op, *pair) for pair in zip(lefts, rights, strict=True)])
+
+
+def carry_out(planned: Any, *, owned: bool = False) -> Any:
+    """Each chunk goes through all the merges while it is in the cache. `owned` arrays may be overwritten."""
+    return replace_leaves(planned, lambda leaf: _evaluate(leaf, owned=owned))
+
+
+def _plan_leaves(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
+    operands = [np.asarray(each) if type(each) is Window else each for each in (left, right)]
+    arrays = [each for each in operands if type(each) is _Pending or (type(each) is np.ndarray and each.ndim)]
+    if len(arrays) + sum(isinstance(each, int | float | complex | np.number) for each in operands) < 2 or not arrays:
+        return op(*map(_evaluate, operands))
+    if arrays[0].shape != arrays[-1].shape:
+        raise ValueError(f"treefold.elementwise cannot combine shapes {arrays[0].shape} and {arrays[-1].shape}")
+    orders = {each.order if type(each) is _Pending else memory_order(each) for each in arrays}
+    if len(orders) > 1:  # each merge has its own chunks
+        return _Pending(op, list(map(_evaluate, operands)), arrays[0].shape, ())
+    return _Pending(op, operands, arrays[0].shape, orders.pop())
+
+
+def _evaluate(leaf: Any, *, owned: bool = False) -> Any:
+    if type(leaf) is not _Pending:
+        return leaf
+    axes = leaf.order or tuple(range(len(leaf.shape)))
+    rows: list[Array] = []
+
+    def in_a_row(part: Any) -> Any:
+        if type(part) is _Pending:
+            return list(map(in_a_row, part.operands))
+        if type(part) is np.ndarray:
+            rows.append(part := part.transpose(axes).reshape(-1))
+        return part
+
+    def chunk_of(part: Any, cut: slice) -> Any:
+        if type(part) is list:
+            return _apply(leaf.op, chunk_of(part[0], cut), chunk_of(part[1], cut), cut.stop - cut.start)
+        if type(part) is not np.ndarray:
+            return part
+        return part[cut] if owned and part.flags.writeable and part.flags.c_contiguous else part[cut].copy()
+
+    tree = in_a_row(leaf)
+    total, size = rows[0], len(rows[0])
+    starts = range(0, max(size - SHORTEST_TAIL + 1, 1), CHUNK_ELEMENTS) if size else range(0)
+    for start in starts:
+        cut = slice(start, size if start == starts[-1] else start + CHUNK_ELEMENTS)
+        chunk = chunk_of(tree, cut)
+        if not start and not (owned and total.flags.carray and total.dtype == chunk.dtype):
+            total = np.empty(size, chunk.dtype)
+        if chunk.dtype != total.dtype:
+            raise TypeError(f"an elementwise op gave {total.dtype} for one chunk and {chunk.dtype} for another")
+        total[cut] = chunk  # numpy skips this if they are the same memory
+    del in_a_row, chunk_of  # each refers to itself, and would keep the operands until a collection
+    return total.reshape([leaf.shape[axis] for axis in axes]).transpose(np.argsort(axes))
+
+
+def _apply(op: Callable[[Any, Any], Any], left: Any, right: Any, length: int) -> Array:
+    result = [op(left, right)]
+    if type(result[0]) is not np.ndarray or result[0].shape != (length,):
+        found = f"shape {result[0].shape}" if type(result[0]) is np.ndarray else _name(result[0])
+        raise ValueError(f"an elementwise op must return an array as long as its chunks, {length}, and not {found}")
+    flags = result[0].flags.owndata and result[0].flags.writeable
+    is_private = result[0] is left or result[0] is right or (flags and getrefcount(result[0]) == 2)
+    return result[0] if is_private else result[0].copy()  # type: ignore[no-any-return]
+
+
+def _name(value: Any) -> str:
+    return "ndarray" if type(value) is _Pending else type(value).__name__
