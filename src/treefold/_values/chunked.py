@@ -17,7 +17,7 @@ SHORTEST_TAIL = 4096
 """A shorter rest joins the chunk before it. Results depend on these two numbers, so they never change."""
 
 
-class elementwise:  # noqa: N801
+class elementwise:
     """`op` on each chunk of two arrays, so that many partials can be combined in one pass.
 
     `op` gets two one-dimensional chunks, which it may overwrite, and returns one as long. Containers are combined leaf
@@ -75,7 +75,9 @@ def carry_out(planned: Any, *, owned: bool = False) -> Any:
 
 def _plan_leaves(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
     operands = [np.asarray(each) if type(each) is Window else each for each in (left, right)]
-    arrays = [each for each in operands if type(each) is _Pending or (type(each) is np.ndarray and each.ndim)]
+    arrays: list[Any] = [
+        each for each in operands if type(each) is _Pending or (type(each) is np.ndarray and each.ndim)
+    ]
     if len(arrays) + sum(isinstance(each, int | float | complex | np.number) for each in operands) < 2 or not arrays:
         return op(*map(_evaluate, operands))
     if arrays[0].shape != arrays[-1].shape:
@@ -91,34 +93,35 @@ def _evaluate(leaf: Any, *, owned: bool = False) -> Any:
         return leaf
     axes = leaf.order or tuple(range(len(leaf.shape)))
     rows: list[Array] = []
-
-    def in_a_row(part: Any) -> Any:
-        if type(part) is _Pending:
-            return list(map(in_a_row, part.operands))
-        if type(part) is np.ndarray:
-            rows.append(part := part.transpose(axes).reshape(-1))
-        return part
-
-    def chunk_of(part: Any, cut: slice) -> Any:
-        if type(part) is list:
-            return _apply(leaf.op, chunk_of(part[0], cut), chunk_of(part[1], cut), cut.stop - cut.start)
-        if type(part) is not np.ndarray:
-            return part
-        return part[cut] if owned and part.flags.writeable and part.flags.c_contiguous else part[cut].copy()
-
-    tree = in_a_row(leaf)
+    tree = _in_rows(leaf, axes, rows)
     total, size = rows[0], len(rows[0])
     starts = range(0, max(size - SHORTEST_TAIL + 1, 1), CHUNK_ELEMENTS) if size else range(0)
     for start in starts:
         cut = slice(start, size if start == starts[-1] else start + CHUNK_ELEMENTS)
-        chunk = chunk_of(tree, cut)
+        chunk = _chunk_of(tree, cut, leaf.op, owned)
         if not start and not (owned and total.flags.carray and total.dtype == chunk.dtype):
             total = np.empty(size, chunk.dtype)
         if chunk.dtype != total.dtype:
             raise TypeError(f"an elementwise op gave {total.dtype} for one chunk and {chunk.dtype} for another")
         total[cut] = chunk  # numpy skips this if they are the same memory
-    del in_a_row, chunk_of  # each refers to itself, and would keep the operands until a collection
     return total.reshape([leaf.shape[axis] for axis in axes]).transpose(np.argsort(axes))
+
+
+def _in_rows(part: Any, axes: Index, rows: list[Array]) -> Any:
+    """The tree as nested lists, with its arrays made one-dimensional. They are also added to `rows`."""
+    if type(part) is _Pending:
+        return [_in_rows(each, axes, rows) for each in part.operands]
+    if type(part) is np.ndarray:
+        rows.append(part := part.transpose(axes).reshape(-1))
+    return part
+
+
+def _chunk_of(part: Any, cut: slice, op: Callable[[Any, Any], Any], owned: bool) -> Any:
+    if type(part) is list:
+        return _apply(op, _chunk_of(part[0], cut, op, owned), _chunk_of(part[1], cut, op, owned), cut.stop - cut.start)
+    if type(part) is not np.ndarray:
+        return part
+    return part[cut] if owned and part.flags.carray else part[cut].copy()
 
 
 def _apply(op: Callable[[Any, Any], Any], left: Any, right: Any, length: int) -> Array:
@@ -128,7 +131,7 @@ def _apply(op: Callable[[Any, Any], Any], left: Any, right: Any, length: int) ->
         raise ValueError(f"an elementwise op must return an array as long as its chunks, {length}, and not {found}")
     flags = result[0].flags.owndata and result[0].flags.writeable
     is_private = result[0] is left or result[0] is right or (flags and getrefcount(result[0]) == 2)
-    return result[0] if is_private else result[0].copy()  # type: ignore[no-any-return]
+    return result[0] if is_private else result[0].copy()
 
 
 def _name(value: Any) -> str:
