@@ -19,6 +19,7 @@ from .._wire.handshake import HANDSHAKE_S, Credentials, dial
 from .._wire.pool import Cancelled, Pool, Scope, dial_node, in_background, in_background_for
 from .._wire.protocol import (
     AskOverview,
+    AskStamp,
     ClearCache,
     Dial,
     Logged,
@@ -30,6 +31,7 @@ from .._wire.protocol import (
     PullPage,
     Relay,
     Request,
+    Stamp,
     Undeliverable,
 )
 from .._wire.streams import answer_requests, new_buffer
@@ -41,6 +43,7 @@ from .run import Run
 
 PING_S = 1.0
 OVERVIEW_S = 2.0
+STAMP_S = 1.0
 MOST_DIALS = 4  # for one request; after that, the node asks again
 
 
@@ -58,6 +61,7 @@ class Session:
         self.links = Links(seeds, keys, self)
         self._scope = Scope()
         self._overviews: dict[NodeId, asyncio.Future[Overview]] = {}
+        self._stamps: dict[tuple[NodeId, bytes], asyncio.Future[str]] = {}
         self._printer = OutputPrinter()
         self._printing: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._has_printed = False
@@ -176,6 +180,17 @@ class Session:
             rows[link.facts.address] = answer.result().facts if answer.done() else {"error": "it does not answer"}
         return [{"address": address, **facts} for address, facts in sorted(rows.items())]
 
+    async def stamps(self, links: list[Link], path: bytes) -> set[str]:
+        """Those of a file on the nodes that answer. The others are dropped from `links`, so they delay a job once."""
+        asked = [link for link in links if link.control and not link.silent]
+        answers = [self._stamps.setdefault((link.facts.node, path), self._loop.create_future()) for link in asked]
+        for link in asked:
+            link.send(AskStamp(path))
+        if answers:
+            await asyncio.wait(answers, timeout=STAMP_S)
+        links[:] = (link for link, answer in zip(asked, answers, strict=True) if answer.done())
+        return {answer.result() for answer in answers if answer.done()}
+
     # From the links
 
     def connected(self, link: Link) -> None:
@@ -214,6 +229,8 @@ class Session:
             case Logged(record):
                 self._has_printed = True
                 self._printing.put(lambda: self._printer.log(address, record))
+            case Stamp(path, stamp) if (node, path) in self._stamps:
+                self._stamps.pop((node, path)).set_result(stamp)
             case Overview() if node in self._overviews:
                 self._overviews.pop(node).set_result(message)
 

@@ -15,6 +15,7 @@ from typing import Any
 
 import msgspec
 
+from .._file_stamps import stamp_at
 from .._machine import installed_versions, processor, raise_descriptor_limit
 from .._wire.addresses import join_address, split_address
 from .._wire.channel import Channel
@@ -25,6 +26,7 @@ from .._wire.pool import in_background
 from .._wire.protocol import (
     AskMembers,
     AskOverview,
+    AskStamp,
     ClearCache,
     DriverSays,
     Hello,
@@ -34,6 +36,7 @@ from .._wire.protocol import (
     PullStripes,
     Register,
     Request,
+    Stamp,
     Welcome,
 )
 from .._wire.streams import answer_requests
@@ -222,11 +225,22 @@ class _Node:
             runtime.clients[driver].reconnected(control)
             runtime.scheduler.driver_connected(driver, self._loop.time())
 
+        def send_stamp(path: bytes) -> None:
+            """Not on the loop, since a file system may hang."""
+            stamp = Stamp(path, stamp_at(path))
+            with contextlib.suppress(RuntimeError):  # the node has stopped
+                self._loop.call_soon_threadsafe(control.send, stamp)
+
         def heard(message: DriverSays) -> None:
             if isinstance(message, AskMembers):
                 control.send(self._membership.everyone(message.known))
             elif isinstance(message, AskOverview):
                 control.send(Overview(self._overview()))
+            elif isinstance(message, AskStamp):
+                try:
+                    in_background(send_stamp, message.path)
+                except RuntimeError:  # no thread can start
+                    control.send(Stamp(message.path, ""))
             elif isinstance(message, ClearCache):
                 runtime.clear_cache(driver, message)
             elif client := runtime.clients.get(driver):

@@ -19,6 +19,7 @@ from treefold._values.layout import ALIGNMENT, aligned
 
 LARGE_BYTES = 256 << 10
 """Memory of this size or more is sent without a copy. Smaller regions are packed together."""
+_LARGE_MAP_BYTES = 16 << 20
 _ITEM_ALIGNMENT = 16
 _NEIGHBOURS = 64
 _MOST_WORK: Any = 10_000
@@ -60,6 +61,13 @@ def is_a_files_memory(array: Array) -> bool:
     """Whether writing to it changes a file, as far as one can tell from the array."""
     *_, whole = (each for each in bases_of(array) if isinstance(each, np.ndarray))
     return isinstance(owner_of(whole), mmap.mmap) and whole.flags.writeable and getattr(whole, "mode", "") != "c"
+
+
+def large_read_only_map(array: Array) -> mmap.mmap | None:
+    """The one that holds the array. It may be far larger than memory, so nothing should read all of it."""
+    if array.flags.writeable or not isinstance(owner := owner_of(array), mmap.mmap):
+        return None
+    return owner if len(owner) >= _LARGE_MAP_BYTES and memoryview(owner).readonly else None
 
 
 class Region(NamedTuple):

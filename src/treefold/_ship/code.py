@@ -72,8 +72,10 @@ class ItemPickler(Pickler):
         if self.buffer_owners and id(owner := owner_of(array)) in self.buffer_owners:
             offset = extent_of(array)[2] - extent_of(np.frombuffer(owner, np.uint8))[0]
             return array_at, ((owner, offset, array.strides), array.dtype, array.shape, array.flags.writeable)
+        if not (is_writable := array.flags.writeable) and (in_a_file := self.reach.locate(array)):
+            return array_at, ((*in_a_file, array.strides), array.dtype, array.shape, False)
         self.arrays.append((array, ()))
-        return array_at, (STAND_IN, array.dtype, array.shape, array.flags.writeable)
+        return array_at, (STAND_IN, array.dtype, array.shape, is_writable)
 
     def reduce_function(self, function: Any, with_hints: bool = True) -> Any:
         if is_library_function(function):

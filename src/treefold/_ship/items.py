@@ -1,7 +1,6 @@
-"""Cuts the items into pages, and finds the objects that items share. Those travel with `fn`, once to each node."""
+"""Cuts the items into pages."""
 
 import functools
-import gc
 import itertools
 import operator
 import statistics
@@ -13,17 +12,17 @@ import numpy as np
 
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import InputChanged, NotSerializable
-from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger, is_tensor
+from treefold._fold.objects import is_tensor
 from treefold._fold.ownership import ONE_HOLDER
 from treefold._ship.arrays import Layout
 from treefold._ship.code import ItemPickler, Part, Shipment
+from treefold._ship.common import Common
 from treefold._ship.copies import Copies
 from treefold._ship.left_behind import Culprit, culprits, refusal
 from treefold._ship.overlaps import Overlaps, find_overlaps
 from treefold._ship.packet import Packet, join
 from treefold._ship.pickling import dump
 from treefold._ship.reach import Reach
-from treefold._ship.snapshot import Snapshot
 from treefold._values.arrays import Array
 from treefold._values.garbage import no_collections
 
@@ -37,50 +36,11 @@ _LIGHT_PAGE_SHARE = 1 / 8
 _MOST_INLINE_ITEMS = 1024
 _MOST_INLINE_BYTES = 16 << 10
 _MOST_CACHED_BYTES = 32 << 20
-_SAMPLED_PAIRS = 128
 _MANY_PAGES = 1024
 _SMALL_PAGE_BYTES = 64 << 10
 _ODD_PAGE_BYTES = 16 << 20
 _SAMPLES = 9
 _PLACE_BYTES = 64
-_WORTH_SHARING_BYTES = 4096
-
-
-def shared_objects(items: Sequence[Any]) -> list[Any]:
-    """What several items hold, going by all of a few items, or by pairs of neighbours all along many."""
-    if isinstance(items, range | np.ndarray):
-        return []
-    starts = range(0, len(items), max(len(items) // _SAMPLED_PAIRS, 2))
-    shared: list[Any] = []
-    seen: dict[int, Any] = {}
-    bytes_left, held_bytes = _MOST_CACHED_BYTES, 0
-    for item in (item for start in starts for item in items[start : start + 2]):
-        if bytes_left > 0 and (not is_immutable(item) or is_larger([item], _WORTH_SHARING_BYTES)):
-            snapshot = Snapshot(item, shared)
-            objects = snapshot.objects()
-            found = held_by_both(item, objects, seen, shared)
-            shared += found
-            bytes_left -= 0 if found or not seen else sum(map(len, snapshot.frames))
-            held_bytes += sum(each.nbytes for each, _ in snapshot.arrays if type(each) is np.ndarray)
-            if held_bytes > _MOST_CACHED_BYTES:  # some may be copies that pickling made
-                seen, held_bytes = {}, 0
-            seen |= objects
-    return shared
-
-
-def held_by_both(item: Any, objects: dict[int, Any], others: dict[int, Any], known: Sequence[Any]) -> list[Any]:
-    """The outermost of an item's `objects` that are among `others`, if they can change or are large."""
-    held = [item, *gc.get_referents(*(obj for key, obj in objects.items() if key not in others))]
-    common = {id(obj): obj for obj in held if id(obj) in others and id(obj) in objects}
-    for obj in known:
-        common.pop(id(obj), None)
-    return [obj for obj in common.values() if _is_worth_sharing(obj)]
-
-
-def _is_worth_sharing(obj: Any) -> bool:
-    if type(obj) in ATOMS or type(obj) in (tuple, frozenset):
-        return not is_immutable(obj) or is_larger([obj], _WORTH_SHARING_BYTES)
-    return not issubclass(type(obj), CONSTANTS) and type(obj).__name__ not in ("code", "builtin_function_or_method")
 
 
 class Pages:
@@ -90,14 +50,14 @@ class Pages:
         self,
         items: Sequence[Any],
         shipment: Shipment,
-        shared: list[Any],
+        common: Common,
         workers: int,
         memory: int,
         snapshot: bool,
         may_stream: bool,
     ) -> None:
         """With `may_stream`, memory that a few items share need not go to every node."""
-        self._items, self._shipment, self._shared, self._snapshot = items, shipment, shared, snapshot
+        self._items, self._shipment, self._common, self._snapshot = items, shipment, common, snapshot
         self._memory, self._may_stream, self._sent = memory, may_stream, shipment.sent
         self._aliases = True
         self.overlaps: Overlaps | None = None
@@ -128,7 +88,7 @@ class Pages:
         page, start = self._kept.get(number), number * self.page_items
         if page is None:
             scratch = Reach()  # this runs in any thread
-            scratch.originals = self._originals
+            scratch.originals, scratch.locate = self._originals, self._shipment.reach.locate
             page = self._pickle(start, start + self.page_items, scratch)
             if _size(page) > self.largest_bytes:
                 raise InputChanged(
@@ -148,7 +108,7 @@ class Pages:
     def _dump(self, start: int, stop: int, scratch: Reach | None = None) -> tuple[list[Any], list[Any]]:
         items = self._items[start:stop]
         try:
-            pickler = dump(lambda: ItemPickler(scratch or self._shipment.reach, self._shared), items)
+            pickler = dump(lambda: ItemPickler(scratch or self._shipment.reach, self._common.objects), items)
         except Exception as error:
             raise self._refusal(items, start, error) from error
         frames, arrays, noted = pickler.frames, pickler.arrays, pickler.noted
@@ -210,6 +170,11 @@ class Pages:
             if self._snapshot or kept_bytes + own_bytes <= _MOST_CACHED_BYTES:
                 self._kept[number] = page
                 kept_bytes += own_bytes
+        if records := self._common.records:  # as one more page, since two items of one page may hold the same
+            layout = Layout([(each, ()) for each in records], *self._sent)
+            layout.rows["cost"], is_unsent = 0, layout.rows["number"] >= 0
+            rows.append(layout.rows[is_unsent])
+            arrays += itertools.compress(records, is_unsent.tolist())
         if len(rows) > 1 and arrays and not self.overlaps:
             self.overlaps = find_overlaps(
                 rows, arrays.__getitem__, room=self._memory // 2, are_aliases=self._aliases, may_stream=self._may_stream

@@ -4,13 +4,15 @@ An item that anything else can reach is saved as it is drawn. If it has changed 
 """
 
 import collections
+import dis
 import functools
 import gc
 import itertools
-import mmap
+import re
 import sys
 import tempfile
 import time
+import types
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -19,11 +21,11 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import InputChanged
-from treefold._fold.objects import is_immutable
+from treefold._fold.objects import ATOMS, is_immutable
 from treefold._fold.ownership import ONE_HOLDER, holds_only_private_parts
-from treefold._ship.arrays import LARGE_BYTES, extent_of, owner_of
+from treefold._ship.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._ship.code import Shipment
-from treefold._ship.items import held_by_both
+from treefold._ship.common import NEAR_OBJECTS, Meeting, objects_in
 from treefold._ship.snapshot import Snapshot, digest_of
 from treefold._ship.variables import changes, take_marks
 from treefold._values.arrays import Array, array_over, memory_order
@@ -32,12 +34,18 @@ _STORED = (list, tuple, set, frozenset, dict, str, bytes, range, collections.deq
 _READERS: set[type] = {type(iter(each)) for each in ([0], (0,), {0}, {0: 0}, {0: 0}.values(), {0: 0}.items(), range(0))}
 _READERS |= {itertools.count, itertools.repeat, itertools.product, itertools.combinations}
 _INDEXER = type(iter(np.zeros(1)))
+_PACKING_STEPS = re.compile(
+    "LOAD_(FAST.*|DEREF|GLOBAL|CONST|SMALL_INT)|STORE_FAST.*|BUILD_(TUPLE|LIST|MAP|CONST_KEY_MAP)|UNPACK_SEQUENCE"
+    "|COPY_FREE_VARS|RETURN_.*|RESUME|POP_(TOP|ITER)|YIELD_VALUE|JUMP_BACKWARD|END_FOR|CALL_INTRINSIC_1|RERAISE"
+)
 _SPOOLED_IN_MEMORY_BYTES = 32 << 20
 _EXACT_S = 0.5
 """Once so long has gone into reading one large object again and again, it is read in full only now and then."""
 _SHARE_OF_TIME = 0.1
 _ALWAYS_CHECKED_ITEMS = 256
 _PROBES = 2048
+_TINY_BYTES = 1024
+_LONG_TUPLE = 64
 
 
 def as_sequence(items: Iterable[Any], code: dict[str, Any]) -> Sequence[Any]:
@@ -60,6 +68,14 @@ def _runs_no_code(iterator: Any) -> bool:
         return all(_runs_no_code(part) for part in parts if isinstance(part, Iterator))
     if type(iterator) is _INDEXER:
         return all(type(each) in _STORED for each in gc.get_referents(iterator))
+    if type(iterator) is types.GeneratorType and iterator.gi_code.co_name == "<genexpr>" and iterator.gi_frame:
+        # Such as `((shot, model) for shot in shots)`, which only packs what it is given.
+        steps = [each.opname for each in dis.get_instructions(iterator.gi_code)]
+        only_packs = [*itertools.filterfalse(_PACKING_STEPS.fullmatch, steps)] in (
+            ["FOR_ITER"],
+            ["GET_ITER", "FOR_ITER"],
+        )
+        return only_packs and _runs_no_code(iterator.gi_frame.f_locals.get(".0"))
     return type(iterator) in _READERS
 
 
@@ -83,11 +99,10 @@ class _Spool:
         self.versions: dict[object, _Version] = {}
 
     def digest(self, array: Array) -> bytes:
-        if _is_a_read_only_file(array):
-            return repr(extent_of(array)).encode()
-        if array.nbytes < LARGE_BYTES:
+        if array.nbytes < LARGE_BYTES or large_read_only_map(array):
             return digest_of(array)
-        last, probe = self.versions.get(key := _key(array)), array.flat[:: array.size // _PROBES + 1].tobytes()
+        last, cells = self.versions.get(key := _key(array)), array.ravel("K") if array.flags.forc else array.flat
+        probe = cells[:: array.size // _PROBES + 1].tobytes()
         if last and last.spent_s > _EXACT_S and last.probe == probe:
             last.assumed_of = array
             return last.digest
@@ -99,7 +114,7 @@ class _Spool:
 
     def store(self, array: Array) -> Callable[[], Array]:
         """Call it after `digest`."""
-        if _is_a_read_only_file(array):
+        if large_read_only_map(array):
             return lambda: array
         version = self.versions.get(_key(array)) if array.nbytes >= LARGE_BYTES else None
         if version and version.fetch:
@@ -132,15 +147,10 @@ def _key(array: Array) -> object:
     return extent_of(array), array.shape, array.dtype
 
 
-def _is_a_read_only_file(array: Array) -> bool:
-    """It may be far larger than memory, and is taken not to change."""
-    return not array.flags.writeable and isinstance(owner := owner_of(array), mmap.mmap) and memoryview(owner).readonly
-
-
 class _Arrays:
     """A quicker `Snapshot`, for the usual item: an array, or a tuple of arrays and immutable values."""
 
-    frames = ()
+    frames = arrays = ()
 
     def __init__(self, item: Any) -> None:
         self._parts, self._is_tuple = (item, True) if type(item) is tuple else ((item,), False)
@@ -154,16 +164,23 @@ class _Arrays:
         return lambda: build(part() if is_array else part for part, is_array in stored)
 
 
-def _snapshot(item: Any, trusted: Sequence[Any]) -> Any:
-    parts = item if type(item) is tuple else (item,)
-    is_usual = all(part.dtype.kind in "biufc" if type(part) is np.ndarray else is_immutable(part) for part in parts)
-    return _Arrays(item) if is_usual else Snapshot(item, trusted)
+def _is_tiny_array(part: Any) -> bool:
+    return type(part) is np.ndarray and part.nbytes <= _TINY_BYTES and part.dtype.kind in "biufc"
+
+
+def _weight(snapshot: Any) -> int:
+    """The bytes that it has read one small piece at a time."""
+    small = (each.nbytes for each, _ in snapshot.arrays if type(each) is np.ndarray and each.nbytes < LARGE_BYTES)
+    return sum(map(len, snapshot.frames)) + sum(small)
 
 
 class _Drawing:
     def __init__(self, spool: _Spool) -> None:
         self._spool = spool
         self._saved: list[tuple[int, Sequence[Any], bytes, Callable[[], Any]]] = []
+        self._tiny: list[tuple[int, int | None, Array]] = []
+        """Copies of tiny arrays, with their items' indices and their places in those that are tuples."""
+        self._long_constants: dict[int, Any] = {}
         self._trusted: tuple[Any, ...] = ()
         """Objects with long pickles that have recurred unchanged. They are left out of each item."""
         self._digests: dict[int, bytes] = {}
@@ -191,10 +208,12 @@ class _Drawing:
         check_at, checking_s = 0.0, 0.0
         for item in iterator:
             items.append(item)
+            kind = type(item)
+            is_flat = kind in ATOMS or (kind in (tuple, list) and ATOMS.issuperset(map(type, item)))
             del item
-            if not is_immutable(items[-1]) and not (
-                sys.getrefcount(items[-1]) == ONE_HOLDER and holds_only_private_parts(items[-1])
-            ):
+            is_private = sys.getrefcount(items[-1]) == ONE_HOLDER
+            is_safe = is_flat and (is_private or kind is not list)
+            if not (is_safe or self._is_constant(items[-1]) or (is_private and holds_only_private_parts(items[-1]))):
                 self._save(items)
             if (now := time.monotonic()) >= check_at:
                 check()
@@ -203,27 +222,59 @@ class _Drawing:
                     checking_s > _EXACT_S / 2 or len(items) > _ALWAYS_CHECKED_ITEMS
                 )
         check()
-        for index, trusted, digest, rebuild in self._saved:
-            if _snapshot(items[index], trusted).digest(self._spool.digest) != digest:
-                items[index] = rebuild()
+        self._restore(items)
         return items
 
+    def _restore(self, items: list[Any]) -> None:
+        """The items that have changed since they were drawn."""
+        for index, place, saved in self._tiny:
+            item = items[index]
+            live = item if place is None else item[place]
+            if live.tobytes() != saved.tobytes() or live.shape != saved.shape:
+                items[index] = saved if place is None else (*item[:place], saved, *item[place + 1 :])
+        for index, trusted, digest, rebuild in self._saved:
+            if self._snapshot(items[index], trusted).digest(self._spool.digest) != digest:
+                items[index] = rebuild()
+
     def _save(self, items: list[Any]) -> None:
-        began, snapshot = time.monotonic(), _snapshot(items[-1], self._trusted)
+        index, item = len(items) - 1, items[-1]
+        if _is_tiny_array(item):
+            return self._tiny.append((index, None, item.copy("K")))
+        if type(item) is tuple and all(type(part) in ATOMS or _is_tiny_array(part) for part in item):
+            return self._tiny.extend(
+                (index, k, part.copy("K")) for k, part in enumerate(item) if type(part) not in ATOMS
+            )
+        began, snapshot = time.monotonic(), self._snapshot(item, self._trusted)
         self._saved.append(
-            (len(items) - 1, self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store))
+            (index, self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store))
         )
-        if sum(map(len, snapshot.frames)) >= LARGE_BYTES:
+        if _weight(snapshot) >= LARGE_BYTES:
             self._pickling_s += time.monotonic() - began
-            objects = snapshot.objects()
-            for each in held_by_both(items[-1], objects, self._last_objects, self._trusted):
-                is_long = sum(map(len, Snapshot(each).frames)) >= LARGE_BYTES
-                if is_long and not self._has_changed(each) and (self._pickling_s > _EXACT_S or is_immutable(each)):
-                    self._trusted += (each,)
-            self._last_objects = objects
+            trusted = {*map(id, self._trusted)}
+            for key, each in Meeting(item, self._last_objects, trusted).common.items():
+                if key not in trusted and _weight(alone := Snapshot(each)) >= LARGE_BYTES:
+                    is_same = (digest := alone.digest()) == self._digests.setdefault(key, digest)
+                    if is_same and (self._pickling_s > _EXACT_S or self._is_constant(each)):
+                        self._trusted += (each,)
+            self._last_objects = objects_in([item], NEAR_OBJECTS)
+        return None
+
+    def _snapshot(self, item: Any, trusted: Sequence[Any]) -> Any:
+        parts = item if type(item) is tuple else (item,)
+        is_usual = all(
+            part.dtype.kind in "biufc" if type(part) is np.ndarray else self._is_constant(part) for part in parts
+        )
+        return _Arrays(item) if is_usual else Snapshot(item, trusted)
+
+    def _is_constant(self, value: Any) -> bool:
+        """`is_immutable`, which reads a long tuple only once."""
+        if type(value) not in (tuple, frozenset):
+            return is_immutable(value)
+        if id(value) in self._long_constants:
+            return True
+        if (is_constant := all(map(self._is_constant, value))) and len(value) > _LONG_TUPLE:
+            self._long_constants[id(value)] = value
+        return is_constant
 
     def _has_changed(self, value: Any) -> bool:
-        """Since the first time that this was asked."""
-        return not is_immutable(value) and (digest := Snapshot(value).digest()) != self._digests.setdefault(
-            id(value), digest
-        )
+        return not self._is_constant(value) and Snapshot(value).digest() != self._digests[id(value)]

@@ -24,11 +24,13 @@ from treefold._fold.objects import is_larger, is_tensor, reachable
 from treefold._fold.ownership import Ownership
 from treefold._fold.serial import check_arguments, serial_map_reduce
 from treefold._ship.code import Shipment
+from treefold._ship.common import shared_objects
 from treefold._ship.copies import Copies, cut_into_blocks
 from treefold._ship.exceptions import rebuild
 from treefold._ship.identity import Originals
-from treefold._ship.items import Pages, shared_objects
+from treefold._ship.items import Pages
 from treefold._ship.iterators import as_sequence
+from treefold._ship.mapped_files import MappedFiles
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import requirements
 from treefold._ship.packet import Packet, Piece, copy_memory, join, piece_for
@@ -97,25 +99,34 @@ class PackedJob:
         is_submitted: bool,
         workers: int,
         memory: int = sys.maxsize,
+        stamps_on_nodes: Callable[[bytes], set[str]] = lambda path: set(),
+        may_stream: bool = False,
     ) -> None:
-        """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs."""
+        """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs.
+
+        With `may_stream`, the caller must run the job again without it if it `streams_by_choice` and proves impure.
+        """
         self._is_submitted, self._needs_copies = is_submitted, is_submitted or options.verify > 0
         check_arguments(fn, op, options.setup)
-        self._items = items = as_sequence(items, {"fn": fn, "op": op})
+        self.items = items = as_sequence(items, {"fn": fn, "op": op})
         self.count = len(items)
         self._fn, self._op, self._initial = fn, op, options.initial
         self._initials_ownership: Ownership | None = None
         self._frozen_op: Callable[[], Any] = lambda: op
 
-        shipment, shared = Shipment(), shared_objects(items)
-        roots = {"fn": fn, "op": op, "setup": options.setup, "items": shared, "error_callback": np.geterrcall()}
+        may_stream &= not self._needs_copies  # each use of the memory would be copied
+        shipment, common = Shipment(), shared_objects(items, may_stream=may_stream)
+        self._mapped_files = MappedFiles(stamps_on_nodes, memory, is_submitted)
+        shipment.reach.locate = self._mapped_files.locate
+        roots = {"fn": fn, "op": op, "setup": options.setup, "items": common.objects, "error_callback": np.geterrcall()}
         roots["scratch"] = [] if isinstance(options.scratch, bool) else list(options.scratch)
         is_tried = options.check_op and not elementwise_name(op)
         most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
         if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch
         parts = [shipment.add(roots)]
-        self._pages = Pages(items, shipment, shared, workers, memory, self._needs_copies, False)
+        self._pages = Pages(items, shipment, common, workers, memory, self._needs_copies, may_stream)
+        self.streams_by_choice = bool(self._pages.overlaps and self._pages.overlaps.is_by_choice)
         parts += self._pages.parts
         self._shipment, self._answers = shipment, Answers(shipment, len(parts))
         self._expected: dict[int, tuple[str, str]] = {}
@@ -173,7 +184,7 @@ class PackedJob:
         with default_float_state(), one_thread():
             for index in self._manifest.verified:
                 folder = Folder(self._fn, self._op, self._initial)
-                value = folder.fold([Ownership().copy(self._items[index])], index)
+                value = folder.fold([Ownership().copy(self.items[index])], index)
                 self._expected[index] = digest(value), reprlib.repr(value)
 
     def page(self, number: int) -> list[memoryview]:
@@ -201,6 +212,7 @@ class PackedJob:
 
     def _finish(self, root: memoryview) -> Any:
         """The job's result. It keeps using the memory of `root` if that is writable."""
+        self._mapped_files.check()
         for text in self._answers.warnings:
             warn(text)
         folder, initial = Folder(self._fn, self._frozen_op()), self._initial

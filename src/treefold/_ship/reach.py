@@ -19,6 +19,7 @@ from treefold._ship.modules import catalogue
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._ship.pickling import Call, receive
 from treefold._ship.variables import Variables
+from treefold._values.arrays import Array
 
 MADE_BY_IMPORT = frozenset(
     f"__{name}__" for name in ("name", "doc", "file", "cached", "package", "path", "spec", "loader", "builtins")
@@ -52,6 +53,8 @@ class Reach:
         self.pending: list[Setting] = []
         self.read: Callable[[Owner, Any], Any] = lambda owner, live: live
         """Gives a namespace's or a class's values as they were at submit."""
+        self.locate: Callable[[Array], tuple[Call, int] | None] = lambda array: None
+        """See `MappedFiles.locate`."""
         self.as_objects: dict[Space, None] = {}
         self._visited: set[tuple[Space, types.CodeType]] = set()
 

@@ -9,7 +9,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._fold.objects import CONSTANTS
-from treefold._ship.arrays import LARGE_BYTES
+from treefold._ship.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._ship.caches import recipe_of
 from treefold._ship.identity import module_space
 from treefold._ship.packages import SCRIPT
@@ -22,6 +22,8 @@ _ITSELF = (-1,)
 
 
 def digest_of(array: Array) -> bytes:
+    if large_read_only_map(array):  # it is taken not to change
+        return repr(extent_of(array)).encode()
     data = array.ravel("K").view(np.uint8).data
     return blake3(data, max_threads=blake3.AUTO if len(data) > 64 * LARGE_BYTES else 1).digest()
 
@@ -39,10 +41,6 @@ class Snapshot(Pickler):
                 self.dump(value)
         except Exception:  # such as nesting that is too deep
             self.frames[:], self.arrays[:] = [b"\x80\x05\x97."], [(value, _ITSELF)]
-
-    def objects(self) -> dict[int, Any]:
-        """All that the value holds, by id, but for numbers."""
-        return {key: obj for key, (_, obj) in self.memo.copy().items()}
 
     def digest(self, of_array: Callable[[Array], bytes] = digest_of) -> bytes:
         hasher = blake3()

@@ -52,6 +52,17 @@ class Overview(Message):
     facts: dict[str, Any]
 
 
+class AskStamp(Message):
+    path: bytes
+
+
+class Stamp(Message):
+    """Which file the node has there. See `_file_stamps`."""
+
+    path: bytes
+    stamp: str
+
+
 class Dial(Message):
     """The node needs one more connection on which to pull from the driver."""
 
@@ -79,8 +90,8 @@ class Undeliverable(Message):
     why: str
 
 
-DriverSays = ToNode | AskMembers | AskOverview | ClearCache
-NodeSays = Status | Members | Overview | Dial | Output | Logged | Undeliverable
+DriverSays = ToNode | AskMembers | AskOverview | AskStamp | ClearCache
+NodeSays = Status | Members | Overview | Stamp | Dial | Output | Logged | Undeliverable
 
 
 # Bulk connections

@@ -1,0 +1,40 @@
+"""Tells whether two processes, on any machines, have the same version of the same file. Its path does not show that."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+_NETWORKED = ("nfs", "nfs4", "lustre", "gpfs", "ceph", "beegfs", "wekafs")
+_MOUNTS, _BOOT_ID = Path("/proc/self/mountinfo"), Path("/proc/sys/kernel/random/boot_id")
+
+
+@contextlib.contextmanager
+def opened(path: bytes) -> Iterator[int]:
+    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)  # on this machine the path may be a pipe's
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def server_of(status: os.stat_result) -> str:
+    """The file system that holds a file, if other machines can mount it too."""
+    device = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
+    for line in _MOUNTS.read_text(errors="replace").splitlines():
+        mount, _, source = (part.split() for part in line.partition(" - "))
+        if mount[2] == device and source[0] in _NETWORKED:
+            return " ".join(source[:2])
+    return ""
+
+
+def stamp_of(status: os.stat_result) -> str:
+    disk = server_of(status) or f"{_BOOT_ID.read_text().strip()} {status.st_dev}"
+    return f"{disk} {status.st_ino} {status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+
+
+def stamp_at(path: bytes) -> str:
+    """Empty if this process cannot read the file. Opening it makes a network's client check what it has cached."""
+    with contextlib.suppress(OSError, ValueError), opened(path) as descriptor:
+        return stamp_of(os.fstat(descriptor))
+    return ""

@@ -1,0 +1,112 @@
+"""Finds the objects that several items hold, without pickling those. They travel with `fn`, once to each node."""
+
+import collections
+import gc
+import sys
+import types
+from collections.abc import Container, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger
+from treefold._ship.overlaps import LEAST_STREAMED_BYTES, few_uses
+from treefold._ship.pickling import STAND_IN
+from treefold._ship.snapshot import Snapshot
+from treefold._values.arrays import Array
+
+_SAMPLED_PAIRS = 128
+_MOST_SEARCHED_BYTES = 32 << 20
+_WORTH_SHARING_BYTES = 4096
+NEAR_OBJECTS = 4096
+_TEXTS = {str, bytes}
+
+
+class Common(NamedTuple):
+    objects: list[Any]
+    records: list[Array]
+    """Arrays that only a few items hold. They are known by their memory, so that they can stream."""
+
+
+class Meeting(Snapshot):
+    """Pickles an item, and stops at the objects that others hold too."""
+
+    def __init__(self, item: Any, others: Container[int], known: Container[int]) -> None:
+        self._others, self._known = others, known
+        self.common: dict[int, Any] = {}
+        """The outermost of those that can change or are large, and the `known` ones."""
+        self.own: dict[int, Any] = {}
+        super().__init__(item)
+
+    def persistent_id(self, obj: Any) -> int | None:
+        if _is_slight(obj) or obj is STAND_IN:
+            return None
+        if (key := id(obj)) in self._known or (key in self._others and _is_worth_sharing(obj)):
+            self.common[key] = obj
+            return 0
+        self.own[key] = obj
+        return None
+
+
+def shared_objects(items: Sequence[Any], *, may_stream: bool) -> Common:
+    """Going by all of a few items, or by pairs of neighbours all along many."""
+    if isinstance(items, range | np.ndarray):
+        return Common([], [])
+    starts = range(0, len(items), max(len(items) // _SAMPLED_PAIRS, 2))
+    sample = [item for start in starts for item in items[start : start + 2]]
+    shared, seen, holders = dict[int, Any](), dict[int, Any](), collections.Counter[int]()
+    inside: dict[int, Any] = {}
+    """An item that holds a part of a shared object must get that very part."""
+    bytes_left, held_bytes = _MOST_SEARCHED_BYTES, 0
+    for number, item in enumerate(sample):
+        if bytes_left <= 0 or type(item) in (int, float) or (not _is_large(item) and is_immutable(item)):
+            continue
+        others = collections.ChainMap(inside, seen if number else objects_in(sample[1:2], NEAR_OBJECTS))
+        meeting = Meeting(item, others, shared)
+        if new := [obj for key, obj in meeting.common.items() if key not in shared and key not in inside]:
+            inside |= objects_in(new)
+            meeting = Meeting(item, others, shared)
+        shared |= meeting.common
+        holders.update(meeting.common.keys())
+        bytes_left -= 0 if meeting.common or not number else sum(map(len, meeting.frames))
+        held_bytes += sum(each.nbytes for each, _ in meeting.arrays if type(each) is np.ndarray)
+        if held_bytes > _MOST_SEARCHED_BYTES:  # some may be copies that pickling made
+            seen, held_bytes = {}, 0
+        seen |= meeting.own
+    most = few_uses(len(sample)) - 1  # the first holder may have passed unnoticed
+    arrays = ((key, obj) for key, obj in shared.items() if type(obj) is np.ndarray and not obj.dtype.hasobject)
+    records = {key: array for key, array in arrays if holders[key] <= most and array.size}
+    if not may_stream or sum(array.nbytes for array in records.values()) < LEAST_STREAMED_BYTES:
+        records = {}
+    return Common([obj for key, obj in shared.items() if key not in records], [*records.values()])
+
+
+def objects_in(level: list[Any], most: int = sys.maxsize) -> dict[int, Any]:
+    """Some values and what they hold, by id, nearest first, until there are so many."""
+    found: dict[int, Any] = {}
+    while level and len(found) < most:
+        parts = (
+            each
+            for each in level[:most]
+            if type(each) not in ATOMS or (type(each) in _TEXTS and len(each) > _WORTH_SHARING_BYTES)
+        )
+        new = {id(each): each for each in parts if id(each) not in found and not issubclass(type(each), CONSTANTS)}
+        found |= new
+        level = gc.get_referents(*new.values())
+    return found
+
+
+def _is_slight(obj: Any) -> bool:
+    return type(obj) in ATOMS and (type(obj) not in _TEXTS or len(obj) <= _WORTH_SHARING_BYTES)
+
+
+def _is_large(obj: Any) -> bool:
+    return is_larger([obj], _WORTH_SHARING_BYTES)
+
+
+def _is_worth_sharing(obj: Any) -> bool:
+    if type(obj) in ATOMS or type(obj) in (tuple, frozenset):
+        return _is_large(obj) or not is_immutable(obj)
+    return not issubclass(
+        type(obj), (*CONSTANTS, types.CodeType, types.BuiltinFunctionType, types.MethodDescriptorType)
+    )

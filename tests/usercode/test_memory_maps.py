@@ -1,0 +1,112 @@
+"""A large read-only memory map is opened by path, but only where that gives the very file."""
+
+import operator
+import os
+import time
+
+import numpy as np
+import pytest
+
+import treefold
+from treefold import _file_stamps
+from treefold._ship.job import Options, PackedJob
+from treefold._ship.mapped_files import map_again
+
+SHAPE = (5000, 1000)
+
+
+def write(path, value):
+    np.save(path, np.full(SHAPE, value, np.float32))
+
+
+@pytest.fixture
+def path(tmp_path):
+    np.save(tmp_path / "survey.npy", np.arange(5e6, dtype=np.float32).reshape(SHAPE))
+    return tmp_path / "survey.npy"
+
+
+def sent_bytes(cluster):
+    return cluster.last_report.driver_item_bytes_sent + sum(n.model_bytes_received for n in cluster.last_report.nodes)
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        lambda path: np.load(path, mmap_mode="r"),
+        lambda path: np.asarray(np.load(path, mmap_mode="r"))[::-1, 3::2],
+        lambda path: np.memmap(path, "f4", "r", 128 + 40_000, (4900, 1000)),
+    ],
+)
+def test_nothing_of_the_file_is_sent(cluster, path, view):
+    survey = view(path)
+    for fn, items in ((lambda i: survey[i].sum(), range(4000)), (np.sum, survey), (np.sum, list(survey[:99]))):
+        assert cluster.map_reduce(fn, operator.add, items) == treefold.serial_map_reduce(fn, operator.add, items)
+        assert sent_bytes(cluster) < 1e6
+
+
+def test_a_map_that_is_larger_than_the_node(tmp_path):
+    with open(tmp_path / "survey", "wb") as file:
+        file.truncate(50 << 30)
+    survey = np.memmap(tmp_path / "survey", "f4", "r")
+    with treefold.Cluster.local(nodes=1, workers=1, memory="500MB") as cluster:
+        assert cluster.map_reduce(lambda i: survey[-i] + 1, operator.add, (int(i) for i in range(9))) == 9
+        assert cluster.submit(lambda i: survey[-i] + 1, operator.add, range(9)).result() == 9
+
+
+@pytest.mark.parametrize("name", ["survey.npy", "survey.npy (deleted)", None])
+def test_a_file_that_was_replaced_or_removed_is_sent(cluster, path, name):
+    survey = np.load(path, mmap_mode="r")
+    path.unlink()
+    if name:
+        with open(path.parent / name, "wb") as file:
+            write(file, -1)
+    assert cluster.map_reduce(lambda i: survey[0, i], operator.add, range(5)) == 10
+
+
+def test_a_file_that_is_edited_between_calls(cluster, path):
+    survey, editor = np.load(path, mmap_mode="r"), np.load(path, mmap_mode="r+")
+    for editor[0, 0] in (1, 2, 3):
+        assert cluster.map_reduce(lambda i: survey[0, 0], max, range(5)) == editor[0, 0]
+
+
+def test_a_file_that_changes_during_the_job(cluster, path):
+    survey = np.load(path, mmap_mode="r")
+
+    def fn(i):
+        with open(path, "r+b") as file:
+            os.pwrite(file.fileno(), bytes(4), 200)
+        return survey[0, i]
+
+    with pytest.raises((treefold.InputChanged, OSError), match="changed"):
+        cluster.map_reduce(fn, operator.add, range(50))
+
+
+def test_a_submitted_job_keeps_what_the_file_held(cluster, path):
+    survey = np.load(path, mmap_mode="r")
+    job = cluster.submit(lambda i: time.sleep(0.2) or survey[0, i], operator.add, range(5))
+    write(path, -1)
+    assert job.result() == 10
+
+
+def test_it_is_sent_if_any_node_has_another_file(path):
+    survey, stamp = np.load(path, mmap_mode="r"), _file_stamps.stamp_at(bytes(path))
+    for stamps, is_sent in (({stamp}, False), ({stamp, ""}, True), ({"other"}, True), (set(), True)):
+        options = {"is_submitted": False, "workers": 1, "stamps_on_nodes": lambda path, stamps=stamps: stamps}
+        job = PackedJob(lambda i: survey[i], max, range(5), Options(), **options)
+        assert (sum(job.buffer_sizes) > survey.nbytes) == is_sent
+
+
+def test_another_machine_has_the_same_file_only_on_a_networks_file_system(path, tmp_path, monkeypatch):
+    def stamp_on(machine, kind):
+        device = path.stat().st_dev
+        (tmp_path / "boot").write_text(machine)
+        (tmp_path / "mounts").write_text(f"9 1 {os.major(device)}:{os.minor(device)} / /data rw - {kind} a:/b rw\n")
+        return _file_stamps.stamp_at(bytes(path))
+
+    monkeypatch.setattr(_file_stamps, "_BOOT_ID", tmp_path / "boot")
+    monkeypatch.setattr(_file_stamps, "_MOUNTS", tmp_path / "mounts")
+    assert stamp_on("one", "nfs4") == stamp_on("two", "nfs4")
+    stamp = stamp_on("one", "ext4")
+    assert stamp != stamp_on("two", "ext4")
+    with pytest.raises(OSError, match="not the file"):
+        map_again(bytes(path), stamp, 0, 100)
