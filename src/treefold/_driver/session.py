@@ -13,6 +13,7 @@ from .._core.messages import JobId, Names, NodeId, Peer, Ping, Status
 from .._errors import JobTimeout, NoNodesLeft, NotSerializable
 from .._report.output import OutputPrinter
 from .._ship.caches import clear_listeners
+from .._ship.tables import forget_tables
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.handshake import HANDSHAKE_S, Credentials, dial
@@ -73,6 +74,7 @@ class Session:
 
     def close(self) -> None:
         clear_listeners.discard(self)
+        forget_tables(even_if_wanted=True)
         self._timer.cancel()
         for lane in (self._submitted, self._awaited):
             for job in list(lane.waiting):
@@ -245,6 +247,7 @@ class Session:
                 link.send(alive)
         self.links.ask_for_members()
         self.pool.sweep()
+        forget_tables()
 
     def _fail_on_bug(self, _: object, context: dict[str, Any]) -> None:
         self._fail_all(context.get("exception") or RuntimeError(context["message"]))

@@ -1,6 +1,7 @@
 """What /proc says of a process: its own memory, and whether it is working. A read takes microseconds at any size."""
 
 import glob
+import os
 import re
 
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
@@ -34,7 +35,10 @@ def _is_fork(pid: int) -> bool:
 
 def _read(path: str) -> bytes:
     try:
-        with open(path, "rb", buffering=0) as file:
-            return file.read(1 << 16)
+        fd = os.open(path, os.O_RDONLY)  # `open` would make one more system call
+        try:
+            return os.read(fd, 1 << 16)
+        finally:
+            os.close(fd)
     except OSError:
         return b""

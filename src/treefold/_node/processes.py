@@ -18,6 +18,7 @@ import msgspec
 from .._core.messages import JobId, Message
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
+from .._core.node.room import NOISE_BYTES
 from .._fold.position import POSITION_BYTES, WORD_BYTES, item_at
 from .._libc import adopt_orphans, memfd_create
 from .._machine import THREAD_VARIABLES
@@ -50,7 +51,8 @@ from .footprint import family_bytes, own_bytes
 LONGEST_LINE = 64 << 10
 TAIL_BYTES = 2000
 IDLE_MEASURE_S = 0.5
-TRIVIAL_S = 0.002
+TRIVIAL_S, SHORT_S = 0.002, 0.25
+STEADY_MESSAGES = 4
 EXIT_S = 1.0  # from a dying worker's end of the socket closing until the zygote has said so
 RECORDS_A_READ = 512  # more than the socket holds
 _RECORD_FIELDS: dict[str, Any] = {"name": str, "levelno": int, "msg": str, "exc_text": str | None}
@@ -70,6 +72,8 @@ class WorkerProcess:
         self.id, self.client, self._on_message, self._kill = worker, client, on_message, kill
         self.pid = self.inherited_bytes = self._private_bytes = 0
         self._measure_at = self.began_at = 0.0
+        self._peak: tuple[JobId, int] = "", 0
+        self._messages_since_peak = 0
         self.task: Task | None = None
         self.storing: tuple[Task, Segment] | None = None
         """The task whose result it is writing, and where. That may be an earlier one than `task`."""
@@ -112,12 +116,16 @@ class WorkerProcess:
         if self.pid and (self.task or now >= self._measure_at):
             self._private_bytes = WORKER_BYTES + family_bytes(self.pid, self.inherited_bytes)
             self._measure_at = now + IDLE_MEASURE_S
+            if self.task and (self.task.job != self._peak[0] or self._private_bytes > self._peak[1] + NOISE_BYTES):
+                self._peak, self._messages_since_peak = (self.task.job, self._private_bytes), 0
         return self._private_bytes
 
     def may_have_changed_size(self) -> bool:
-        """A measurement costs more than a trivial task does."""
+        """A measurement costs more than a trivial task does. Once short ones have stopped growing, ticks suffice."""
         if self.task:
-            return time.monotonic() - self.began_at > TRIVIAL_S
+            self._messages_since_peak += 1
+            is_steady = self.task.job == self._peak[0] and self._messages_since_peak > STEADY_MESSAGES
+            return time.monotonic() - self.began_at > (SHORT_S if is_steady else TRIVIAL_S)
         return self._private_bytes > 2 * WORKER_BYTES
 
     def item(self) -> int | None:

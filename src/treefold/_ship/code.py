@@ -28,11 +28,13 @@ from treefold._ship.pickling import (
     dump,
     has_special_instances,
     is_library_function,
+    name_a_nan,
     receive,
     set_attributes,
 )
 from treefold._ship.reach import Reach, Setting, label
 from treefold._ship.settings import capture_variables, current_folder
+from treefold._ship.tables import KINDS, TableFinder
 from treefold._ship.variables import is_plain_user_class
 from treefold._values.arrays import Array
 
@@ -151,6 +153,13 @@ class _PartPickler(ItemPickler):
         self._caches_begun: set[int] = set()
         self.batch: list[Setting] = []
         """What is being pickled."""
+        self.tables = TableFinder(with_data=not shipment.is_stamp)
+
+    def persistent_id(self, obj: Any) -> Any:
+        """Only this sees lists and dicts."""
+        if (kind := type(obj)) in KINDS:
+            return (call := self.tables.reference_to(obj)) and [call]
+        return name_a_nan(self, obj) if kind is float else None
 
     def write(self, roots: dict[str, Any]) -> None:
         self.batch = [(None, name, value) for name, value in roots.items()]
@@ -211,7 +220,7 @@ class Shipment:
         """Each part's memory. A later part's may contain an earlier one's."""
         self.left_behind = {} if left_behind is None else left_behind
         self.buffer_owners: set[int] = set()
-        self.is_stamp = is_stamp
+        self.is_stamp, self.table_bytes = is_stamp, 0
         self._region_count = 0
         self._stamps: dict[int, tuple[str, Reach]] = {}
 
@@ -234,6 +243,7 @@ class Shipment:
             self.buffer_owners |= owners
         self.reach = pickler.reach
         self.reach.originals |= pickler.noted
+        self.table_bytes += pickler.tables.nbytes
         layout = Layout(pickler.arrays, *self.sent)
         self.sent = [*self.sent, Sent(layout, self._region_count)] if pickler.arrays else self.sent
         self._region_count += len(layout.sizes)

@@ -161,9 +161,8 @@ class PackedJob:
         self.page_items = self._pages.page_items
         """How many items a page holds, or 0 if the items are part of `buffers[0]`."""
         self.largest_page_bytes = self._pages.largest_bytes
-        self.private_bytes = (
-            2 * len(self.buffers[0]) + len(files) + sum(len(each) for part in parts for each in part.frames)
-        )
+        pickled_bytes = shipment.table_bytes + sum(len(each) for part in parts for each in part.frames)
+        self.private_bytes = 2 * len(self.buffers[0]) + len(files) + pickled_bytes
         """About how much each worker allocates to load the job."""
         self.requirements = requirements(shipment.reach.modules)
 

@@ -174,12 +174,12 @@ def dump(make: Callable[[], _P], value: Any) -> _P:
         if any(map(_NAN.search, pickler.frames)):
             # Only `persistent_id` sees floats. It costs a call for every object, so it is not the first attempt.
             pickler = make()
-            pickler.persistent_id = functools.partial(_name_a_nan, weakref.proxy(pickler))
+            pickler.persistent_id = functools.partial(name_a_nan, weakref.proxy(pickler))
             pickler.write(value)
     return pickler
 
 
-def _name_a_nan(pickler: Any, obj: Any) -> tuple[int, bytes] | None:
+def name_a_nan(pickler: Any, obj: Any) -> tuple[int, bytes] | None:
     if type(obj) is not float or obj == obj:
         return None
     token = next((token for token, nan in NAMED_NANS.items() if nan is obj), None) or pickler.nan_token(obj)
@@ -207,7 +207,9 @@ class Loader(pickle.Unpickler):
         finally:
             _receiver.reset(outer)
 
-    def persistent_load(self, pid: tuple[int, bytes]) -> Any:
+    def persistent_load(self, pid: Any) -> Any:
+        if type(pid) is list:  # a call that has been made
+            return pid[0]
         return NAMED_NANS.get(pid[0]) or self._nans.setdefault(pid[0], struct.unpack("d", pid[1])[0])
 
 

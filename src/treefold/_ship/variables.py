@@ -141,11 +141,24 @@ def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes])
         return Mark(value.__name__, 1)
     if kind is np.ndarray and not value.dtype.hasobject:
         return Mark((value.shape, value.dtype, of_array(value)), value.nbytes, True)
+    if kind in (list, tuple, dict) and len(value) > _MOST_PARTS and (parts := _array_parts(value, exempt, of_array)):
+        return Mark(parts, len(value), True)
     if kind in _PLAIN and len(value) > _LONG and not exempt and (parts := _plain_parts(value)):
         return Mark(parts, len(value), True)
     snapshot = _Watched(value, exempt)
     size = sum(map(len, snapshot.frames))
     return Mark(snapshot.digest(of_array), size, issubclass(kind, (*_CONTAINERS, Iterator)), snapshot.met_a_generator)
+
+
+def _array_parts(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes]) -> list[Any] | None:
+    """All that a container of arrays holds, such as the layers of a model. It is quicker to read than to pickle."""
+    keys, arrays = (list(value), value.values()) if type(value) is dict else ([], value)
+    if any(type(each) is not np.ndarray for each in arrays) or not {str, int}.issuperset(map(type, keys)):
+        return None
+    kinds = [each.dtype for each in arrays]
+    if any(each.hasobject for each in set(kinds)) or (exempt and set(map(id, exempt)) & set(map(id, arrays))):
+        return None
+    return [keys, kinds, [each.shape for each in arrays], [*map(of_array, arrays)]]
 
 
 def _plain_parts(value: Any) -> list[Any] | None:
@@ -166,6 +179,8 @@ class _Watched(Snapshot):
     met_a_generator = False
 
     def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # by the shortest way
+            return self.reduce_array(obj)
         if issubclass(type(obj), np.ma.MaskedArray):
             _ = obj.fill_value  # it is set when it is first read
         return super().reducer_override(obj)

@@ -175,10 +175,8 @@ class Inputs:
         """A value that changes when the array does. It reads an input only where the last scan found writes."""
         start, stop, _ = extent_of(array)
         for mapping in self.mappings:
-            if 0 <= start - mapping.address < mapping.nbytes:
-                return mapping.digest_of_writes(start - mapping.address, stop - mapping.address) + b"%d" % (
-                    start - mapping.address
-                )
+            if 0 <= (at := start - mapping.address) < mapping.nbytes:
+                return b"%d" % at + (mapping.digest_of_writes(at, at + stop - start) if len(mapping.written) else b"")
         return digest_of(array)
 
 

@@ -29,6 +29,7 @@ from treefold._ship.packet import Packet, Piece, split
 from treefold._ship.pickling import Loader, complete_classes
 from treefold._ship.reach import Setting, label
 from treefold._ship.settings import LIBRARIES, apply_settings, swap_variables
+from treefold._ship.tables import KeptTables, Table
 from treefold._ship.variables import Variables
 from treefold._values.arrays import Array
 from treefold._worker import namespaces
@@ -52,7 +53,7 @@ class _KeptCaches(dict[str, tuple[str, Any]]):
             self.pop(token)[1].cache_clear()
 
 
-kept_caches = _KeptCaches()
+kept_caches, _kept_tables = _KeptCaches(), KeptTables()
 
 
 class LoadedJob(Originals):
@@ -73,6 +74,7 @@ class LoadedJob(Originals):
         self.page_files: list[Array] = []
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
+        self.tables: list[tuple[bytes, Table]] = []
         self._variables = dict(manifest.variables)
         self._regions: list[memoryview] = []
         self._parts = 0
@@ -133,6 +135,7 @@ class LoadedJob(Originals):
         finder.fetch, finder.before_fork = lambda name: None, lambda: None
         for token in [token for token, (stamp, _) in kept_caches.items() if stamp.startswith(ONE_JOB_ONLY)]:
             del kept_caches[token]
+        _kept_tables.give_back(self.tables)
         left = self.inputs, [*self.cells, *self.spaces.values()]
         vars(self.namespaces).clear()
         vars(self).clear()  # these refer to each other
@@ -289,6 +292,10 @@ class LoadedJob(Originals):
         if len(kept_caches) > _MOST_KEPT_CACHES:
             del kept_caches[next(iter(kept_caches))]
         return kept_caches[token][1]
+
+    def table(self, name: bytes, data: memoryview) -> list[Any]:
+        self.tables.append((name, table := _kept_tables.take(len(self.tables), name, data)))
+        return table.containers
 
     def unavailable(self, message: str) -> Unavailable:
         return Unavailable(message, self.refusals)

@@ -6,6 +6,7 @@ import gc
 import inspect
 import pickle
 import reprlib
+import time
 import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -28,6 +29,7 @@ from treefold._worker.purity import Guard
 from treefold._worker.replays import Replayer
 
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_LEAST_LOADING_S = 0.02
 
 
 class _WithFirstValues(NamedTuple):
@@ -35,6 +37,26 @@ class _WithFirstValues(NamedTuple):
 
     value: Any
     first_values: dict[int, Any]
+
+
+class _Garbage:
+    """Python seldom collects old objects, so a model with cycles would be left behind by each job."""
+
+    def __init__(self) -> None:
+        self.loading_s = self._collecting_s = 0.0
+
+    def collect(self) -> None:
+        began = time.process_time()
+        gc.collect()
+        self.loading_s, self._collecting_s = 0.0, time.process_time() - began
+
+    def collect_if_due(self) -> None:
+        """Once jobs have loaded about as much as the worker keeps."""
+        if self.loading_s > max(self._collecting_s, _LEAST_LOADING_S):
+            self.collect()
+
+
+_garbage = _Garbage()
 
 
 def _merge(operands: list[Callable[[], memoryview]], span: Span, job: LoadedJob) -> Any:
@@ -98,7 +120,7 @@ class Runner:
         while self._jobs:
             self._discard(self._jobs[-1])
         close_cached_files()
-        for step in (lambda: None, gc.collect, self._cut_leftovers):  # each is slower than the last, and seldom needed
+        for step in (_garbage.collect_if_due, _garbage.collect, self._cut_leftovers):  # each is needed less often
             step()
             if not any(mapping.is_in_use() for mapping in self._mappings):
                 return True
@@ -128,7 +150,9 @@ class Runner:
 
     def _load(self, check_op: bool = True) -> LoadedJob:
         self._jobs.append(job := LoadedJob(self._manifest, self._buffers, self._ask))
+        began = time.process_time()
         job.start(check_op=check_op and self._manifest.check_op)
+        _garbage.loading_s += time.process_time() - began
         job.folder.position = self._position
         return job
 

@@ -23,6 +23,8 @@ class Watch:
         self._job, self._scratch = job, job.roots["scratch"]
         arrays = Snapshot(self._scratch).arrays if self._scratch else []
         self._scratch_arrays = [each for each, _ in arrays if isinstance(each, np.ndarray)]
+        exempt = set(map(id, self._scratch))
+        self._tables = [each for _, each in job.tables if not exempt or exempt.isdisjoint(map(id, each.containers))]
         self.changed: dict[str, Mark] = {}
         self._marks = self._take(job.variables())
         self._files = self._digests(job.files)
@@ -69,7 +71,10 @@ class Watch:
         self._files += self._digests(self._job.files[len(self._files) :])
 
     def _take(self, variables: Variables) -> dict[str, Mark]:
-        return take_marks(variables, self._scratch, self._digest, self.changed)
+        # A table that has changed is marked as anything else is. The others keep their places in the list.
+        unchanged = [each.containers[0] if each.is_unchanged() else each for each in self._tables]
+        of_array = self._digest if self._scratch_arrays else self._job.inputs.digest
+        return take_marks(variables, self._scratch + unchanged, of_array, self.changed)
 
     def _digests(self, arrays: list[Array]) -> list[bytes]:
         return [*map(self._digest, arrays)]
