@@ -4,7 +4,7 @@ import contextlib
 import functools
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
 from .._core.messages import Peer
@@ -12,6 +12,8 @@ from .channel import Channel
 from .handshake import Credentials, dial
 
 IDLE_S = 120.0
+MOST_DIALS = 4
+"""To one peer at once. Many handshakes together would all time out, and the peer would seem cut off."""
 
 
 class Cancelled(ConnectionError):
@@ -83,17 +85,15 @@ def dial_node(peer: Peer, keys: Credentials, timeout_s: float) -> Channel:
 class Pool:
     def __init__(self, connect: Callable[[Peer, float], Channel]) -> None:
         self._connect: Callable[[Peer, float], Channel] | None = connect
-        self._lock = threading.Lock()
+        self._changed = threading.Condition()
         self._idle: dict[Peer, list[tuple[Channel, float]]] = defaultdict(list)
+        self._dialling: Counter[Peer] = Counter()
+        self._reached_at: dict[Peer, float] = {}
 
     @contextlib.contextmanager
     def channel(self, peer: Peer, patience_s: float, scope: Scope) -> Iterator[Channel]:
         """The block has to read all that it asked for, or raise."""
-        with self._lock:
-            channel = self._idle[peer].pop()[0] if self._idle.get(peer) else None
-        if (connect := self._connect) is None:
-            raise Cancelled
-        channel = channel or connect(peer, patience_s)
+        channel = self._take(peer, patience_s)
         try:
             channel.set_patience(patience_s)
             with scope.using(channel):
@@ -103,8 +103,9 @@ class Pool:
             if not scope.cancelled.is_set() and isinstance(error, OSError):
                 self._drop(lambda other, _: other == peer)  # whatever broke it may have broken them
             raise
-        with self._lock:
+        with self._changed:
             self._idle[peer].append((channel, time.monotonic()))
+            self._changed.notify_all()
         if self._connect is None:
             self.close()
 
@@ -115,8 +116,32 @@ class Pool:
         self._connect = None
         self._drop(lambda _, __: True)
 
+    def _take(self, peer: Peer, patience_s: float) -> Channel:
+        """A wait for a turn uses up patience only while no dial to the peer succeeds."""
+        began = time.monotonic()
+        with self._changed:
+            while True:
+                if (connect := self._connect) is None:
+                    raise Cancelled
+                if self._idle.get(peer):
+                    return self._idle[peer].pop()[0]
+                if (left_s := max(began, self._reached_at.get(peer, 0.0)) + patience_s - time.monotonic()) <= 0:
+                    raise TimeoutError("the peer does not answer")
+                if self._dialling[peer] < MOST_DIALS:
+                    break
+                self._changed.wait(left_s)
+            self._dialling[peer] += 1
+        try:
+            channel = connect(peer, left_s)
+            self._reached_at[peer] = time.monotonic()
+            return channel
+        finally:
+            with self._changed:
+                self._dialling[peer] -= 1
+                self._changed.notify_all()
+
     def _drop(self, chosen: Callable[[Peer, float], bool]) -> None:
-        with self._lock:
+        with self._changed:
             for peer, idle in list(self._idle.items()):
                 while idle and chosen(peer, idle[0][1]):
                     idle.pop(0)[0].close()
