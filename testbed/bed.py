@@ -177,16 +177,20 @@ class Testbed:
         matches = self._match(i, None), self._match(None, i)
         return self._add_rules(*(f"{match} tcp flags & rst == 0 reject with tcp reset" for match in matches))
 
-    def corrupt(self, source: int | None, target: int | None, rate: float = 1.0, *, min_bytes: int = 128) -> Undo:
+    def corrupt(
+        self, source: int | None, target: int | None, rate: float = 1.0, *, min_bytes: int = 128, every: int = 1
+    ) -> Undo:
         """Invert one payload byte in this share of the TCP packets from `source` to `target`
         (None: any host), unnoticed by TCP, until heal().
 
-        Packets under `min_bytes` are spared. One packet carries up to 64 KiB, as links offload segmentation.
+        Packets under `min_bytes` are spared. One packet carries up to 64 KiB, as links offload segmentation,
+        so a low `rate` may hit none. `every` picks the first and each so many after it.
         """
         if not self._as_root:
             raise Unavailable("corrupting packets needs root: Linux forbids it in a user namespace")
         byte = "@th,800,8"  # past the longest TCP header, and inside a packet of 128 bytes
         packets = f"ip protocol tcp ip length >= {max(min_bytes, 128)} {self._match(source, target, rate)}"
+        packets += f" numgen inc mod {every} == 0"
         return self._add_rules(f"{packets} {byte} set {byte} ^ 0xff counter name corrupted")
 
     def corrupted(self) -> int:

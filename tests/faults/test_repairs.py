@@ -165,7 +165,7 @@ def test_a_node_restarted_between_jobs_is_found_by_old_and_new_drivers(stage, ho
 @pytest.mark.parametrize("phase", ["broadcast", "striped_round", "last_hop"])
 def test_a_link_that_keeps_corrupting_bytes_only_slows_the_job(stage, phase):
     with PHASES[phase](stage, rebalance=False):
-        stage.bed.corrupt(None, None, 0.01)
+        stage.bed.corrupt(None, None, every=100)
     stage.finish()
     assert stage.bed.corrupted() > 0
 
