@@ -8,7 +8,11 @@ from simulator.scale import healthy_job
 from simulator.scenario import MB, Fault
 from simulator.values import Violation
 from simulator.world import World
+from treefold._core.job.member import Member
+from treefold._core.job.speculation import SpeculativeAssignment
 from treefold._core.job.standing import Cause
+from treefold._core.node.scheduler import Scheduler
+from treefold._driver.reporting import Tally, report
 
 
 def play(scenario, *faults, heal_at=600, **job):
@@ -63,6 +67,29 @@ def test_a_busy_item_is_stopped_once_the_rest_are_done_and_then_allowed_twice_as
     costs = [0, *(700 + 0.01 * item for item in range(200))]
     world, _ = play(healthy_job(2, 1, 200, 0.1, "even"), heal_at=4000, elapsed_s=costs, partial_bytes=8)
     assert 600 + 700 < world.clock.now < 600 + 700 + 10
+
+
+@pytest.mark.parametrize("item_s", [0.1, 0.001], ids=["alone", "in_a_task_of_many"])
+def test_items_that_wait_behind_a_spinning_one_do_not_put_off_its_stop(monkeypatch, item_s):
+    sampled = Scheduler.sampled
+    monkeypatch.setattr(Scheduler, "sampled", lambda self, worker, item, _, now: sampled(self, worker, item, now, now))
+    spin = Fault("hang_map", "map", 50 * item_s, None, (0,), 0)
+    world, _ = play(healthy_job(2, 1, 512, item_s, "even"), spin, heal_at=4000, partial_bytes=8, rebalance=False)
+    assert 600 < world.clock.now < 640
+
+
+def test_copies_that_hang_together_do_not_double_each_others_allowance():
+    hang = Fault("hang_map", "start", 0.0, None, (0, 1, 2, 3), 0)
+    world, _ = play(healthy_job(4, 1, 1, 0.1, "even"), hang, heal_at=4000, speculate=True, partial_bytes=8)
+    assert 600 < world.clock.now < 650
+
+
+def test_only_a_job_that_does_not_race_may_wait_out_a_doubled_allowance(monkeypatch):
+    monkeypatch.setattr(SpeculativeAssignment, "_race", lambda *_: None)
+    scenario, hang = healthy_job(3, 1, 1, 0.1, "even"), Fault("hang_map", "start", 0.0, None, (0, 1, 2), 0)
+    assert 600 + 1200 < play(scenario, hang, heal_at=700)[0].clock.now < 600 + 1200 + 10
+    with pytest.raises(Violation, match="hang"):
+        play(scenario, hang, heal_at=700, speculate=True)
 
 
 @pytest.mark.parametrize("nodes", [1, 3])
@@ -121,3 +148,20 @@ def test_a_verdict_waits_for_a_node_that_is_paused_from_the_start():
     faults = Fault("pause", "start", 0.0, 4.0, (0,), 0), Fault("raise_always", "start", 0.0, None, (1, 2, 3), 0)
     _, coordinator = play(healthy_job(4, 2, 64, 0.01, "even"), *faults, partial_bytes=8)
     assert mapped(coordinator) == [64, 0, 0, 0]
+
+
+def test_a_node_that_flapped_early_in_the_map_is_reported_as_such():
+    pauses = [Fault("pause", "map", at, 1.3, (2,), 0) for at in (1, 4, 7)]
+    _, coordinator = play(healthy_job(4, 1, 1024, 0.1, "even"), *pauses, partial_bytes=8)
+    nodes = report(coordinator, Tally(0.0), dict.fromkeys(coordinator.members, "")).nodes
+    assert [node.note for node in nodes] == ["", "", "it kept going silent, 3 times in all", ""]
+
+
+def test_ballast_is_echoed_no_more_often_than_it_is_sent(monkeypatch):
+    """On a slow link, many heartbeats leave before the driver's word that one echo has come."""
+    sent, echoed, orders, update = [], [], Member.orders, Member.update
+    monkeypatch.setattr(Member, "orders", lambda self, *args: sent.append(self.owes_ballast) or orders(self, *args))
+    monkeypatch.setattr(Member, "update", lambda self, *args: echoed.append(args[0].ballast) or update(self, *args))
+    scenario = replace(healthy_job(3, 1, 300, 0.1, "even"), latency_s=0.4)
+    play(scenario, Fault("pause", "map", 1.0, 3.0, (1,), 0), partial_bytes=8)
+    assert 0 < sum(map(bool, echoed)) <= sum(sent)

@@ -88,8 +88,8 @@ def _node_report(coordinator: Coordinator, member: Member, tally: Tally, process
     notes = [
         member.reason,
         coordinator.attempts.note(member),
+        f"it kept going silent, {member.lapses} times in all" * (member.lapses > 1),
         "its link was slow" * (member.role == "slow"),
-        "it kept going silent" * member.is_flapping,
         *(TERMS[cause].note_once_over for cause in Cause if cause in member.past_causes),
         "it could not reach some other nodes" * any(coordinator.members[node].live for node in member.cut_from),
     ]

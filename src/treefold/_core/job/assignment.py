@@ -18,6 +18,7 @@ from .health import LAPSE_S
 from .layout import Load, one_span_each, spread, steal
 from .member import BLOCKED_S, Member
 from .roster import Roster
+from .stalls import BUSY_S
 
 OVERDUE_TIMES = 4  # the longest task that has finished
 LEAST_OVERDUE_S = 2.0
@@ -144,7 +145,9 @@ class Assignment:
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
         """Let idle nodes have the items of one that cannot run them. The wait doubles each time, up to a limit."""
         patience_s = min(overdue_s * 2 ** min(self._reliefs[member], MOST_DOUBLINGS), max(overdue_s, BLOCKED_S))
-        if not member.is_blocked(patience_s) or member.offered or not self._roster.is_up_to_date(member):
+        # Items that wait behind a spinning one would keep the job from being nearly done, and so that from its stop.
+        may_spin = member.unstarted and member.stalled_s >= max(BUSY_S, overdue_s) and any(m.work.items for m in idle)
+        if not (may_spin or member.is_blocked(patience_s)) or member.offered or not self._roster.is_up_to_date(member):
             return
         free = [other for other in idle if other is not member and other.has_free_slot and not other.is_doubted]
         fewest = min((self._reliefs[other] for other in free), default=0)

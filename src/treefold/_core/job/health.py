@@ -146,6 +146,7 @@ class Health:
         if member.quiet_since not in lapses:
             lapses[:] = [*lapses[-1:], member.quiet_since]
             member.is_flapping = len(lapses) == 2 and lapses[1] - lapses[0] < FLAP_S
+            member.lapses += 1
             member.past_causes.add(Cause.SILENT)
             self._watched[member] = None
 

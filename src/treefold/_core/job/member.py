@@ -39,6 +39,7 @@ class Member:
     is_ailing: bool = False
     """Its attempts keep failing, and it is not yet known whether the fault is its own."""
     is_flapping: bool = False
+    lapses: int = 0
     recalls: int = 0
     role: Literal["relay", "late", "slow"] = "relay"
     crawl_rate: float = 0.0

@@ -9,6 +9,7 @@ from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
 from .member import MOST_PATIENCE_S, PATIENCE_S, Member
 from .roster import Roster
 from .rounds import plan_round, stripe_bytes, stripe_period, why_whole
+from .standing import Cause
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
 MOST_RELAYED_ON_TRUST = 96  # flows
@@ -69,12 +70,12 @@ class Reduction:
     def plan(self, live: list[Member], now: float, *, changed: bool) -> Collect | None:
         """`changed`: the live nodes, or their pieces, are not those of the last call."""
         broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
-        merges_move = self.is_tiled and bool(self.why_whole) and self._shun_the_stuck(live)
+        merges_move = self.is_tiled and bool(self.why_whole) and self._shun_the_stuck(live, now)
         if changed or broken or merges_move:
             return self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
         return None
 
-    def _shun_the_stuck(self, live: list[Member]) -> bool:
+    def _shun_the_stuck(self, live: list[Member], now: float) -> bool:
         """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
         overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * max(member.longest_task_s for member in live))
         stuck = {
@@ -86,6 +87,8 @@ class Reduction:
             and not member.pieces.keys() >= set(member.round.merges)
         }
         others = {member.id for member in live if member.state == "ready"} - stuck
+        if stuck and not others:  # a sick node may have recovered, and to find out costs only a failed merge
+            self._roster.recall([m for m in self._roster.set_aside() if m.cause is Cause.SICK and not m.recalls], now)
         if not (stuck and others):
             return False
         # Once all have been passed over, those that were so earlier get another turn.

@@ -1,10 +1,10 @@
 """Finds tasks that have outrun their allowance. A long item is no error, so each stop doubles its allowance."""
 
-from collections import Counter
+from collections import defaultdict
 
 from .. import ranges
 from ..messages import Running
-from ..tree import Span
+from ..tree import Span, length
 from .member import Member
 from .roster import Roster
 
@@ -21,7 +21,8 @@ LOOK_S = 0.5
 class Stalls:
     def __init__(self, count: int) -> None:
         self._nearly_all = max(int(NEARLY_DONE * count), FEWEST_DONE)
-        self._stops: Counter[Span | int] = Counter()
+        self._stops: dict[Span | int, list[tuple[float, int]]] = defaultdict(list)
+        """When each was, and by what it multiplies the allowance of tasks that begin later."""
         self._stopped: set[tuple[Member, int]] = set()
         self._look_at = 0.0
 
@@ -41,11 +42,13 @@ class Stalls:
         for member, task in long:
             work = task.span if task.item is None else task.item
             usual_s = TIMES_LONGEST * (longest_item_s if task.is_map else longest_task_s)
-            idle_s = max(usual_s, IDLE_S if longest_item_s else BUSY_S) * 2 ** self._stops[work]
-            busy_s = max(usual_s, BUSY_S) * 2 ** self._stops[work]
-            is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and done >= self._nearly_all)
+            times = max((times for at, times in self._stops[work] if at <= now - task.item_s), default=1)
+            idle_s = max(usual_s, IDLE_S if longest_item_s else BUSY_S) * times
+            busy_s = max(usual_s, BUSY_S) * times
+            held_up = length(task.span) - 1 if task.is_map else 0  # the rest of its task cannot be done before it
+            is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and done + held_up >= self._nearly_all)
             if is_over and not task.stopping_s and (member, task.task) not in self._stopped:
                 self._stopped.add((member, task.task))
-                self._stops[work] += 1
+                self._stops[work].append((now, 2 * times))
                 stalled.append((member, task))
         return stalled
