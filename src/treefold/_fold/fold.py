@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import operator
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -15,12 +16,12 @@ from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEM
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
 from treefold._fold.notes import add_note, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
-from treefold._fold.objects import ATOMS, is_larger
+from treefold._fold.objects import ATOMS, first_large_array, is_larger
 from treefold._fold.ownership import Ownership
 from treefold._fold.position import NO_ITEM, new_position
 from treefold._fold.rule import Rule
 from treefold._libc import return_freed_memory
-from treefold._values.chunked import carry_out, elementwise, plan
+from treefold._values.chunked import carry_out, elementwise, plan, sample
 from treefold._values.collect import with_lists
 from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned
 from treefold._values.window import Window, densify
@@ -58,7 +59,7 @@ class Folder:
             self._op_in_place = lambda left, right: carry_out(plan(op.op, left, right), owned=True)
         self._leafwise = self.op_name == LEAFWISE_ADD
         self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
-        self._promote = None
+        self._promote, self._keeps_left = None, False
         is_a_sum = self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add
         if initial is not NO_INITIAL and (is_a_sum or any(op is each for each in _PRODUCTS)):
             self._promote = functools.partial(promote, initial, leafwise=self._leafwise)
@@ -122,20 +123,37 @@ class Folder:
             boundary = first
         return stack.pop()
 
-    def merge_last_two(
-        self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None = None
-    ) -> None:
-        """`bounds` are the left operand's start, the right one's start, and its stop.
+    def merge_stored(self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand]) -> None:
+        """As `merge_last_two`, for copy-on-write operands, which `again` gives once more.
 
-        `again` gives the operands once more, if that costs less memory than copying them.
+        A write to those costs several times a copy, so once `op` has kept its left operand it gets a copy.
         """
         if self._check_op and (self.first_values or bounds[2] <= TRIAL_ITEMS):
             self._try_op_if_due(stack, bounds, again)
+        if self._keeps_left:
+            self.ownership.make_private(stack, -2, _WIDEST_RECHECKED)
+
+        def watched_op(left: Any, right: Any) -> Any:
+            image = weakref.ref(array) if (array := first_large_array(left)) is not None else None
+            value = self._op_in_place(left, right)
+            del left, right, array
+            self._keeps_left = bool(image and image() is not None)
+            return value
+
+        self._merge(stack, bounds, self.op if type(self.op) is elementwise else watched_op)
+
+    def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
+        """`bounds` are the left operand's start, the right one's start, and its stop."""
+        if self._check_op and (self.first_values or bounds[2] <= TRIAL_ITEMS):
+            self._try_op_if_due(stack, bounds, None)
+        self._merge(stack, bounds, self._op_in_place)
+
+    def _merge(self, stack: list[Any], bounds: tuple[int, int, int], for_large: Callable[[Any, Any], Any]) -> None:
         try:
             right = stack[-1]
             is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < _SMALL_ARRAY_BYTES)
             del right
-            stack.append((self.op if is_small else self._op_in_place)(stack.pop(-2), stack.pop()))
+            stack.append((self.op if is_small else for_large)(stack.pop(-2), stack.pop()))
             if self.op_name is None or type(stack[-1]) not in _MERGED_WITHOUT_USER_CODE:
                 if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
                     reset_float_state()
@@ -196,6 +214,11 @@ class Folder:
             self.try_op()
         is_the_pair = start + 2 == stop == self._pair_stop
         if is_the_pair and self._needs_a_trial(stack[-1]) and is_larger(stack[-2:], LARGEST_TRIAL_BYTES):
+            if type(self.op) is elementwise:
+                trial = Trial(self.op, sample(self._initial))
+                trial.on_a_pair(*map(trial.operand, sample(stack[-2:])))
+                reset_float_state()
+                return
             trial = Trial(self.op, self._initial)
             trial.on_a_pair(*(again or map(trial.operand, stack[-2:])))
             return_freed_memory()  # or a worker would keep a partial more than any task needs

@@ -7,6 +7,7 @@ import enum
 import fractions
 import functools
 import gc
+import itertools
 import math
 import pathlib
 import sys
@@ -29,6 +30,7 @@ CONSTANTS = (type, enum.Enum, np.dtype, pathlib.PurePath, types.FunctionType, ty
 _TRANSPARENT = {object, dict, list, tuple, set, frozenset, bytearray, types.SimpleNamespace, collections.deque}
 _TRANSPARENT |= {collections.defaultdict, collections.OrderedDict}
 HEAP_TYPE = 1 << 9
+_PARTS_LOOKED_AT = 32
 
 
 def compares_by_identity(value: Any) -> bool:
@@ -76,6 +78,17 @@ def reachable(value: Any) -> Iterator[Any]:
             found = {id(part): part for part in parts if type(part) not in ATOMS and id(part) not in seen}
             seen.update(found)
             pending += (part for part in found.values() if not issubclass(type(part), CONSTANTS))
+
+
+def first_large_array(value: Any) -> Any:
+    """An array of a megabyte or more near the top of `value`, or None."""
+    parts = [value]
+    for part in itertools.islice(parts, _PARTS_LOOKED_AT):
+        if isinstance(part, np.ndarray) and part.nbytes >= 1 << 20:
+            return part
+        if not issubclass(type(part), CONSTANTS) and sys.getsizeof(part, 0) < 1 << 12:
+            parts += (each for each in gc.get_referents(part) if type(each) not in ATOMS)
+    return None
 
 
 def is_larger(value: Any, most_bytes: int) -> bool:

@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Callable
+from math import prod
 from sys import getrefcount
 from typing import Any
 
@@ -71,6 +72,17 @@ def plan(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
 def carry_out(planned: Any, *, owned: bool = False) -> Any:
     """Each chunk goes through all the merges while it is in the cache. `owned` arrays may be overwritten."""
     return replace_leaves(planned, lambda leaf: _evaluate(leaf, owned=owned))
+
+
+def sample(value: Any) -> Any:
+    """`value` with about a chunk of each array, from all over it."""
+
+    def thinned(leaf: Any) -> Any:
+        if type(leaf) not in (np.ndarray, Window) or prod(leaf.shape) <= CHUNK_ELEMENTS:
+            return leaf
+        return np.asarray(leaf).flat[:: prod(leaf.shape) // CHUNK_ELEMENTS | 1]
+
+    return replace_leaves(value, thinned)
 
 
 def _plan_leaves(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:

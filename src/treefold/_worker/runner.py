@@ -70,7 +70,7 @@ def _merge(operands: list[Callable[[], memoryview]], span: Span, job: LoadedJob)
     job.folder.ownership.loans.clear()
     stack = [load(0), load(1)]
     reset_float_state()
-    job.folder.merge_last_two(stack, (span[0], *children(span)[1]), [lambda: load(0), lambda: load(1)])
+    job.folder.merge_stored(stack, (span[0], *children(span)[1]), [lambda: load(0), lambda: load(1)])
     return stack.pop()
 
 
@@ -138,7 +138,8 @@ class Runner:
         first_values = {index: each for index, each in folder.first_values.items() if span[0] <= index < span[1]}
         if first_values and span[1] <= trial_stop(span[0]):
             return encode(_WithFirstValues(value, first_values), None, job)
-        return encode(value, folder.op_name if self._may_stripe else None, job)
+        is_for_nodes = self._may_stripe and not folder.awaits_its_trial(value, span)
+        return encode(value, folder.rule if is_for_nodes else None, job)
 
     def _verify(self, index: int, value: Any) -> None:
         expected, text = self._ask("expected", index)[0]
