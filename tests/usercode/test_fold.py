@@ -314,3 +314,15 @@ def test_windows_come_back_dense(anywhere):
 def test_the_trial_of_op_starts_from_the_values_of_an_initial_of_any_size(anywhere, make, size):
     with pytest.raises(treefold.NotAssociative):
         anywhere(lambda i: np.full(size, i + 2.0), np.divide, range(3), initial=make(size))
+
+
+@pytest.mark.parametrize("wrap", [np.asarray, lambda matrix: matrix.ravel().tolist()])
+def test_rounding_among_conjugates_is_no_sign_of_a_bad_op(wrap):
+    def phases(i):
+        return wrap(np.exp(1j * np.random.default_rng(i).random() * np.arange(-30, 31)))
+
+    def op(a, b):  # the two halves round differently
+        a, b = np.asarray(a), np.asarray(b)
+        return wrap(np.where(np.arange(61) < 30, a * b, 1 / (1 / a / b)))
+
+    assert np.allclose(serial_map_reduce(phases, op, range(40)), functools.reduce(op, map(phases, range(40))))

@@ -114,9 +114,21 @@ def _rank(value: Any) -> list[tuple[str, float]]:
     """An order in which rounding moves only numbers that are nearly equal."""
     parts = summarize(value, in_order=False).values()
     return sorted(
-        (("", float(np.nansum(np.real(each.sample)))) if type(each) is _Numbers else (each, 0.0) for each in parts),
+        (("", _along_a_slope(np.nansum(each.sample))) if type(each) is _Numbers else (each, 0.0) for each in parts),
         reverse=True,
     )
+
+
+def _along_a_slope(number: complex) -> float:
+    """Conjugates have the same real part, but for rounding."""
+    return float(number.real) + float(number.imag) / math.pi
+
+
+def _sorted(array: Any) -> Any:
+    flat = array.flatten()
+    for part in (flat.real, flat.imag) if flat.dtype.kind == "c" else (flat,):  # or rounding would swap conjugates
+        part.sort()
+    return flat
 
 
 def _parts(value: Any) -> list[tuple[str, Any]]:
@@ -145,7 +157,7 @@ def _parts(value: Any) -> list[tuple[str, Any]]:
 
 
 def _array(array: Any, in_order: bool, tolerance: float) -> _Numbers | str:
-    flat = array.ravel() if in_order or array.size > _MOST_SORTED else np.sort(array, axis=None)
+    flat = array.ravel() if in_order or array.size > _MOST_SORTED else _sorted(array)
     padded = flat.dtype.char in "gG"  # a long double has arbitrary bytes behind it
     exact = f"{array.dtype}{array.shape}{_digest((flat.astype(complex) if padded else flat).view(np.uint8).data)}"
     if flat.dtype.kind not in "biufc" or not len(flat):
