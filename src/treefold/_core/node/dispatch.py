@@ -6,7 +6,7 @@ from math import inf
 
 from .commands import Command, Place, Run, Stop
 from .crew import Crew
-from .folding import Step
+from .folding import TASK_S, TURN_S, Step
 from .room import Room
 from .tenant import Tenant
 
@@ -31,11 +31,16 @@ class Dispatch:
                 self._commands.append(Place(worker.task, worker.id, worker.unplaced_bytes))
                 free, is_stuck = free - owed, False
 
-    def stop_overruns(self, now: float) -> None:
+    def stop_maps(self, ready: list[Tenant], now: float) -> None:
+        """Those that have overrun, and after a turn those whose cores or items others could use."""
+        waiting = [tenant for tenant in ready if tenant.folding.backlog.queue]
+        is_idle = not waiting and self._free_cores() > 0
         for worker in self._crew.busy.values():
-            if now >= worker.stop_at and worker.task:
-                worker.stop_at = inf
-                self._commands.append(Stop(worker.task, worker.id))
+            if worker.task and worker.stop_at < inf and now >= worker.since + TURN_S:
+                is_in_the_way = is_idle or any(tenant is not worker.tenant for tenant in waiting)
+                if is_in_the_way or now >= worker.stop_at:
+                    worker.stop_at = inf
+                    self._commands.append(Stop(worker.task, worker.id))
 
     def start_merges(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
         """Merges free memory and finish jobs, so each job may run one even when every core is taken."""
@@ -58,9 +63,10 @@ class Dispatch:
             if tenant.folding.backlog.queue
         ]
         heapq.heapify(candidates)
+        task_s = TASK_S if len(candidates) == 1 else TURN_S
         while candidates and free > 0:
             cores, _, position, tenant = heapq.heappop(candidates)
-            step = tenant.folding.next_map()
+            step = tenant.folding.next_map(task_s)
             if step and free >= tenant.cores and self._start(tenant, step, silent, now):
                 heapq.heappush(candidates, (cores + tenant.cores, now, position, tenant))
                 free -= tenant.cores

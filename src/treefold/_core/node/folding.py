@@ -1,7 +1,7 @@
 """One job's tree inside one node: what to map next, what to merge, and what is a finished piece."""
 
 from dataclasses import dataclass, replace
-from math import inf
+from math import inf, sqrt
 from typing import Literal
 
 from .. import ranges
@@ -13,10 +13,12 @@ from .backlog import Backlog
 from .commands import Command, FetchPage, FetchPiece, Publish, SetRound, Task, ValueId
 from .ledger import Ledger, least_bytes
 
-TASK_S = 0.05  # long enough to hide the cost of a task, short enough to share cores and move work
-OVERRUN = 3  # a map that takes so many times as long hands back the items that it has not begun
+TASK_S = 0.25  # long enough to hide the cost of a task and of its merge, short enough to move work
+TURN_S = 0.05  # instead, while others wait for a core or for items
+NODE_S = 0.003  # about what a map and its merge take of the node's one thread, while workers have all the cores
+OVERRUN = 3  # a map that takes so many times as long as foreseen hands back the items that it has not begun
 LONG_PAGE_ITEMS = 4096
-LONG_PAGE_TASK_S = 0.25  # several times what it takes to unpickle such a page
+LEAST_LONG_PAGE_TASK_S = 0.125  # several times what it takes to unpickle such a page
 PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
@@ -48,7 +50,6 @@ class Folding:
         self._admit, self._count, self._slots = admit, admit.count, slots
         self._ledger, self._commands = ledger, commands
         self._spare_bytes = max(usable - least_bytes(admit), 0) // 4
-        self._task_s = LONG_PAGE_TASK_S if admit.page_items >= LONG_PAGE_ITEMS else TASK_S
         self.work = Work()
         self.item_s = 0.0
         self.backlog = Backlog(admit.count)
@@ -158,10 +159,10 @@ class Folding:
             return None
         return merge if merge and (merge.kind == "add" or self._may_start(merge.span)) else None
 
-    def next_map(self) -> Step | None:
+    def next_map(self, task_s: float) -> Step | None:
         if not self.backlog.queue or (self.running and self._partials() + 3 > self._most_partials()):
             return None
-        span = self.backlog.next_span(self._span_limit())
+        span = self.backlog.next_span(self._span_limit(task_s))
         is_probe = span == self._probe and not ranges.contains(self.backlog.unstarted, span)
         return Step("map", span, is_probe=is_probe) if self._may_start(span) and not self.awaits_items() else None
 
@@ -174,7 +175,8 @@ class Folding:
 
     def longest_s(self, task: Task) -> float:
         """Spans are sized by what earlier items cost, and the next ones may cost far more."""
-        return OVERRUN * self._task_s if task.kind == "map" and length(task.span) > 1 else inf
+        is_divisible = task.kind == "map" and length(task.span) > 1
+        return max(OVERRUN * length(task.span) * self.item_s, TURN_S) if is_divisible else inf
 
     def has_a_sequel(self, task: Task) -> bool:
         return self._first_span(task) != task.span
@@ -309,18 +311,18 @@ class Folding:
         self._mapped_bytes = max(form.nbytes, self._mapped_bytes // 2)
         self.work.longest_item_s = max(self.work.longest_item_s, item_s)
 
-    def _span_limit(self) -> int:
-        if not self.item_s:
+    def _span_limit(self, task_s: float) -> int:
+        if not 0 < self.item_s < TURN_S:  # such an item hides the cost of a task by itself
             return 1
         # Folding 2**k items holds k + 1 partials, and one more while the result is stored.
         private_bytes = min(PRIVATE_PARTIAL_BYTES, self._spare_bytes // self._slots)
         levels = min(max(private_bytes // max(self._mapped_bytes, 1) - 3, 0), 40)
-        share = ranges.size(self.backlog.unstarted) / (2 * self._slots)
-        task_s, per_page = self._task_s, self._admit.page_items
+        left_s, per_page = ranges.size(self.backlog.unstarted) * self.item_s, self._admit.page_items
+        # The rest in n tasks takes left_s / n of a worker and n * NODE_S of the node, so shorter ones would not help.
+        seconds = min(max(left_s / self._slots, sqrt(left_s * NODE_S)), task_s)
         if per_page >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page has to unpickle all of it
-            share = max(share, min(per_page, task_s / 2 / self.item_s))
-        limits = (task_s / self.item_s, 1 << levels, share, 64 * self._longest_span, per_page or share)
-        return floor_power_of_two(min(limits))
+            seconds = max(seconds, LEAST_LONG_PAGE_TASK_S)
+        return floor_power_of_two(min(seconds / self.item_s, 1 << levels, 64 * self._longest_span, per_page or inf))
 
     def _partials(self) -> int:
         """How many take up memory. Each worker keeps room for one, even while it is idle."""

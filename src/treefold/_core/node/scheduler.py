@@ -229,7 +229,6 @@ class Scheduler:
         if hopeless := self.room.stop_overflow():
             self.job_failed(hopeless[0].admit.job, Failure("memory", hopeless[1]))
         self._dispatch.place_results(now)
-        self._dispatch.stop_overruns(now)
         silent = [tenant for tenant in self.tenants.values() if now - self._heard_at[tenant.driver] > SILENT_S]
         needs_room = self._admission.admit_in_turn(list(self.tenants.values()), silent, self._admit)
         # A job that was forgotten and is back waits until its earlier tasks have stopped.
@@ -238,6 +237,7 @@ class Scheduler:
         self._dispatch.start_merges(ready, silent, now)
         if not needs_room:
             self._dispatch.share_cores(ready, silent, now)
+        self._dispatch.stop_maps(ready, now)
         for tenant in self.tenants.values():
             if tenant.admitted:
                 tenant.folding.stream_items()
