@@ -15,6 +15,7 @@ from hypothesis import strategies as st
 
 import treefold
 from tests.memory.gauge import wait_until
+from tests.samples import chain, label, rough_floats
 from tests.sharing.gates import Gates
 from treefold._launch.local import LocalNodes
 
@@ -34,25 +35,6 @@ def reference(fn, op, items):
     while 2 * left < len(items):
         left *= 2
     return op(reference(fn, op, items[:left]), reference(fn, op, items[left:]))
-
-
-def rough_floats(size):
-    """Of such different magnitudes that any other grouping rounds differently."""
-
-    def fn(item):
-        random = np.random.default_rng(item)
-        return random.standard_normal(size) * 10.0 ** random.integers(-6, 6, size)
-
-    return fn
-
-
-def label(item):
-    return str(item).encode()
-
-
-def chain(left, right):
-    """Neither associative nor commutative."""
-    return hashlib.sha256(left + b"|" + right).digest()
 
 
 def bits(value):
