@@ -75,8 +75,17 @@ Twice the checker was wrong. It measured silence for a link, where the driver me
 
 One of 100,000 seeds passed items among several nodes that could start nothing, for ever. A node that is robbed in that state now waits twice as long before it steals, and the wait before it is helped stops at a minute.
 
-## Left
+Seed 306912 took 1,160 s for a limit of 900. Its only working node was twenty times slower, with four merges of 287 s, while a sick one that had recovered stayed set aside. A sick node is now
+recalled, once, when every live node is stuck at a round's merge, and the job takes 80 s. Gray and flapping nodes are not: to find that they are still so costs seconds, where a sick one fails at once.
 
-Seed 306912, beyond the 100,000 that we run, ends after 1,160 s for a limit of 900: its only working node is twenty times slower, and a sick one that has recovered stays set aside.
+## Hanging twice
 
-A busy item is left alone until nearly all are done, so one that spins on a node's only worker, with `rebalance=False`, hangs the job. Stopping it sooner would restart every long item of a job whose first item was trivial.
+A doubled allowance can pass the simulator's limit. It first excused that by ending the hang and granting the limit again, to every job. Now the task stays hung until it is stopped, only its own job
+gets the rest of its allowance, and a job that races gets nothing, as before there were stops. That showed that racing copies doubled each other's allowances: four took 4,842 s to stop, and now take 640.
+
+With a hang forced on every node, 5 of 1,794 small scenarios passed the limit. One was that doubling. The others are waits that the rules ask for, such as for two items that hang in turn before any has finished.
+
+## Items behind a spinning one
+
+A busy item is left alone until nearly all are done, so one that spun on a node's only worker, with `rebalance=False`, hung the job. Counting the items behind it as done would restart
+every long item of a job whose first items were trivial. Idle nodes take them instead, after ten minutes, which wastes no work. If it has the cluster's only worker, it still hangs the job.

@@ -14,7 +14,7 @@ trigger and a proof, neither of which uses the clock:
 | Broadcast | Every node has 15% of the model; the victim has relayed the most | It still lacks some of the model |
 | Map | Every node has finished four items and waits at a gate | No reduction has begun |
 | Striped round | The driver has 15% of the result | It does not have all of it |
-| Whole round | A node has sent 15% of its partial | It has not sent all, and the driver has none |
+| Whole round | A node has sent 15% of its partial, and the driver has none | It has not sent all |
 | Last hop | The driver has 15% of the root; the victim is its sender | It does not have all of it |
 
 Links of 80 Mbit/s make 20 MB last two seconds, so the tests mostly wait. Each starts with a small job, because warm
@@ -57,6 +57,14 @@ that three good ones could finish. Such a node now sits the job out, and the job
 In 2 runs of 60, a node that joined during the broadcast sat idle beside four that had a minute of work each. It fetched
 from relays whose links were already full, so it was taken to have a slow link, and such nodes were given no items. The
 ban was wrong even for a link that really is slow: it costs only the time to send one partial, here 8 kB. The ban is gone.
+
+## Three failures under load
+
+| Test | Cause | Remedy |
+|---|---|---|
+| A time-out in a whole round: the driver had received over 1 MB | Links of 1 Mbit/s queue for 2 s, so flows time out. In 1 run of 56 that brought 475 kB of ballast, echoed in every heartbeat, and about as much in relayed partials. | Ballast is echoed once, which lowered the most in 32 runs from 868 to 442 kB. Relaying is right, so the driver's bytes are now checked before the fault. |
+| Corruption in the last hop: no packet was hit | A hop is a few hundred large packets. One in a hundred at random hit 4 on average, and none in 1 run of 30. | Every hundredth is hit. |
+| A float sum took over 300 s | No hang: it needed 97 s of processor time, mostly for each example's new workers to import pytest and hypothesis with the test's module. | Its functions have a module of their own, and it needs 28 s. |
 
 ## What is slow but not wrong
 

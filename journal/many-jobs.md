@@ -32,6 +32,12 @@ With the last option, 2,000 jobs take 0.8 from one thread and 1.0 from 16, and 5
 The price is that a submitted job can wait for one of its caller's earlier jobs to end, where it used to wait for one item.
 Blocking calls and audits have a lane of their own, so they never wait behind submitted jobs.
 
+## A storm of handshakes
+
+Three new callers that each submitted 100 jobs, to four nodes sharing four cores, got up to 160 notes that a node could not reach others. Every job dialled its sources at once, and the handshakes
+timed out together. A longer patience would slow the repair of real cuts. So a pool makes four dials to a peer at a time, and those who wait take any connection that is freed. Their patience runs from
+the last dial that succeeded. Four such floods had no note, where all of four had some before.
+
 ## One copy for many submits
 
 Each `submit` copied the model. Its address cannot tell whether it has changed since the last, but the blocks are hashed anyway.
