@@ -26,6 +26,7 @@ import scipy.sparse
 
 import treefold
 from benchmarks.figures import positive, save
+from benchmarks.same import same
 
 MILLION = 1_000_000
 
@@ -115,18 +116,6 @@ CALLS = ["reduce", "serial", "embedded", "cluster", "submit"]
 def updated(total, more):
     total.update(more)
     return total
-
-
-def same(a, b) -> bool:
-    if isinstance(a, Moments):
-        return same(vars(a), vars(b))
-    if type(a) is dict:
-        return a.keys() == b.keys() and all(same(a[key], b[key]) for key in a)
-    if isinstance(a, pd.DataFrame):
-        return a.equals(b)
-    if scipy.sparse.issparse(a):
-        return not (a != b).nnz
-    return np.array_equal(a, b)
 
 
 def cpu_seconds() -> float:
