@@ -201,10 +201,12 @@ class JobTransfers:
         placed: list[Segment] = []
 
         def allocate(nbytes: int) -> memoryview:
-            if (on_disk := self._events.place_fetched(self._job, value, nbytes)) is None:
+            # Only memory of the very same size is used again, and pages of records all differ.
+            room = max(min(1 << nbytes.bit_length(), self.admit.page_bytes) * isinstance(request, PullPage), nbytes)
+            if (on_disk := self._events.place_fetched(self._job, value, room)) is None:
                 raise Cancelled
-            placed.append(self._storage.allocate_value(nbytes, on_disk))
-            return placed[0].view
+            placed.append(self._storage.allocate_value(room, on_disk))
+            return placed[0].view[:nbytes]
 
         nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate))
         self._events.fetched(self._job, value, placed[0])

@@ -3,13 +3,16 @@
 import collections
 import gc
 import sys
+import time
 import types
 from collections.abc import Container, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from treefold._core import ranges
 from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger
+from treefold._ship.arrays import extent_of
 from treefold._ship.overlaps import LEAST_STREAMED_BYTES, few_uses
 from treefold._ship.pickling import STAND_IN
 from treefold._ship.snapshot import Snapshot
@@ -18,6 +21,7 @@ from treefold._values.arrays import Array
 _SAMPLED_PAIRS = 128
 _MOST_SEARCHED_BYTES = 32 << 20
 _WORTH_SHARING_BYTES = 4096
+_SEARCH_S, _SEARCHED_TOGETHER = 0.3, 64
 NEAR_OBJECTS = 4096
 _TEXTS = {str, bytes}
 
@@ -26,6 +30,8 @@ class Common(NamedTuple):
     objects: list[Any]
     records: list[Array]
     """Arrays that only a few items hold. They are known by their memory, so that they can stream."""
+    seldom: set[int]
+    """The ids of the `objects` that only a few items hold."""
 
 
 class Meeting(Snapshot):
@@ -51,7 +57,7 @@ class Meeting(Snapshot):
 def shared_objects(items: Sequence[Any], *, may_stream: bool) -> Common:
     """Going by all of a few items, or by pairs of neighbours all along many."""
     if isinstance(items, range | np.ndarray):
-        return Common([], [])
+        return Common([], [], set())
     starts = range(0, len(items), max(len(items) // _SAMPLED_PAIRS, 2))
     sample = [item for start in starts for item in items[start : start + 2]]
     shared, seen, holders = dict[int, Any](), dict[int, Any](), collections.Counter[int]()
@@ -78,7 +84,33 @@ def shared_objects(items: Sequence[Any], *, may_stream: bool) -> Common:
     records = {key: array for key, array in arrays if holders[key] <= most and array.size}
     if not may_stream or sum(array.nbytes for array in records.values()) < LEAST_STREAMED_BYTES:
         records = {}
-    return Common([obj for key, obj in shared.items() if key not in records], [*records.values()])
+    objects = {key: obj for key, obj in shared.items() if key not in records}
+    return Common([*objects.values()], [*records.values()], {key for key in objects if holders[key] <= most})
+
+
+def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:
+    """Another item that holds one of the same records, if a short search finds one."""
+    known = {*map(id, common.objects)}
+
+    def held(start: int, stop: int) -> tuple[set[int], ranges.Ranges]:
+        meeting = Meeting(items[start:stop], (), known)
+        arrays = (each for each, _ in meeting.arrays if type(each) is np.ndarray and each.flags.writeable)
+        return common.seldom & meeting.common.keys(), ranges.union(extent_of(each)[:2] for each in arrays)
+
+    def search(start: int, stop: int) -> int | None:
+        if start >= stop or time.monotonic() > deadline:
+            return None
+        if stop - start <= _SEARCHED_TOGETHER:
+            other_objects, other_memory = held(start, stop)
+            if not (objects & other_objects or ranges.intersect(memory, other_memory)):
+                return None
+        if stop - start == 1:
+            return start
+        found = search(start, middle := (start + stop) // 2)
+        return search(middle, stop) if found is None else found
+
+    (objects, memory), deadline = held(index, index + 1), time.monotonic() + _SEARCH_S
+    return search(index + 1, len(items)) or search(0, index) if objects or memory else None
 
 
 def objects_in(level: list[Any], most: int = sys.maxsize) -> dict[int, Any]:

@@ -16,7 +16,7 @@ from treefold._fold.objects import is_tensor
 from treefold._fold.ownership import ONE_HOLDER
 from treefold._ship.arrays import Layout
 from treefold._ship.code import ItemPickler, Part, Shipment
-from treefold._ship.common import Common
+from treefold._ship.common import Common, partner_of
 from treefold._ship.copies import Copies
 from treefold._ship.left_behind import Culprit, culprits, refusal
 from treefold._ship.overlaps import Overlaps, find_overlaps
@@ -95,6 +95,10 @@ class Pages:
                     f"an item from {start} to {start + self.page_items - 1} grew while the job was running"
                 )
         return self._message(page) if isinstance(page, Part) else page
+
+    def partner_of(self, index: int) -> int | None:
+        may_have_one = self._common.seldom or (self.overlaps and self.overlaps.shared)
+        return partner_of(self._items, index, self._common) if may_have_one else None
 
     def _message(self, page: Part) -> list[memoryview]:
         is_watched = self.overlaps and len(self.overlaps.watched[0])

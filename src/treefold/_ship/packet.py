@@ -8,7 +8,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._ship.arrays import LARGE_BYTES, Layout, Place
+from treefold._ship.arrays import LARGE_BYTES, Layout, Place, extent_of
+from treefold._values.layout import ALIGNMENT
 
 _LENGTH = struct.Struct("<Q")
 
@@ -57,5 +58,9 @@ def split(message: memoryview) -> tuple[Any, list[memoryview]]:
     return value, [copy_memory(message[at : (at := at + size)]) for size in sizes]
 
 
-def copy_memory(memory: memoryview) -> memoryview:
-    return np.frombuffer(memory, np.uint8).copy().data
+def copy_memory(memory: memoryview | bytes) -> memoryview:
+    """Aligned, since Devito and JAX use no other memory in place."""
+    room = np.empty(len(memory) + ALIGNMENT, np.uint8)
+    copy = room[-extent_of(room)[0] % ALIGNMENT :][: len(memory)].data
+    copy[:] = memory
+    return copy

@@ -29,7 +29,7 @@ import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _dynamic_class_reduce, _make_skeleton_class
 
 from treefold._fold.objects import HEAP_TYPE, compares_by_identity, is_tensor
-from treefold._ship import hints
+from treefold._ship import hints, libraries
 from treefold._ship.bytecode import mentions
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
 from treefold._values.arrays import Array, Index
@@ -87,7 +87,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.dump(value)
 
     def reducer_override(self, obj: Any) -> Any:
-        kind = type(obj)
+        kind: Any = type(obj)
         if kind is np.ndarray:
             is_raw = obj.nbytes and obj.dtype.kind in "biufcmMSUV" and not obj.dtype.hasobject
             return self.reduce_array(obj) if is_raw else NotImplemented
@@ -97,7 +97,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self.reduce_function(obj)
         if issubclass(kind, type):
             return self.reduce_class(obj)
-        if reduce := _REDUCERS.get(kind) or hints.REDUCERS.get(kind):
+        if reduce := _REDUCERS.get(kind) or hints.REDUCERS.get(kind) or libraries.reducer_for(kind):
             return reduce(obj)
         if issubclass(kind, np.ndarray):
             return _reduce_subclass(obj)
@@ -328,7 +328,8 @@ def _reduce_handle(handle: Any) -> Any:
 def _reduce_subclass(array: Array) -> Any:
     """As a plain array and its attributes, unless it has its own way to be pickled."""
     kind = type(array)
-    usual = np.ma.MaskedArray if issubclass(kind, np.ma.MaskedArray) else np.ndarray
+    quantity = getattr(sys.modules.get("astropy.units"), "Quantity", np.ndarray)
+    usual = next(base for base in (np.ma.MaskedArray, quantity, np.ndarray) if issubclass(kind, base))
     if kind in copyreg.dispatch_table or any(getattr(kind, hook) is not getattr(usual, hook) for hook in _ARRAY_HOOKS):
         return NotImplemented
     held = getattr(array, "__dict__", {})

@@ -38,6 +38,8 @@ class Change(NamedTuple):
     start: int
     """The first item of the span after which it was seen."""
     item_s: float
+    partner: int | None = None
+    """An item that shares a record with that one."""
 
 
 class Answers:

@@ -25,7 +25,7 @@ from treefold._ship.caches import ONE_JOB_ONLY
 from treefold._ship.identity import Originals, Space, globals_of
 from treefold._ship.job import Manifest
 from treefold._ship.left_behind import Unavailable, resemblance, steps_in
-from treefold._ship.packet import Packet, Piece, split
+from treefold._ship.packet import Packet, Piece, copy_memory, split
 from treefold._ship.pickling import Loader, complete_classes
 from treefold._ship.reach import Setting, label
 from treefold._ship.settings import LIBRARIES, apply_settings, swap_variables
@@ -219,7 +219,7 @@ class LoadedJob(Originals):
         return Loader(frames, buffers, self, ChainMap(self.local, self.objects), primed), regions
 
     def _piece(self, piece: Piece, beside: Callable[[int], memoryview]) -> memoryview:
-        return beside(piece) if isinstance(piece, int) else memoryview(bytearray(piece))
+        return beside(piece) if isinstance(piece, int) else copy_memory(piece)
 
     # What only the driver has
 

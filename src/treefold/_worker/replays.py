@@ -49,6 +49,10 @@ class Replayer:
 
     def audit(self, change: Change, count: int) -> None:
         """Once the job is done: map some items in order, from where the change was seen, and then in reverse."""
+        if change.partner is not None:
+            pair = [change.start, change.partner]
+            if (forwards := self.run(each_of(pair))) and self.differs(forwards, each_of(pair[::-1])):
+                raise impure(change.names, change.generators)
         most = min(max(count // 2, 4), max(int(_PASS_S / change.item_s), 2), count)
         start = min(change.start, count - most)
         mapped: list[int] = []

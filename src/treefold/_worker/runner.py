@@ -17,6 +17,7 @@ from treefold._fold.associativity import TRIAL_ITEMS, trial_stop
 from treefold._fold.compare import digest
 from treefold._fold.numerics import reset_float_state
 from treefold._fold.position import new_position
+from treefold._ship import libraries
 from treefold._ship.exceptions import capture
 from treefold._ship.identity import Originals
 from treefold._ship.job import Manifest
@@ -169,6 +170,7 @@ class Runner:
             if type(obj) is types.FrameType and not obj.f_code.co_flags & _RESUMABLE:
                 with contextlib.suppress(RuntimeError):  # it is still running
                     obj.clear()
+        libraries.let_go(gc.get_objects(), [range(each.address, each.address + each.nbytes) for each in self._mappings])
         gc.collect()
         if any(mapping.is_in_use() for mapping in self._mappings):
             kept_caches.clear()

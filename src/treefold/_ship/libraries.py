@@ -1,0 +1,99 @@
+"""Libraries whose own pickling would copy a model into each worker. These rebuild it around memory that is shared."""
+
+import functools
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from treefold._ship.arrays import LARGE_BYTES, extent_of
+from treefold._values.arrays import Array
+from treefold._values.layout import ALIGNMENT
+
+_FLAT_POLARS_TYPES = {"Float32", "Float64", "Date", "Datetime", "Duration"}
+_FLAT_POLARS_TYPES |= {f"{kind}{bits}" for kind in ("Int", "UInt") for bits in (8, 16, 32, 64)}
+
+
+@functools.lru_cache(maxsize=1024)
+def reducer_for(kind: Any) -> Callable[[Any], Any] | None:
+    """It may give `NotImplemented`, which leaves an object to its library."""
+    exact, *bases = ((str(each.__module__).partition(".")[0], each.__name__) for each in kind.__mro__)
+    return _reduce_devito_function if ("devito", "DiscreteFunction") in bases else _REDUCERS.get(exact)
+
+
+def _reduce_devito_function(function: Any) -> Any:
+    if function.function is not function or function._data is None:  # such as `u.forward`, which has the data of `u`
+        return NotImplemented
+    arguments, keywords = function.__getnewargs_ex__()
+    recipe = getattr(function, "_pickle_reconstructor", None) or type(function), arguments, keywords
+    keywords["initializer"] = None
+    return _devito_function, (*recipe, function._data.view(np.ndarray), function._mask_outhalo)
+
+
+def _devito_function(kind: Any, arguments: Any, keywords: Any, data: Array, with_halo: Any) -> Any:
+    function = kind.__new__(kind, *arguments, **keywords)
+    fits = data.shape == tuple(function.shape_allocated) and not any(function._size_ghost)
+    if (
+        not isinstance(function._data, np.ndarray)
+        and fits
+        and data.flags.writeable
+        and not data.ctypes.data % ALIGNMENT
+    ):
+        usual, function._allocator = function._allocator, sys.modules["devito.data.allocators"].DataReference(data)
+        function._create_data()
+        function._allocator = function._data._allocator = usual
+    else:
+        function.data_with_halo[:] = data[with_halo]
+    return function
+
+
+def let_go(objects: list[Any], addresses: list[range]) -> None:
+    """Devito's caches never forget a Function that an Operator has used. This takes its data, if they lie there."""
+    kind: Any = getattr(sys.modules.get("devito.types.dense"), "DiscreteFunction", None)
+    for function in (each for each in objects if kind in type(each).__mro__) if kind else ():
+        data = vars(function).get("_data")
+        is_large = isinstance(data, np.ndarray) and data.nbytes >= LARGE_BYTES  # so no cache that is kept has read it
+        if is_large and any(extent_of(function._data)[0] in each for each in addresses):
+            function._data = None
+
+
+def _reduce_jax_array(array: Any) -> Any:
+    return _jax_array, (sys.modules["jax"].device_put, np.asarray(array), array.weak_type)
+
+
+def _jax_array(device_put: Any, values: Array, is_weak: bool) -> Any:
+    array = device_put(values)
+    if is_weak:
+        array.aval = array.aval.update(weak_type=True)
+    return array
+
+
+def _reduce_polars_frame(frame: Any) -> Any:
+    columns = {column.name: column for column in frame.get_columns()}
+    return (type(frame), (columns,)) if columns else NotImplemented
+
+
+def _reduce_polars_series(series: Any) -> Any:
+    cells = series
+    while type(cells.dtype).__name__ == "Array" and not cells.null_count() and cells.dtype.size:
+        cells = cells.arr.explode()
+    if type(cells.dtype).__name__ not in _FLAT_POLARS_TYPES or cells.null_count() or cells.is_empty():
+        return NotImplemented
+    chunks = [chunk.to_numpy() for chunk in series.to_physical().get_chunks()]  # the bits of a sum depend on them
+    return _polars_series, (type(series), series.name, chunks, series.dtype, series.flags)
+
+
+def _polars_series(kind: Any, name: str, chunks: list[Array], dtype: Any, flags: dict[str, bool]) -> Any:
+    series, *others = (kind(name, chunk).cast(dtype) for chunk in chunks)
+    for each in others:
+        series.append(each)
+    return series.set_sorted(descending=flags["SORTED_DESC"]) if flags["SORTED_ASC"] or flags["SORTED_DESC"] else series
+
+
+_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
+    ("devito", "Data"): lambda data: (np.asarray, (data.view(np.ndarray),)),
+    ("jaxlib", "ArrayImpl"): _reduce_jax_array,
+    ("polars", "DataFrame"): _reduce_polars_frame,
+    ("polars", "Series"): _reduce_polars_series,
+}
