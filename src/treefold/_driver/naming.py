@@ -5,11 +5,12 @@ from collections.abc import Iterator
 from .._core.blocks import digest
 from .._core.messages import JobId, Names
 from .._ship.copies import AT_ONCE_BYTES, in_parallel
+from .._ship.joined import Buffer
 
 INSTALMENTS = (1 / 32, 1 / 4)  # each takes about as long to send as one core takes to hash the next
 
 
-def name_blocks(job: JobId, blocks: list[memoryview]) -> Iterator[Names]:
+def name_blocks(job: JobId, blocks: list[Buffer]) -> Iterator[Names]:
     """In instalments, so that the first blocks travel while the rest are hashed."""
     digests, first = in_parallel(digest, blocks), 0
     shares = INSTALMENTS if sum(map(len, blocks)) > AT_ONCE_BYTES else ()

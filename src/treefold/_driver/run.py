@@ -18,6 +18,7 @@ from .._core.messages import End, Names, NodeId, Status
 from .._machine import core_versions, is_same_build
 from .._report.model import Progress
 from .._ship.job import PackedJob
+from .._ship.joined import Buffer, memory_of
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled, Pool, Scope, in_background
 from .._wire.protocol import Chunk, PullAnswer, PullChunks, PullPage
@@ -50,7 +51,7 @@ class Run:
         self,
         job: Job[Any],
         packed: PackedJob,
-        blocks: list[memoryview],
+        blocks: list[Buffer],
         coordinator: Coordinator,
         tally: reporting.Tally,
         updates: queue.SimpleQueue[Progress | None] | None,
@@ -157,7 +158,7 @@ class Run:
                 for number, offset in request.chunks:
                     body = blocks[number][offset : offset + chunk_offsets(len(blocks[number])).step]
                     self.tally.model_sent += len(body)
-                    channel.send(Chunk(), body)
+                    channel.send(Chunk(), memory_of(body))
             elif packed:
                 try:
                     if isinstance(request, PullPage):

@@ -14,18 +14,17 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from treefold._core import ranges
+from treefold._ship.joined import Buffer, joined
 from treefold._values.arrays import Array, Index
 from treefold._values.layout import ALIGNMENT, aligned
 
 LARGE_BYTES = 256 << 10
 """Memory of this size or more is sent without a copy. Smaller regions are packed together."""
 _LARGE_MAP_BYTES = 16 << 20
-_JOINED_BYTES = 4 << 20
 _ITEM_ALIGNMENT = 16
 _NEIGHBOURS = 64
 _MOST_WORK: Any = 10_000
 _C_CONTIGUOUS, _WRITABLE = 0x1, 0x400
-_PADDING = np.array([bytes(count) for count in range(ALIGNMENT)], object)
 _word_at, _DATA_FIELD = ctypes.c_size_t.from_address, object.__basicsize__
 """The C API fixes where an array keeps its address. Reading that is five times quicker than `array.ctypes.data`."""
 _ROW = np.dtype(
@@ -120,9 +119,9 @@ class Layout:
             hows[index] = strides
         return [*zip(self.rows["number"].tolist(), self.rows["offset"].tolist(), hows, strict=True)]
 
-    def read(self) -> list[memoryview]:
+    def read(self) -> list[Buffer]:
         small: list[Any] = [*self._lone, *(region.read() for region in self._small)]
-        return [_pack(small) if small else memoryview(b""), *(region.read() for region in self._large)]
+        return [joined(small, _column(small, "nbytes")) if small else memoryview(b""), *(region.read() for region in self._large)]
 
     def homes(self, which: Array) -> list[Place]:
         """The memory that some of the arrays travel in, with neighbours joined."""
@@ -198,21 +197,6 @@ class Layout:
         if array.base is not None and is_a_files_memory(array):
             self.files.append((*place, nbytes))
         return place
-
-
-def _pack(pieces: list[Any]) -> memoryview:
-    """Joined a few at a time, since one large `bytes` would be made of small pages, which take four times as long."""
-    sizes = _column(pieces, "nbytes")
-    gaps = -sizes % ALIGNMENT
-    padded, ends = [*itertools.chain.from_iterable(zip(pieces, _PADDING[gaps], strict=True))], np.cumsum(sizes + gaps)
-    if ends[-1] <= _JOINED_BYTES:
-        return memoryview(b"".join(padded))
-    packed, at = np.empty(ends[-1], np.uint8).data, 0
-    cuts = np.unique(ends // LARGE_BYTES, return_index=True)[1].tolist()
-    for start, stop in itertools.pairwise([*cuts, len(pieces)]):
-        joined = b"".join(padded[2 * start : 2 * stop])
-        packed[at : (at := at + len(joined))] = joined
-    return packed
 
 
 class Sent:

@@ -17,6 +17,7 @@ from treefold._ship import caches
 from treefold._ship.arrays import LARGE_BYTES, Layout, Sent, array_at, extent_of, owner_of
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of, module_space
+from treefold._ship.joined import memory_of
 from treefold._ship.left_behind import Culprit, culprits, refusal, resemblance
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
@@ -258,7 +259,7 @@ class Shipment:
             stamp = caches.ONE_JOB_ONLY + secrets.token_hex(8)
             if sum(layout.sizes) < LARGE_BYTES:
                 context = repr((layout.places, current_folder(), capture_variables(inner.reach.strings))).encode()
-                stamp = blake3(b"".join([*frames, *layout.read(), context])).hexdigest()
+                stamp = blake3(b"".join([*frames, *map(memory_of, layout.read()), context])).hexdigest()
             self._stamps[id(cache)] = stamp, inner.reach
         return self._stamps[id(cache)]
 

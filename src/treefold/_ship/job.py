@@ -30,6 +30,7 @@ from treefold._ship.exceptions import rebuild
 from treefold._ship.identity import Originals
 from treefold._ship.items import Pages
 from treefold._ship.iterators import as_sequence
+from treefold._ship.joined import Buffer
 from treefold._ship.mapped_files import MappedFiles
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import requirements
@@ -135,7 +136,7 @@ class PackedJob:
         setup = getattr(options.setup, "__qualname__", options.setup is not None)  # nothing undoes what it has set
         self.environment = f"{options.threads}:{catalogue.edits()}:{setup}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
-        beside: list[memoryview] = []
+        beside: list[Buffer] = []
         files = catalogue.bundle(shipment.reach.modules)
         manifest = Manifest(
             threads=options.threads,
@@ -171,7 +172,8 @@ class PackedJob:
         if not self._needs_copies:
             return
         self._pages.detach(copies)
-        self.buffers, (self.blocks, self.digests) = [], copies.keep(self.blocks)
+        kept, self.digests = copies.keep(self.blocks)
+        self.buffers, self.blocks = [], [*kept]
         self._answers.freeze_namespaces()
         if self._initial is not NO_INITIAL:
             self._frozen_op, self._initials_ownership = freeze(self._op, copies.keep_array), Ownership(self._op)

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._ship.arrays import LARGE_BYTES, Layout, Place, extent_of
+from treefold._ship.joined import Buffer, Joined, memory_of
 from treefold._values.layout import ALIGNMENT
 
 _LENGTH = struct.Struct("<Q")
@@ -25,7 +26,7 @@ class Packet(NamedTuple):
     overlapping: list[Place]
 
     @classmethod
-    def of(cls, frames: list[Any], layout: Layout, beside: list[memoryview]) -> "Packet":
+    def of(cls, frames: list[Any], layout: Layout, beside: list[Buffer]) -> "Packet":
         """This appends the large pieces to `beside`."""
         pieces: list[Any] = []
         for is_large, run in itertools.groupby(frames, lambda frame: len(frame) >= LARGE_BYTES):
@@ -37,18 +38,18 @@ class Packet(NamedTuple):
         )
 
 
-def piece_for(data: Any, beside: list[memoryview]) -> Piece:
+def piece_for(data: Any, beside: list[Buffer]) -> Piece:
     if len(data) < LARGE_BYTES:
         return bytes(data)
-    beside.append(memoryview(data))
+    beside.append(data if isinstance(data, Joined) else memoryview(data))
     return len(beside) - 1
 
 
-def join(make: Callable[[list[memoryview]], Any]) -> list[memoryview]:
+def join(make: Callable[[list[Buffer]], Any]) -> list[memoryview]:
     """What `make` gives and the pieces that it put beside it, as the parts of one message."""
-    beside: list[memoryview] = []
+    beside: list[Buffer] = []
     head = pickle.dumps((make(beside), [len(piece) for piece in beside]))
-    return [memoryview(_LENGTH.pack(len(head)) + head), *beside]
+    return [memoryview(_LENGTH.pack(len(head)) + head), *map(memory_of, beside)]
 
 
 def split(message: memoryview) -> tuple[Any, list[memoryview]]:
