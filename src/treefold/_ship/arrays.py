@@ -21,6 +21,8 @@ from treefold._values.layout import ALIGNMENT, aligned
 LARGE_BYTES = 256 << 10
 """Memory of this size or more is sent without a copy. Smaller regions are packed together."""
 _LARGE_MAP_BYTES = 16 << 20
+MOST_KEPT_BYTES = 8 << 20
+"""Of the arrays that one cache or kernel reads."""
 _ITEM_ALIGNMENT = 16
 _NEIGHBOURS = 64
 _MOST_WORK: Any = 10_000
@@ -93,8 +95,11 @@ class Region(NamedTuple):
 class Layout:
     """Where the arrays of one pickle go. It reads no memory until `read` is called."""
 
-    def __init__(self, arrays: Sequence[tuple[Array, Any]], *sent: "Sent") -> None:
-        """An array that lies inside what was `sent` refers to that region by a negative number."""
+    def __init__(self, arrays: Sequence[tuple[Array, Any]], *sent: "Sent", kept: Sequence[int] = ()) -> None:
+        """An array that lies inside what was `sent` refers to that region by a negative number.
+
+        `kept` are the lowest addresses of arrays that may outlive the job in a worker, which so needs its own copy.
+        """
         self.arrays, self._are_buffers = [each for each, _ in arrays], [order is None for _, order in arrays]
         self.rows = np.zeros(len(arrays), _ROW)
         self.sizes = [0]
@@ -107,6 +112,9 @@ class Layout:
         self._small: list[Region] = []
         self._large: list[Region] = []
         self._strides: dict[int, Index] = {}
+        self._kept = set(kept)
+        self.copied: set[int] = set()
+        """The regions that hold those arrays."""
         if arrays:
             self._lay_out(sent)
 
@@ -152,6 +160,8 @@ class Layout:
             isinstance(owner_of(each), mmap.mmap) for each in dict(zip(map(id, bases), bases, strict=True)).values()
         ):
             is_lone[:] = False
+        if self._kept:
+            is_lone &= ~np.isin(lows[new], list(self._kept))
         if len(lone := new[is_lone]):
             room = sizes[lone] + -sizes[lone] % ALIGNMENT
             rows["offset"][lone] = rows["home_offset"][lone] = np.cumsum(room) - room
@@ -172,8 +182,9 @@ class Layout:
         is_sparse = stop - start > 2 * sum(array.nbytes for array in members)
         if len(group) > 1 and (not is_sparse or any_share_memory(members)):
             start, is_sparse = start - start % _ITEM_ALIGNMENT, False  # so that each type is as well aligned as here
+        is_kept = not self._kept.isdisjoint(extent[0] for extent in group)
         if not is_sparse:
-            number, offset = self._new_region(start, nbytes := stop - start, members[0])
+            number, offset = self._new_region(start, nbytes := stop - start, members[0], is_kept)
             if len(group) > 1 or (members[0].nbytes > nbytes and members[0].flags.writeable):
                 self.overlapping.append((number, offset, nbytes))
             for (low, high, first, index), array in zip(group, members, strict=True):
@@ -183,11 +194,13 @@ class Layout:
         for (low, high, _, index), array in zip(group, members, strict=True):
             self._strides[index] = strides = _tight_strides(array)
             before, nbytes = _extent(array.shape, strides, array.itemsize)
-            number, offset = self._new_region(0, nbytes, array)
+            number, offset = self._new_region(0, nbytes, array, is_kept)
             self.rows[index] = low, high, number, offset + before, 0, offset, nbytes, nbytes, array.flags.writeable
 
-    def _new_region(self, start: int, nbytes: int, array: Array) -> tuple[int, int]:
-        if nbytes >= LARGE_BYTES:
+    def _new_region(self, start: int, nbytes: int, array: Array, is_kept: bool) -> tuple[int, int]:
+        if is_kept and nbytes <= MOST_KEPT_BYTES:
+            self.copied.add(len(self.sizes))
+        if nbytes >= LARGE_BYTES or is_kept:
             place = len(self.sizes), 0
             self.sizes.append(nbytes)
         else:

@@ -2,10 +2,11 @@
 
 import contextlib
 import functools
+import importlib
 import secrets
 import sys
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 ONE_JOB_ONLY = "one job:"
@@ -15,6 +16,8 @@ clear_listeners: weakref.WeakSet[Any] = weakref.WeakSet()
 """Each has `cache_cleared(token)` called when the caller clears a cache that workers may have."""
 
 _CACHE: Any = type(functools.cache(len))
+_OTHER_NUMBA_MODULES = ("numba.stencils.stencil", "numba.core.ccallback", "numba.experimental.jitclass.base")
+_NUMBA_COPIES_BYTES = 10**6
 _tokens: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
 
@@ -25,6 +28,8 @@ def recipe_of(obj: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | None:
         return _new_cache, (obj.__wrapped__, obj.cache_parameters())
     if kind.__name__ == "PjitFunction":
         return _new_jax_function, (kind, obj.__getstate__())
+    if kind.__module__ in _OTHER_NUMBA_MODULES and (parts := _other_numba_parts(kind.__name__, obj)):
+        return _new_other_numba_kernel, (kind.__name__, *parts)
     if issubclass(kind, getattr(sys.modules.get("numba.core.serialize"), "ReduceMixin", ())):
         states = obj._reduce_states()
         on_disk = type(getattr(obj, "_cache", None)).__name__ == "FunctionCache"
@@ -34,6 +39,27 @@ def recipe_of(obj: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | None:
             on_disk,
         )
     return None
+
+
+def _other_numba_parts(kind: str, obj: Any) -> tuple[Any, ...]:
+    """Of the kernels that numba cannot pickle."""
+    if kind == "StencilFunc":
+        return obj.kernel_ir.func_id.func, obj.options
+    if kind == "CFunc":
+        return obj._pyfunc, {"sig": obj._sig, "locals": obj._compiler.locals, **obj._compiler.targetoptions}
+    return (obj.__base__, {"spec": obj.class_type.struct}) if kind == "JitClassType" else ()
+
+
+def _new_other_numba_kernel(kind: str, source: Any, options: dict[str, Any]) -> Any:
+    numba = importlib.import_module("numba")
+    decorators = {"StencilFunc": numba.stencil, "CFunc": numba.cfunc, "JitClassType": numba.experimental.jitclass}
+    return decorators[kind](**options)(source)
+
+
+def may_hold_an_address(reached: Iterable[Any], arrays: list[Any]) -> bool:
+    """numba compiles in a copy of a small contiguous array, and only the address of any other."""
+    has_a_kernel = any(str(type(each).__module__).startswith("numba.") for each in reached)
+    return has_a_kernel and any(each.nbytes > _NUMBA_COPIES_BYTES or not each.flags.forc for each in arrays)
 
 
 def numba_overloads(function: Any) -> list[Any]:

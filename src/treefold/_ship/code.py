@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from treefold._fold.objects import attributes, compares_by_identity, reachable, shows_all_its_state
 from treefold._ship import caches
-from treefold._ship.arrays import LARGE_BYTES, Layout, Sent, array_at, extent_of, owner_of
+from treefold._ship.arrays import MOST_KEPT_BYTES, Layout, Sent, array_at, extent_of, owner_of
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of, module_space
 from treefold._ship.joined import memory_of
@@ -104,6 +104,8 @@ class ItemPickler(Pickler):
         self.reach.pending += settings
 
     def reduce_class(self, kind: type) -> Any:
+        if not (is_user_module(kind.__module__) and is_importable(kind)) and (recipe := caches.recipe_of(kind)):
+            return self.reduce_cache(kind, recipe)
         if is_user_module(kind.__module__) and is_importable(kind) and catalogue.no_longer_defines(kind):
             return self.reduce_class_by_value(kind)
         if is_importable(kind):
@@ -223,6 +225,7 @@ class Shipment:
         self.buffer_owners: set[int] = set()
         self.is_stamp, self.table_bytes = is_stamp, 0
         self._region_count = 0
+        self._kept: list[int] = []
         self._stamps: dict[int, tuple[str, Reach]] = {}
 
     def add(self, roots: dict[str, Any], *, lenient: bool = False) -> Part:
@@ -245,7 +248,7 @@ class Shipment:
         self.reach = pickler.reach
         self.reach.originals |= pickler.noted
         self.table_bytes += pickler.tables.nbytes
-        layout = Layout(pickler.arrays, *self.sent)
+        layout = Layout(pickler.arrays, *self.sent, kept=self._kept)
         self.sent = [*self.sent, Sent(layout, self._region_count)] if pickler.arrays else self.sent
         self._region_count += len(layout.sizes)
         return Part(pickler.frames, layout)
@@ -257,7 +260,9 @@ class Shipment:
             inner.reach.read = self.reach.read
             frames, layout = inner.add({"fn": cache})
             stamp = caches.ONE_JOB_ONLY + secrets.token_hex(8)
-            if sum(layout.sizes) < LARGE_BYTES:
+            is_small = sum(layout.sizes) <= MOST_KEPT_BYTES
+            if is_small and not caches.may_hold_an_address(inner.reach.originals.values(), layout.arrays):
+                self._kept += layout.rows["low"].tolist()
                 context = repr((layout.places, current_folder(), capture_variables(inner.reach.strings))).encode()
                 stamp = blake3(b"".join([*frames, *map(memory_of, layout.read()), context])).hexdigest()
             self._stamps[id(cache)] = stamp, inner.reach

@@ -32,7 +32,10 @@ class Packet(NamedTuple):
         for is_large, run in itertools.groupby(frames, lambda frame: len(frame) >= LARGE_BYTES):
             together = list(run)
             pieces += together if is_large else [b"".join(together)]
-        regions = [piece_for(region, beside) for region in layout.read()]
+        regions = [
+            bytes(memory_of(region)) if number in layout.copied else piece_for(region, beside)
+            for number, region in enumerate(layout.read())
+        ]
         return cls(
             [piece_for(each, beside) for each in pieces], regions, layout.places, layout.files, layout.overlapping
         )

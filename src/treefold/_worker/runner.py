@@ -6,6 +6,7 @@ import gc
 import inspect
 import pickle
 import reprlib
+import sys
 import time
 import types
 from collections.abc import Callable
@@ -30,7 +31,7 @@ from treefold._worker.purity import Guard
 from treefold._worker.replays import Replayer
 
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
-_LEAST_LOADING_S = 0.02
+_LEAST_LOADING_S, _LOADING_TO_COLLECTING = 0.02, 4
 
 
 class _WithFirstValues(NamedTuple):
@@ -53,11 +54,16 @@ class _Garbage:
 
     def collect_if_due(self) -> None:
         """Once jobs have loaded about as much as the worker keeps."""
-        if self.loading_s > max(self._collecting_s, _LEAST_LOADING_S):
+        if self.loading_s > max(_LOADING_TO_COLLECTING * self._collecting_s, _LEAST_LOADING_S):
             self.collect()
 
 
 _garbage = _Garbage()
+
+
+def _likeness(holder: Any) -> tuple[int, ...]:
+    """It finds a cell or a dict again without keeping it alive. Neither can have a weak reference."""
+    return id(holder), id(type(holder)), *map(id, gc.get_referents(holder))
 
 
 def _merge(operands: list[Callable[[], memoryview]], span: Span, job: LoadedJob) -> Any:
@@ -83,7 +89,7 @@ class Runner:
         self._guard: Guard | None = None
         self._jobs: list[LoadedJob] = []
         self._mappings: list[Mapping] = []
-        self._holders: list[Any] = []
+        self._holders: set[tuple[int, ...]] = set()
         """These two are what closed copies of the job have left in use."""
         # Adding outside a worker would hide the exception that the caller has asked for.
         self._may_stripe = not arithmetic_can_raise(self._manifest.settings)
@@ -152,17 +158,18 @@ class Runner:
 
     def _load(self, check_op: bool = True) -> LoadedJob:
         self._jobs.append(job := LoadedJob(self._manifest, self._buffers, self._ask))
-        began = time.process_time()
+        began, modules = time.process_time(), len(sys.modules)
         job.start(check_op=check_op and self._manifest.check_op)
-        _garbage.loading_s += time.process_time() - began
+        _garbage.loading_s += (time.process_time() - began) * (len(sys.modules) == modules)  # imports stay
         job.folder.position = self._position
         return job
 
     def _discard(self, job: LoadedJob) -> None:
         self._jobs.remove(job)
         inputs, holders = job.close()
+        self._holders = set(map(_likeness, holders if inputs.mappings or self._mappings else ()))
+        del holders
         self._mappings = [each for each in (*self._mappings, *inputs.mappings) if each.is_in_use()]
-        self._holders = holders if self._mappings else []
 
     def _cut_leftovers(self) -> None:
         """Many libraries keep an ImportError that they caught. Its traceback holds `fn`, and all that it captures."""
@@ -174,6 +181,7 @@ class Runner:
         gc.collect()
         if any(mapping.is_in_use() for mapping in self._mappings):
             kept_caches.clear()
-            for holder in self._holders:
+            ids = {each[0] for each in self._holders}
+            for holder in [each for each in gc.get_objects() if id(each) in ids and _likeness(each) in self._holders]:
                 holder.clear() if type(holder) is dict else delattr(holder, "cell_contents")
             gc.collect()

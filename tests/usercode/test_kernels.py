@@ -1,0 +1,47 @@
+"""Caches and compiled kernels outlive a job, whatever else it captures."""
+
+import functools
+import operator
+import secrets
+
+import numpy as np
+import pytest
+
+
+@pytest.mark.parametrize("size", [4, 200_000])
+def test_a_cache_that_holds_a_captured_array_outlives_a_job_with_a_large_model(one_worker, size):
+    weights, model = np.zeros(size), [np.ones(1000) for _ in range(100)]
+    view = weights[1:]
+
+    @functools.cache
+    def built():
+        return secrets.token_hex(8), weights
+
+    def fn(item):
+        return built()[0], built()[1][0] + model[0][0], np.shares_memory(view, weights)
+
+    first = one_worker.map_reduce(fn, max, range(1))
+    model[0] += 1
+    assert one_worker.map_reduce(fn, max, range(1)) == (first[0], 2, True)
+    weights += 1
+    assert one_worker.map_reduce(fn, max, range(1))[1] == 3
+
+
+def test_numbas_stencils_callbacks_and_classes_travel_and_are_kept(one_worker):
+    numba = pytest.importorskip("numba")
+    neighbours = numba.stencil(lambda values: values[-1] + values[1], cval=5.0)
+    successor = numba.cfunc("f8(f8)")(lambda x: x + 1)
+
+    @numba.experimental.jitclass([("x", numba.float64)])
+    class Twice:
+        def __init__(self, x):
+            self.x = 2 * x
+
+    @numba.njit
+    def kernel(x):
+        return neighbours(np.full(3, x)).sum() + successor(x) + Twice(x).x
+
+    def fn(item):
+        return [(len(kernel.signatures), kernel(1.0))]
+
+    assert [one_worker.map_reduce(fn, operator.add, range(1)) for _ in range(2)] == [[(0, 16.0)], [(1, 16.0)]]
