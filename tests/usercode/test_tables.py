@@ -103,13 +103,14 @@ class Part:
         self.whole = whole
 
 
-def test_a_model_with_cycles_does_not_stay_in_a_worker(one_worker):
+@pytest.mark.parametrize(("parts", "nbytes"), [(200_000, 0), (1, 30_000_000)])
+def test_a_model_with_cycles_does_not_stay_in_a_worker(one_worker, parts, nbytes):
     model = []
-    model += [Part(model) for _ in range(50_000)]
+    model += [*(Part(model) for _ in range(parts)), bytes(nbytes)]
 
     def others_alive(item):
         earlier = vars(tables).setdefault("earlier", [])
         earlier.append(weakref.ref(model[0]))
         return sum(each() is not None for each in earlier) - 1
 
-    assert max(one_worker.map_reduce(others_alive, max, range(1)) for _ in range(8)) <= 2
+    assert max(one_worker.map_reduce(others_alive, max, range(1)) for _ in range(6)) <= 2

@@ -129,7 +129,10 @@ class Layout:
 
     def read(self) -> list[Buffer]:
         small: list[Any] = [*self._lone, *(region.read() for region in self._small)]
-        return [joined(small, _column(small, "nbytes")) if small else memoryview(b""), *(region.read() for region in self._large)]
+        return [
+            joined(small, _column(small, "nbytes")) if small else memoryview(b""),
+            *(region.read() for region in self._large),
+        ]
 
     def homes(self, which: Array) -> list[Place]:
         """The memory that some of the arrays travel in, with neighbours joined."""

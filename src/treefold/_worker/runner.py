@@ -6,8 +6,6 @@ import gc
 import inspect
 import pickle
 import reprlib
-import sys
-import time
 import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -25,13 +23,13 @@ from treefold._ship.job import Manifest
 from treefold._ship.settings import arithmetic_can_raise, close_cached_files
 from treefold._values.encoding import Encoded, decode, encode
 from treefold._values.joined import join_lists
+from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.purity import Guard
 from treefold._worker.replays import Replayer
 
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
-_LEAST_LOADING_S, _LOADING_TO_COLLECTING = 0.02, 4
 
 
 class _WithFirstValues(NamedTuple):
@@ -39,26 +37,6 @@ class _WithFirstValues(NamedTuple):
 
     value: Any
     first_values: dict[int, Any]
-
-
-class _Garbage:
-    """Python seldom collects old objects, so a model with cycles would be left behind by each job."""
-
-    def __init__(self) -> None:
-        self.loading_s = self._collecting_s = 0.0
-
-    def collect(self) -> None:
-        began = time.process_time()
-        gc.collect()
-        self.loading_s, self._collecting_s = 0.0, time.process_time() - began
-
-    def collect_if_due(self) -> None:
-        """Once jobs have loaded about as much as the worker keeps."""
-        if self.loading_s > max(_LOADING_TO_COLLECTING * self._collecting_s, _LEAST_LOADING_S):
-            self.collect()
-
-
-_garbage = _Garbage()
 
 
 def _likeness(holder: Any) -> tuple[int, ...]:
@@ -127,7 +105,7 @@ class Runner:
         while self._jobs:
             self._discard(self._jobs[-1])
         close_cached_files()
-        for step in (_garbage.collect_if_due, _garbage.collect, self._cut_leftovers):  # each is needed less often
+        for step in (garbage.collect_if_due, garbage.collect, self._cut_leftovers):  # each is needed less often
             step()
             if not any(mapping.is_in_use() for mapping in self._mappings):
                 return True
@@ -158,9 +136,7 @@ class Runner:
 
     def _load(self, check_op: bool = True) -> LoadedJob:
         self._jobs.append(job := LoadedJob(self._manifest, self._buffers, self._ask))
-        began, modules = time.process_time(), len(sys.modules)
         job.start(check_op=check_op and self._manifest.check_op)
-        _garbage.loading_s += (time.process_time() - began) * (len(sys.modules) == modules)  # imports stay
         job.folder.position = self._position
         return job
 
