@@ -1,5 +1,7 @@
 import copy
+import itertools
 import pickle
+from collections import Counter
 
 import cloudpickle
 import numpy as np
@@ -101,3 +103,12 @@ def test_a_value_that_holds_one_array_twice_counts_it_once(case):
     left, right = _aliased_operands()[case]
     expected = densify(add(*copy.deepcopy((left, right))))
     assert_same(densify(combine_owned("treefold.add", left, right)), expected)
+
+
+@pytest.mark.parametrize("name", ["operator.add", "operator.iadd", "treefold.add"])
+@pytest.mark.parametrize("odd", [5, 0, -4, 0.5, True])
+def test_counters_are_summed_as_their_op_does(name, odd):
+    for left, right in itertools.permutations([{"b": 2, 1: 3, "c": odd}, {"z": 1, 1.0: 4, "b": 1}, {"c": 4}, {}], 2):
+        expected = ELEMENTWISE[name].op(Counter(left), Counter(right))
+        total = combine_owned(name, Counter(left), Counter(right))
+        assert (type(total), repr([*total.items()])) == (Counter, repr([*expected.items()]))
