@@ -5,6 +5,7 @@ import os
 import time
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import treefold
@@ -48,3 +49,20 @@ def test_a_costly_run_is_shared_and_mapped_once(cluster, tmp_path, make_items, w
     assert sorted(items) == [*range(4500, 4540)]
     assert len(set(workers)) > 1
     assert cluster.last_report.nodes[0].items_mapped == 20_000
+
+
+def test_records_of_uneven_sizes_share_pages(packed):
+    records = [np.ones(200_000 if i % 100 == 50 else 5000) for i in range(200)]
+    assert packed(len, operator.add, records).page_items == 16
+
+
+@pytest.mark.skipif(pd.__version__ < "3", reason="it copies on write from version 3")
+@pytest.mark.parametrize("rows", [2, 3000])
+@pytest.mark.parametrize("kind", [pd.DataFrame, pd.Series])
+def test_overlapping_slices_of_a_frame_in_one_page_copy_on_write(remotely, rows, kind):
+    def fn(part):
+        part.iloc[:] += 1
+        return part.to_numpy().sum()
+
+    table = kind(np.zeros(65 * rows))
+    assert remotely(fn, operator.add, [table.iloc[i * rows : (i + 2) * rows] for i in range(64)]) == 128 * rows

@@ -65,7 +65,7 @@ def shared_objects(items: Sequence[Any], *, may_stream: bool) -> Common:
     """An item that holds a part of a shared object must get that very part."""
     bytes_left, held_bytes = _MOST_SEARCHED_BYTES, 0
     for number, item in enumerate(sample):
-        if bytes_left <= 0 or type(item) in (int, float) or (not _is_large(item) and is_immutable(item)):
+        if bytes_left <= 0 or type(item) in (int, float) or (is_immutable(item) and not _is_large(item)):
             continue
         others = collections.ChainMap(inside, seen if number else objects_in(sample[1:2], NEAR_OBJECTS))
         meeting = Meeting(item, others, shared)

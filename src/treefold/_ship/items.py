@@ -19,9 +19,10 @@ from treefold._ship.code import ItemPickler, Part, Shipment
 from treefold._ship.common import Common, partner_of
 from treefold._ship.copies import Copies
 from treefold._ship.left_behind import Culprit, culprits, refusal
+from treefold._ship.libraries import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._ship.overlaps import Overlaps, find_overlaps
 from treefold._ship.packet import Packet, join
-from treefold._ship.pickling import dump
+from treefold._ship.pickling import Call, dump
 from treefold._ship.reach import Reach
 from treefold._values.arrays import Array
 from treefold._values.garbage import no_collections
@@ -29,7 +30,7 @@ from treefold._values.garbage import no_collections
 PAGE_BYTES = 1 << 20
 _MOST_PAGE_BYTES = 8 << 20
 _RECORD_BYTES = 1024
-_PAGES_A_WORKER = 16
+_PAGES_A_WORKER = 4
 _ALL_WORKERS_PAGE_BYTES = 256 << 20
 _PAGES_IN_MEMORY = 128
 _LIGHT_PAGE_SHARE = 1 / 8
@@ -41,6 +42,15 @@ _SMALL_PAGE_BYTES = 64 << 10
 _ODD_PAGE_BYTES = 16 << 20
 _SAMPLES = 9
 _PLACE_BYTES = 64
+
+
+class _PagePickler(ItemPickler):
+    def write(self, value: Any) -> None:
+        self.dump(value)
+        noted = self.noted.copy()
+        self.managers = pandas_managers(noted.values())
+        blocks = shared_blocks(self.managers)
+        self.dump(Call(with_shared_blocks, noted, blocks) if blocks else noted)
 
 
 class Pages:
@@ -69,8 +79,8 @@ class Pages:
         self.page_items = self.largest_bytes = 0
         self.inline: range | bytes | None = items if isinstance(items, range) else self._few_tiny_items()
         if self.inline is None:
-            self._page_bytes = self._choose_page_bytes(workers := max(workers, 1))
-            self.page_items = self._guess_page_items(floor_power_of_two(len(items) / (4 * workers)))
+            self._workers = workers = max(workers, 1)
+            self.page_items = self._guess_page_items(floor_power_of_two(len(items) / (_PAGES_A_WORKER * workers)))
             with no_collections():
                 while not self._survey():
                     pass
@@ -112,14 +122,15 @@ class Pages:
     def _dump(self, start: int, stop: int, scratch: Reach | None = None) -> tuple[list[Any], list[Any]]:
         items = self._items[start:stop]
         try:
-            pickler = dump(lambda: ItemPickler(scratch or self._shipment.reach, self._common.objects), items)
+            pickler = dump(lambda: _PagePickler(scratch or self._shipment.reach, self._common.objects), items)
         except Exception as error:
             raise self._refusal(items, start, error) from error
         frames, arrays, noted = pickler.frames, pickler.arrays, pickler.noted
+        has_frames = bool(pickler.managers)
         del pickler
         if not scratch and noted:
             # pandas copies on write, so an edit of one slice of a frame does not reach another.
-            self._aliases &= not any(kind.__name__.endswith("BlockManager") for kind in {*map(type, noted.values())})
+            self._aliases &= not has_frames
             # What pickling made must not be kept, since it may be a copy of all that an item holds.
             self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > ONE_HOLDER}
         return frames, arrays
@@ -132,12 +143,11 @@ class Pages:
         page = self._pickle(0, count)
         return b"".join(self._message(page)) if _size(page) <= _MOST_INLINE_BYTES else None
 
-    def _choose_page_bytes(self, workers: int) -> float:
+    @functools.cached_property
+    def _page_bytes(self) -> float:
         """Each page costs a request and a task. But large ones delay the start, and small objects load slowly."""
-        item_bytes = statistics.mean(self._samples.values())
-        even = min(item_bytes * len(self._items) / _PAGES_A_WORKER, _ALL_WORKERS_PAGE_BYTES) / workers
-        most = min(even, _MOST_PAGE_BYTES, self._memory / _PAGES_IN_MEMORY)
-        return max(PAGE_BYTES, most * (item_bytes > _RECORD_BYTES))
+        most = min(_ALL_WORKERS_PAGE_BYTES / self._workers, _MOST_PAGE_BYTES, self._memory / _PAGES_IN_MEMORY)
+        return max(PAGE_BYTES, most * (statistics.mean(self._samples.values()) > _RECORD_BYTES))
 
     def _guess_page_items(self, most: int) -> int:
         """By the pages around the largest item that was sampled."""

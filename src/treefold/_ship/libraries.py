@@ -2,7 +2,7 @@
 
 import functools
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any
 
 import numpy as np
@@ -89,6 +89,24 @@ def _polars_series(kind: Any, name: str, chunks: list[Array], dtype: Any, flags:
     for each in others:
         series.append(each)
     return series.set_sorted(descending=flags["SORTED_DESC"]) if flags["SORTED_ASC"] or flags["SORTED_DESC"] else series
+
+
+def pandas_managers(objects: Collection[Any]) -> list[Any]:
+    """What holds the arrays of each frame or series."""
+    kinds = {kind for kind in {*map(type, objects)} if kind.__name__.endswith("BlockManager")}
+    return [each for each in objects if type(each) in kinds] if kinds else []
+
+
+def shared_blocks(managers: list[Any]) -> list[tuple[Any, int]]:
+    """Those that pandas would copy before a write. Its pickles forget that."""
+    blocks = ((manager, *each) for manager in managers for each in enumerate(getattr(manager, "blocks", ())))
+    return [(manager, at) for manager, at, block in blocks if hasattr(block, "refs") and block.refs.has_reference()]
+
+
+def with_shared_blocks(value: Any, blocks: list[tuple[Any, int]]) -> Any:
+    for manager, at in blocks:
+        manager.blocks[at].refs.add_index_reference(with_shared_blocks)  # a holder that never goes
+    return value
 
 
 _REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {

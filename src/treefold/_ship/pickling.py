@@ -40,7 +40,7 @@ STAND_IN = pickle.PickleBuffer(bytearray())
 NAMED_NANS = {-1: np.nan, -2: math.nan}
 """A NaN is equal only to itself, so it keeps its identity as other such objects do."""
 
-_NAN = re.compile(rb"G[\x7f\xff]\xf8\0{6}")
+_NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")  # from a byte that no text has: each false start is slow
 _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
 _SAME_WIDTH = {1: "uint8", 2: "int16", 4: "int32", 8: "int64", 16: "complex128"}
 _GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it
