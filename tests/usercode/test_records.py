@@ -41,12 +41,19 @@ def test_tiles_with_halos_stream_and_windows_that_mostly_overlap_do_not():
 
 
 @pytest.mark.parametrize("count", [20, 2000])
-def test_a_write_to_a_record_that_streams_is_judged_as_any_other(cluster, count):
-    items = ORDERS["by record"](records(count))
+@pytest.mark.parametrize("order", ORDERS)
+def test_a_write_to_a_record_that_streams_is_judged_as_any_other(cluster, order, count):
+    items = ORDERS[order](records(count))
     with pytest.raises(treefold.ImpureFunction):
         cluster.map_reduce(lambda item: np.add(item[1], 1, out=item[1])[0], operator.add, iter(items))
     total = cluster.map_reduce(lambda item: np.minimum(item[1], 1, out=item[1])[0], operator.add, iter(items))
     assert total == 2 * (count - 1)
+
+
+def test_a_write_to_a_small_record_that_a_distant_item_reads(cluster):
+    items = ORDERS["by band"]([{"uses": 0} for _ in range(50)])
+    with pytest.raises(treefold.ImpureFunction):
+        cluster.map_reduce(lambda item: item[1].update(uses=item[1]["uses"] + 1) or item[1]["uses"], max, items)
 
 
 class Model:

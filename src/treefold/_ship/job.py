@@ -233,6 +233,7 @@ class PackedJob:
         if not self._answers.to_audit or self.count == 1:
             return None
         audit, changes = copy.copy(self), tuple(self._answers.to_audit.values())[:_MOST_AUDITED]
+        changes = tuple(each._replace(partner=self._pages.partner_of(each.start)) for each in changes)
         audit._manifest = self._manifest._replace(audited=changes)
         manifest = memoryview(pickle.dumps(audit._manifest))
         audit.buffer_sizes, audit.digests = [len(manifest), *self.buffer_sizes[1:]], b""
