@@ -23,8 +23,51 @@ and the sum was silently wrong.
 | Stream the pages, and join them only for the audit | A second way to load items, and under `submit` the caller's may have changed. Not built. |
 | Send the memory with `fn`, as a large buffer that recurs already was | Chosen. It is then captured state like any other. |
 
-Every node must now hold such an array. One of over half a node's memory, which 0.1.0 streamed, still streams, and a write to it is refused. Read-only views and files' maps cannot be edited, so they still stream. On three workers, 100 windows over 200 MB
-take 0.18 s against 0.23. The search costs about 3 microseconds a view: packing 300,000 rows of a matrix takes 2.1 s against 1.1.
+That made every node hold records that only two items use. Streaming them is as simple, but a
+write must then be an error, which breaks programs that clip a record in place. So memory that is used up to four times streams and is watched,
+and a write starts the job again with that memory broadcast. The write shows after its task, so little is lost. 1.2 GB of records, each used twice,
+take 1.9 times as long as when used once, and no node holds more than its pages.
+
+The audit mapped a run of neighbours, and missed `[(band, record) for band in bands for record in records]`: 427 with a warning, where the loop gives 440.
+The driver now looks for an item that shares a record with the first that wrote, and the audit maps those two in both orders.
+
+## Preparing many items
+
+**Problem.** Each page is pickled before the job starts, to find what it mentions, its size and its overlaps. With 120,000 records of ascending
+length that was begun again for each halving of the page, and done once more to send it. An object that all items hold was pickled three times to learn that.
+
+| Option | Outcome |
+|---|---|
+| Pickle pages only when they are asked for | Not built. An item that cannot travel, or an overlap, would show in mid-job. |
+| A census through `gc.get_referents`, without pickling | Not built. It covers only plain containers, so the pickling pass would stay beside it. |
+| Put tiny arrays inside the stream | Removed. It needed its own search for overlaps, and did nothing above 1 KiB. |
+| Place lone arrays all at once in numpy, keep pages that only refer to the caller's memory, and size pages by the largest of nine samples | Chosen: 2 to 3 microseconds a record, once. |
+
+A page costs a node about 2 ms whatever its size, so records go in pages of up to 8 MB. All pages hold as many items, so records of very unequal length still
+stream at half the rate of equal ones. A node rounds a page's memory up to a power of two, or it could never use a range again.
+
+A pickle of an item now stops at objects that its neighbour holds too. 5,000 items that hold a dict of 500,000 entries took 3.5 s and take 0.8, against 0.6 for capturing it.
+
+## Memory maps
+
+**Problem.** A 3 GB survey, of which each item reads a trace, was hashed and sent whole, or refused.
+
+| Option | Why not |
+|---|---|
+| Trust the path, size and time | A stale copy, or a file that was replaced after it was mapped, gives a wrong answer. Not built. |
+| Compare digests | Reads the whole file on every node. Not built. |
+| Open by path, and run the job again if a worker cannot | Every call on a cluster without a shared disk would fail once. Not built. |
+| Ask the nodes first | Chosen. It costs a round trip for each large map. |
+
+The caller finds the file behind its map in `/proc/self/maps`, and checks that the path still leads there. A *stamp* is the inode, size and both times,
+with the kernel's boot and device, or with the server of a network's file system. Workers check it when they open the file, and the caller again before it delivers.
+The network's case has been tested only against a made-up table of mounts.
+
+## Libraries' models
+
+Devito, JAX and polars copy their data when they are unpickled. Each has a short reducer that rebuilds the object around shared memory. Devito's caches keep
+every `Function` that an `Operator` has seen, so a worker leaked 290 MB a call for a 100 MB model, and with shared memory it had to be replaced after each.
+`clear_cache()` does not free them. The worker takes the data from such a `Function` when the job ends.
 
 ## Identity
 
