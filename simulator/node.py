@@ -14,13 +14,14 @@ from treefold._core.node.commands import Task, ValueId, WorkerId
 from treefold._core.node.crew import SAMPLE_S
 from treefold._core.node.ledger import DAEMON_BYTES
 from treefold._core.node.scheduler import Scheduler
+from treefold._worker.leaves import LEAST_ARRAY_BYTES
 
 from .broadcast import Block
 from .clock import Signal
 from .network import Control, Host, Machine
 from .scenario import NodeSpec
 from .transfers import Transfers
-from .values import Violation, op
+from .values import Violation, tree
 from .workers import Workers
 
 if TYPE_CHECKING:
@@ -98,6 +99,8 @@ class Node(Host):
         spec = self.world.specs[task.job]
         size = spec.partial_bytes
         form = Form(size) if spec.kind == "whole" else Form(size, b"array", size, spec.kind == "sparse")
+        if spec.kind != "whole" and task.kind == "map" and size >= LEAST_ARRAY_BYTES:
+            form = msgspec.structs.replace(form, leaf_bytes=size)
         if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now):
             self.values[task.id] = bits
         self.decide_soon()
@@ -185,13 +188,21 @@ class Node(Host):
                 raise NotImplementedError(f"the simulator does not know {command}")
 
     def _add(self, task: Task) -> None:
-        """In place, so that doing it twice counts the right operand twice."""
-        left, right = task.operands
-        bits = self.values[left] = op(self.values[left], self.values[right])
-        seconds = self.world.specs[task.job].merge_s * self.machine.cpu_slowdown
+        """Where it is in place, doing it twice counts the other operands twice."""
+        spec = self.world.specs[task.job]
+        bits = tree(
+            {span: self.values[value] for span, value in zip(task.spans, task.operands, strict=True)}, task.span
+        )
+        if task.into is not None:
+            self.values[task.into] = bits
+        elif (on_disk := self.scheduler.place_fetched(task.job, task.id, spec.partial_bytes)) is None:
+            return
+        else:
+            self.memory.set(task.id, 0 if on_disk else spec.partial_bytes)
+        seconds = spec.merge_s * (len(task.operands) - 1) * self.machine.cpu_slowdown
 
         def done() -> None:
-            if self.task_done(task, None, self.values.get(left, bits), seconds):
-                self.memory.set(task.id, self.memory.users.get(left, 0))
+            if self.task_done(task, None, self.values.get(task.into, bits), seconds) and task.into is not None:
+                self.memory.set(task.id, self.memory.users.get(task.into, 0))
 
         self.after(seconds, done)

@@ -13,7 +13,21 @@ def op(left: int, right: int) -> int:
 def reference(salt: int, start: int, stop: int) -> int:
     if stop - start == 1:
         return hash((salt, start, 0))
+    middle = _middle(start, stop)
+    return op(reference(salt, start, middle), reference(salt, middle, stop))
+
+
+def tree(values: dict[tuple[int, int], int], span: tuple[int, int]) -> int:
+    if span in values:
+        return values[span]
+    if span[1] - span[0] == 1:
+        raise Violation(f"an add has no operand that holds item {span[0]}")
+    middle = _middle(*span)
+    return op(tree(values, (span[0], middle)), tree(values, (middle, span[1])))
+
+
+def _middle(start: int, stop: int) -> int:
     half = 1
     while 2 * half < stop - start:
         half *= 2
-    return op(reference(salt, start, start + half), reference(salt, start + half, stop))
+    return start + half

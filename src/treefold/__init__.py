@@ -23,7 +23,7 @@ from ._errors import (
 )
 
 if TYPE_CHECKING:
-    from ._api import map_reduce
+    from ._api import accumulate, map_reduce
     from ._driver.cluster import Cluster
     from ._driver.job import Job
     from ._fold.serial import serial_map_reduce
@@ -55,6 +55,7 @@ __all__ = [
     "Report",
     "Window",
     "WorkerCrashed",
+    "accumulate",
     "add",
     "elementwise",
     "map_reduce",
@@ -71,6 +72,7 @@ _HOMES = {
     "Window": "._values.window",
     "add": "._values.add",
     "elementwise": "._values.chunked",
+    "accumulate": "._api",
     "map_reduce": "._api",
     "serial_map_reduce": "._fold.serial",
 }

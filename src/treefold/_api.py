@@ -1,5 +1,7 @@
 """`treefold.map_reduce`, and the cluster that it uses when it is given none."""
 
+import functools
+import itertools
 import os
 import threading
 from collections.abc import Callable, Iterable
@@ -7,8 +9,10 @@ from typing import Any
 
 from . import _worker
 from ._driver.cluster import Cluster, Item, ProgressOption, Result, Scratch
+from ._fold.accumulate import add_block, blocks, with_scalars, zeros
 from ._fold.initial import NO_INITIAL
 from ._fold.serial import serial_map_reduce
+from ._values.add import add
 
 _lock = threading.Lock()
 _defaults: dict[tuple[int, str], Cluster] = {}
@@ -70,6 +74,33 @@ def map_reduce(
         verify=verify,
         check_op=check_op,
     )
+
+
+def accumulate(
+    kernel: Callable[[Item, Any], object],
+    items: Iterable[Item],
+    *,
+    shape: Any,
+    dtype: Any = float,
+    block: int = 16,
+    **options: Any,
+) -> Any:
+    """The image that `kernel(item, image)` makes by adding each item in place, with the same bits on any cluster.
+
+    Each `block` of consecutive items is added, in order, into zeros of its own. Those images are summed in the tree.
+
+    shape: the image's, or a tuple, list, dict or dataclass of shapes, for a like container of arrays.
+    dtype: one type, or a container like `shape`.
+    options: those of `map_reduce`, for which each block is an item.
+    """
+    if not callable(kernel):
+        raise TypeError(f"kernel must be callable, not {type(kernel).__name__}; the order is (kernel, items)")
+    rest = iter(leaves := blocks(items, block))
+    empty = with_scalars(zeros(shape, dtype))  # which also refuses a wrong shape before any work
+    if (first := next(rest, None)) is None:
+        return add(options.get("initial"), empty)
+    leaves = leaves if isinstance(leaves, list) else itertools.chain([first], rest)
+    return map_reduce(functools.partial(add_block, kernel, shape, dtype), add, leaves, **options)
 
 
 def _default_cluster(address: str) -> Cluster:

@@ -61,6 +61,11 @@ def prefault(*views: memoryview) -> None:
         _advise(start, stop - start, _MADV_POPULATE_WRITE)
 
 
+def populate(view: memoryview) -> None:
+    """Map pages that exist already, in one call."""
+    _advise(np.asarray(view).ctypes.data, len(view), _MADV_POPULATE_WRITE)
+
+
 def _advise(address: int, nbytes: int, advice: int) -> bool:
     return not _libc.madvise(ctypes.c_void_p(address), ctypes.c_size_t(nbytes), advice)
 

@@ -115,7 +115,7 @@ os.fork = fork
 @pytest.mark.parametrize(
     ("module", "name"),
     [
-        ("runtime", "combine_in_place"),
+        ("runtime", "FusedValue"),
         ("job_transfers", "StripedRound"),
         ("striped_round", "StripedRound.serve"),
         ("job_transfers", "JobTransfers.fetch_page"),

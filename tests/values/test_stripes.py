@@ -12,7 +12,8 @@ from hypothesis import strategies as st
 from tests.values.samples import assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
 from treefold._values.add import add
 from treefold._values.elementwise import ELEMENTWISE
-from treefold._values.stripes import Stripes, combine_in_place
+from treefold._values.fused import FusedValue, stored_flat
+from treefold._values.stripes import Stripes
 from treefold._values.window import Window
 
 Pair = namedtuple("Pair", "misfit gradient")
@@ -41,6 +42,10 @@ def striped(values, name, chunk_bytes, rng):
         if (chunk := fold(combine, [piece.read(i) for piece in pieces])) is not None:
             root[start:stop] = chunk
     return load(root)
+
+
+def combine_in_place(left, right):
+    FusedValue([stored_flat(left), stored_flat(right)], [(0, 1), (1, 2)], b"alike").write_into(left)
 
 
 @quick

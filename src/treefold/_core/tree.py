@@ -4,7 +4,7 @@ A range of n > 1 items splits after the largest power of two below n. So every s
 aligned block of 2**k items, cut short by the end of the items.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 Span = tuple[int, int]
 """Items `start` up to but not including `stop`."""
@@ -56,6 +56,18 @@ def cover(start: int, stop: int, count: int, most: int | None = None) -> Iterato
         span = first_span(start, stop, count, most or count)
         yield span
         start = span[1]
+
+
+def merges_after(spans: Sequence[Span]) -> list[int]:
+    """For spans that make up one, in order: how many merges are due once each is at hand."""
+    count, starts, merges = spans[-1][1], list[int](), []
+    for start, stop in spans:
+        merges.append(0)
+        while starts and parent((start, stop), count) == (starts[-1], stop):
+            start = starts.pop()
+            merges[-1] += 1
+        starts.append(start)
+    return merges
 
 
 def tile(spans: Iterable[Span], count: int) -> list[Span] | None:

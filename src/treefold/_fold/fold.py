@@ -38,6 +38,8 @@ _SMALL_ARRAY_BYTES = 4096
 
 Observers = Mapping[int, Callable[[Any], object]]
 """What to call with the values of some items, by index. They may not keep or change them."""
+Hold = Callable[[Any, Span], bool | None]
+"""Is shown a leaf. None if that should be merged at once, and otherwise whether there is room for another."""
 
 
 class Folder:
@@ -66,24 +68,47 @@ class Folder:
 
     def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
         """The value of the span that begins at `start`. `items` is not empty."""
-        return self._join(*self._map(items, start, observers, _NEVER_STOPPED), start)
+        stack: list[Any] = []
+        return self._join(stack, self._map(items, stack, start, 0, observers, _NEVER_STOPPED), start)
 
-    def fold_until_stopped(self, items: Sequence[Any], start: int, observers: Observers | None) -> dict[Span, Any]:
-        """The span's value, or if the node says to stop, those of the subtrees that are finished by then, in order."""
-        stack, done = self._map(items, start, observers, self.position)
+    def fold_until_stopped(
+        self, items: Sequence[Any], start: int, observers: Observers | None, hold: Hold
+    ) -> dict[Span, Any]:
+        """The span's value, or if the node says to stop, those of the subtrees that are finished by then, in order.
+
+        If `hold` takes the first leaf, it gives the leaves unmerged, and goes on only while there is room.
+        """
+        rest, stack, index = iter(items), list[Any](), start
+        leaves: dict[Span, Any] = {}
+        while self._map(itertools.islice(rest, 1), stack, index, 0, observers, _NEVER_STOPPED):
+            if (has_room := hold(stack[0], (index, index + 1))) is None and not leaves:
+                break
+            leaves[index, index + 1], index = stack.pop(), index + 1
+            if self.position[1] or not has_room:
+                break
+        if leaves:
+            return leaves
+        done = 1 if self.position[1] else self._map(rest, stack, start, 1, observers, self.position)
         if done == len(items):
             return {(start, start + done): self._join(stack, done, start)}
         return dict(zip(cover(start, start + done, start + len(items)), stack, strict=True))
 
     def _map(
-        self, items: Iterable[Any], start: int, observers: Observers | None, told: memoryview
-    ) -> tuple[list[Any], int]:
-        """The finished subtrees, and how many items they hold. It stops after an item if `told[1]` is set."""
+        self,
+        items: Iterable[Any],
+        stack: list[Any],
+        start: int,
+        done: int,
+        observers: Observers | None,
+        told: memoryview,
+    ) -> int:
+        """Goes on after `done` items, and says how many there are then. It stops after an item if `told[1]` is set.
+
+        `stack` has one finished subtree for each bit that is set in that number, the longest first.
+        """
         fn, tiny, ownership, widen, position = self.fn, SMALLEST, self.ownership, self._promote, self.position
         watched_stop = max(observers or [-1]) + 1 - start
-        # One finished subtree for each bit that is set in `done`, the longest first.
-        stack: list[Any] = []
-        done = 0
+        is_tried = self._check_op and start + done < trial_stop(start + done)
         rest = iter(items)
         reset_float_state()
         for item in rest:
@@ -102,7 +127,7 @@ class Folder:
                 note_place(error, f"fn on item {start + done}")
                 raise
             position[0] = NO_ITEM
-            if (index := start + done) % TRIAL_ITEMS == 0 or not done:
+            if (index := start + done) % TRIAL_ITEMS == 0:
                 is_tried = self._check_op and index < trial_stop(index)
             if is_tried:
                 self._keep_for_the_trial(index, stack[-1])
@@ -113,7 +138,7 @@ class Folder:
                     done = self._fold_numbers(rest, stack, start, done, told)
             if told[1]:
                 break
-        return stack, done
+        return done
 
     def _join(self, stack: list[Any], done: int, start: int) -> Any:
         boundary = done & done - 1

@@ -29,6 +29,7 @@ SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a proces
 LARGEST_FILE_BYTES = 1 << 43
 SPARE_ADDRESS_BYTES = 128 << 20  # for the node's own heap and threads
 POOL_S = 30.0
+MOST_OVERSIZE = 8  # results differ in size, and making new pages takes several times as long as filling old ones
 _serials = itertools.count(1)
 
 
@@ -45,9 +46,13 @@ class Segment:
     """None for a small value that is not in shared memory."""
     serial: int = 0
     """The same for two segments if their pages are."""
+    range_bytes: int = 0
+    """Of the range that it is the start of."""
+    is_fresh: bool = False
+    """Whether its pages have yet to be made."""
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class _Range:
     start: int
     """Counted through all of the arena's files."""
@@ -138,12 +143,15 @@ class Arena:
         self._freed: deque[tuple[_Range, float]] = deque()  # a finalizer may run anywhere, so it takes no lock
         self._unwanted: deque[_Range] = deque()
         self._pool: list[tuple[_Range, float]] = []
+        self._oversized: dict[_Range, int] = {}
+        """Ranges of which only so many bytes are in use. The rest counts as pooled."""
 
     def allocate(self, nbytes: int) -> Segment:
         step = max(floor_power_of_two(nbytes) // 32, mmap.PAGESIZE)
         rounded = -(-nbytes // step) * step if self._pooled else whole_pages(nbytes)
+        reused = self._reuse(rounded)
         try:
-            place = self._reuse(rounded) or self._new_range(rounded)
+            place = reused or self._new_range(rounded)
         except NoRoom:
             self.trim(0)
             self._punch()
@@ -151,14 +159,20 @@ class Arena:
         owner = np.frombuffer(place.view, np.uint8, nbytes)
         weakref.finalize(owner, self._release, place).atexit = False
         file, offset = divmod(place.start, self._stride)
-        return Segment(owner.data, (self._first + file, offset, nbytes), place.serial)
+        return Segment(owner.data, (self._first + file, offset, nbytes), place.serial, place.nbytes, not reused)
 
     def trim(self, most_bytes: int) -> int:
         """Give back pooled ranges beyond `most_bytes`, and old ones. Returns the bytes that stay pooled."""
         with self._lock:
-            return self._trim(most_bytes)
+            pooled = self._trim(most_bytes - self._unused_bytes())
+            while self._oversized and pooled + self._unused_bytes() > most_bytes:
+                place, used = self._oversized.popitem()
+                self._give_back(_Range(place.start + used, place.nbytes - used, place.view, 0))
+                place.nbytes = used
+            return pooled + self._unused_bytes()
 
     def close(self) -> None:
+        self.trim(0)  # first, or a range could be given back whole and then its end again
         self._pooled = False
         self.trim(0)
 
@@ -188,7 +202,12 @@ class Arena:
     def _pooled_bytes(self) -> int:
         while self._freed:
             self._pool.append(self._freed.popleft())
+            self._oversized.pop(self._pool[-1][0], None)
         return sum(place.nbytes for place, _ in self._pool)
+
+    def _unused_bytes(self) -> int:
+        self._pooled_bytes()
+        return sum(place.nbytes - used for place, used in self._oversized.items())
 
     def _trim(self, most_bytes: int) -> int:
         pooled = self._pooled_bytes()
@@ -200,11 +219,14 @@ class Arena:
     def _reuse(self, nbytes: int) -> _Range | None:
         with self._lock:
             pooled = self._pooled_bytes()
-            for index in reversed(range(len(self._pool))):
-                if self._pool[index][0].nbytes == nbytes:
-                    return self._pool.pop(index)[0]
-            self._trim(pooled - nbytes)  # so that pooling never raises the peak
-            return None
+            fitting = (each for each in reversed(self._pool) if nbytes <= each[0].nbytes <= MOST_OVERSIZE * nbytes)
+            if (best := min(fitting, key=lambda each: each[0].nbytes, default=None)) is None:
+                self._trim(pooled - nbytes)  # so that pooling never raises the peak
+                return None
+            self._pool.remove(best)
+            if best[0].nbytes > nbytes:
+                self._oversized[best[0]] = nbytes
+            return best[0]
 
     def _new_range(self, nbytes: int) -> _Range:
         with self._lock:

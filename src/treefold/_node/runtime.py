@@ -17,8 +17,8 @@ from .._core.node import commands as do
 from .._core.node.commands import Task, ValueId, WorkerId
 from .._core.node.crew import SAMPLE_S
 from .._core.node.scheduler import Scheduler
-from .._libc import return_freed_memory, share_one_heap
-from .._values.stripes import combine_in_place
+from .._libc import prefault, return_freed_memory, share_one_heap
+from .._values.fused import SLICE_BYTES, FusedValue, stored_flat
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled, in_background
 from .._wire.protocol import ClearCache, Later, PullChunks, PullPiece, PullStripes
@@ -35,7 +35,7 @@ from .._worker.protocol import (
     Unload,
     Unloaded,
 )
-from .arena import NoRoom, Segment, most_shared_bytes
+from .arena import NoRoom, Segment, Storage, most_shared_bytes
 from .block_store import Block, BlockStore
 from .broadcast import STARVED_S
 from .client import Client
@@ -58,7 +58,7 @@ class Runtime:
         self.chores = Threads(4, "treefold-chore")
         self._loop = asyncio.get_running_loop()
         self._adders = Threads(workers, "treefold-add")
-        self._slice_adders = Threads(workers, "treefold-slice")  # the last merges come one at a time
+        self._slice_adders = Threads(workers, "treefold-slice")
         self._store = BlockStore(memory, self.chores)
         self.scheduler.ledger.most_bytes = most_shared_bytes(memory)
         sweeper = Threads(2, "treefold-sweep")  # a slow disk must not hold up the giving back of memory
@@ -253,8 +253,9 @@ class Runtime:
                 if client := self.clients.get(driver):
                     client.send(status)
             case do.Run(task, None):
-                operands = (self._values[operand] for operand in task.operands)
-                self._adders.submit(self._work_for, task.job, self._add, task, self._forms[task.operands[0]], *operands)
+                operands = {operand: self._values[operand] for operand in task.operands}
+                signature, storage = self._forms[task.operands[0]].signature, self._jobs[task.job].client.storage
+                self._adders.submit(self._work_for, task.job, self._add, task, operands, signature, storage)
             case do.Run(task, int(worker)):
                 self._run(task, worker)
             case do.Stop(_, worker) if worker in self._nursery.processes:
@@ -321,7 +322,8 @@ class Runtime:
         process.task, process.began_at = task, time.monotonic()
         process.set_stop(False)
         operands = [self._values[operand] for operand in task.operands]
-        process.send(Compute(task.job, task.span, [operand.extent or bytearray(operand.view) for operand in operands]))
+        places = [operand.extent or bytearray(operand.view) for operand in operands]
+        process.send(Compute(task.job, task.span, places, task.most_held_bytes))
 
     def _worker_said(self, process: WorkerProcess, message: FromWorker) -> None:
         if process.may_have_changed_size():
@@ -370,7 +372,7 @@ class Runtime:
         def store(result: Segment, *, overlap: bool = False) -> None:
             assert result.extent
             process.storing = (task, result)
-            process.send(Store(result.extent, result.serial, overlap))
+            process.send(Store((*result.extent[:2], result.range_bytes), result.serial, result.is_fresh, overlap))
 
         def allocate_on_disk() -> None:
             if result := allocate():
@@ -418,11 +420,22 @@ class Runtime:
         assert process.task
         self._make_do(process.task.job, _no_worker(error), process.id)
 
-    def _add(self, task: Task, form: Form, left: Segment, right: Segment) -> None:
+    def _add(self, task: Task, operands: dict[ValueId, Segment], signature: bytes, storage: Storage) -> None:
         began = time.monotonic()
-        combine_in_place(left.view, right.view, self._slice_adders.map)
+        total = FusedValue([stored_flat(operand.view) for operand in operands.values()], task.spans, signature)
+        form = total.form
+        if task.into is not None:
+            result = operands[task.into]
+        elif (on_disk := self.place_fetched(task.job, task.id, form.nbytes)) is None:
+            return
+        elif (result := storage.allocate_value(form.nbytes, on_disk)).is_fresh:
+            slices = (result.view[start : start + SLICE_BYTES] for start in range(0, form.nbytes, SLICE_BYTES))
+            list(self._slice_adders.map(prefault, slices))
+        total.write_into(result.view, self._slice_adders.map)
         seconds = time.monotonic() - began
-        self._post(task.job, lambda: self._task_done(task, None, left, form, seconds))
+        del total
+        operands.clear()  # so that their memory is free by the time the scheduler hears
+        self._post(task.job, lambda: self._task_done(task, None, result, form, seconds))
 
     def _spill(self, needy: JobId, values: list[tuple[ValueId, JobTransfers, Segment]], blocks: list[Block]) -> None:
         def swap(value: ValueId, copy: Segment) -> None:

@@ -3,33 +3,29 @@
 import sys
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator
-from math import prod
 from typing import Any, Protocol
 
 import numpy as np
 from blake3 import blake3
 
-from treefold._core.form import Form
 from treefold._errors import OutOfMemory
-from treefold._values.arrays import Array, array_over, is_plain, memory_order, usable_array_over, write_array
-from treefold._values.boxes import index_boxes, paint
+from treefold._values.arrays import Array, is_plain, memory_order
 from treefold._values.containers import ATOMS, Kind, build, summed_kind, take_apart
+from treefold._values.fused import Flat, FusedValue
 from treefold._values.layout import (
     SCALAR_CODES,
     ArrayLeaf,
     Layout,
     ScalarLeaf,
-    Sparse,
     aligned,
-    dense_layout,
     places_of,
     read_scalar,
     write_scalar,
 )
 from treefold._values.operations import Operation
 from treefold._values.pickled import Codec
-from treefold._values.sparse import read_boxes, write_boxes
-from treefold._values.window import Window, window_of
+from treefold._values.runs import read_array, runs_of_array, runs_of_window
+from treefold._values.window import Window
 
 MAX_PARTS = 10_000
 """A node walks the leaves in Python, and workers do that better."""
@@ -109,46 +105,42 @@ class Flattened:
         self.leaves.append(value)
 
 
-class FlatValue:
+class FlatValue(FusedValue):
     def __init__(self, value: Any, rule: Rule, codec: Codec) -> None:
         parts = Flattened(value, rule)
-        self._arrays: list[Array | Window] = [leaf for leaf in parts.leaves if type(leaf) not in SCALAR_CODES]
-        self._scalars = [leaf for leaf in parts.leaves if type(leaf) in SCALAR_CODES]
-        self._skeleton, description, skeleton_bytes = b"", b"", 0
+        skeleton, description, skeleton_bytes = b"", b"", 0
         if parts.skeleton:
-            self._skeleton, description = _pickle_skeleton(parts.skeleton, codec), repr(parts.skeleton).encode()
+            skeleton, description = _pickle_skeleton(parts.skeleton, codec), repr(parts.skeleton).encode()
             # A pickle's length can differ between processes, and the layout must not. So it gets ample room.
             skeleton_bytes = aligned(2 * len(description)) + _CLASS_BYTES * len(parts.classes)
-            while skeleton_bytes < len(self._skeleton):
+            while skeleton_bytes < len(skeleton):
                 skeleton_bytes *= 4
         pairs = list(zip(parts.leaves, parts.operations, strict=True))
-        scalars = [ScalarLeaf(how, SCALAR_CODES[type(leaf)]) for leaf, how in pairs if type(leaf) in SCALAR_CODES]
-        arrays = [_describe(leaf, how) for leaf, how in pairs if type(leaf) not in SCALAR_CODES]
-        self._layout = Layout(skeleton_bytes, tuple(scalars), tuple(arrays))
-        self._places = places_of(self._layout)
-        sparse = any(leaf.sparse for leaf in self._layout.arrays)
-        dense = places_of(dense_layout(self._layout)) if sparse else self._places
-        if dense.scalars.stop > MOST_HEADER_BYTES:
+        scalars = [
+            (leaf, ScalarLeaf(how, SCALAR_CODES[type(leaf)])) for leaf, how in pairs if type(leaf) in SCALAR_CODES
+        ]
+        arrays = [(leaf, _describe(leaf, how)) for leaf, how in pairs if type(leaf) not in SCALAR_CODES]
+        layout = Layout(skeleton_bytes, tuple([leaf for _, leaf in scalars]), tuple([leaf for _, leaf in arrays]))
+        places = places_of(layout)
+        if places.scalars.stop > MOST_HEADER_BYTES:
             raise NotFlat("a partial result's keys and classes take more than 4 MiB")
-        if dense.nbytes > sys.maxsize:  # which no message could even state
+        if places.nbytes > sys.maxsize:  # which no message could even state
             raise OutOfMemory("a Window's shape is larger than any array can be")
-        self.form = Form(self._places.nbytes, blake3(dense.prefix + description).digest(16), dense.nbytes, sparse)
-
-    def write_into(self, out: memoryview) -> None:
-        places = self._places
-        out[: places.scalars.start] = places.prefix + self._skeleton.ljust(self._layout.skeleton_bytes, b"\0")
-        for start, scalar in zip(places.scalars, self._scalars, strict=True):
-            write_scalar(out, start, scalar)
-        for start, leaf, array in zip(places.arrays, self._layout.arrays, self._arrays, strict=True):
-            if isinstance(array, Window):
-                _write_window(out[start:], leaf, array)
-            else:
-                write_array(out[start:], array, leaf.order)
+        header = memoryview(bytearray((places.prefix + skeleton).ljust(places.scalars.stop, b"\0")))
+        for start, (scalar, _) in zip(places.scalars, scalars, strict=True):
+            write_scalar(header, start, scalar)
+        found = [
+            (runs_of_window(each), each.nbytes) if type(each) is Window else runs_of_array(each, leaf.order)
+            for each, leaf in arrays
+        ]
+        self.held_bytes = sum([nbytes for _, nbytes in found])
+        self.flat = Flat(layout, header, [runs for runs, _ in found], [type(each) is Window for each, _ in arrays])
+        super().__init__([self.flat], [(0, 1)], blake3(places.prefix + description).digest(16))
 
 
 def unflatten(layout: Layout, partial: memoryview, codec: Codec) -> Any:
     places = places_of(layout)
-    arrays = (_read_array(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True))
+    arrays = (read_array(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True))
     if not layout.skeleton_bytes:
         return next(arrays)
     scalars = (read_scalar(partial, at, leaf.code) for at, leaf in zip(places.scalars, layout.scalars, strict=True))
@@ -182,28 +174,4 @@ def _is_literal(key: Any) -> bool:
 
 
 def _describe(array: Array | Window, operation: Operation) -> ArrayLeaf:
-    if not isinstance(array, Window):
-        return ArrayLeaf(operation, array.dtype.char, array.shape, memory_order(array))
-    elements = array.nbytes // array.dtype.itemsize
-    # Dense is then at most twice the size, and is read and combined with no copy.
-    if 2 * elements > prod(array.shape) or not operation.keeps_zeros:
-        return ArrayLeaf(operation, array.dtype.char, array.shape)
-    sparse = Sparse(len(array._boxes), elements, array._boxes.cell, array._has_nan)
-    return ArrayLeaf(operation, array.dtype.char, array.shape, sparse=sparse)
-
-
-def _write_window(out: memoryview, leaf: ArrayLeaf, window: Window) -> None:
-    if leaf.sparse is None:
-        image = array_over(out, leaf.code, leaf.shape)
-        if window.nbytes < image.nbytes:
-            image[...] = 0
-        paint(image, window._boxes)
-    else:
-        write_boxes(out, leaf, list(window._boxes.values()))
-
-
-def _read_array(stored: memoryview, leaf: ArrayLeaf) -> Array | Window:
-    if leaf.sparse is None:
-        return usable_array_over(stored, leaf.code, leaf.shape, leaf.order)
-    boxes = index_boxes(read_boxes(stored, leaf), leaf.sparse.cell)
-    return window_of(boxes, leaf.shape, np.dtype(leaf.code), leaf.sparse.has_nan)
+    return ArrayLeaf(operation, array.dtype.char, array.shape, () if isinstance(array, Window) else memory_order(array))

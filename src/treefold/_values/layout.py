@@ -40,12 +40,11 @@ class Joined(Struct, frozen=True, array_like=True, tag=2):
 
 
 class Sparse(Struct, frozen=True, array_like=True):
-    """An array stored as a table of its boxes' low and high corners, followed by the boxes' elements."""
+    """An array stored as a table of its runs, followed by their elements."""
 
-    boxes: int
+    runs: int
     elements: int
-    cell: Index
-    has_nan: bool
+    is_window: bool
 
 
 class ArrayLeaf(Struct, frozen=True, array_like=True):
@@ -61,7 +60,7 @@ class ArrayLeaf(Struct, frozen=True, array_like=True):
 
     @property
     def table_bytes(self) -> int:
-        return aligned(self.sparse.boxes * 2 * len(self.shape) * 8) if self.sparse else 0
+        return aligned(self.sparse.runs * 3 * 8) if self.sparse else 0
 
     @property
     def nbytes(self) -> int:

@@ -1,21 +1,16 @@
 """Combining stored partials chunk by chunk. This runs in the node, so it unpickles nothing and calls no user code."""
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterable
 from functools import lru_cache
 from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from treefold._native.kernels import TILE_ELEMENTS
 from treefold._values.arrays import Array
-from treefold._values.layout import Layout, combine_headers, dense_layout, places_of, read_index
-from treefold._values.sparse import SparseArray
-
-SLICE_BYTES = 8 << 20
-CUT_ELEMENTS = 4096
-"""Which of two NaNs survives depends on their place in numpy's vector loop. Cutting an array only at multiples of
-this, into runs at least this long, keeps each element's place."""
+from treefold._values.fused import stored_flat
+from treefold._values.layout import Layout, combine_headers, places_of, read_index
 
 
 class _Run(NamedTuple):
@@ -54,8 +49,8 @@ class _Bounds:
                 if offset + leaf.nbytes <= chunk_bytes:
                     runs.append(_Run(number, 0, size, dtype, offset))
                     continue
-            step = max(1, chunk_bytes // dtype.itemsize // CUT_ELEMENTS) * CUT_ELEMENTS
-            firsts = range(0, max(1, size - CUT_ELEMENTS + 1), step)
+            step = max(1, chunk_bytes // dtype.itemsize // TILE_ELEMENTS) * TILE_ELEMENTS
+            firsts = range(0, max(1, size - TILE_ELEMENTS + 1), step)
             self._groups.append(([_Run(number, 0, size, dtype, 0)], firsts))
             self._first_chunks.append(self._first_chunks[-1] + len(firsts))
 
@@ -87,44 +82,27 @@ class Stripes:
     """The dense form of a stored partial that has a signature, in chunks. Chunk 0 is the header. Thread-safe."""
 
     def __init__(self, partial: memoryview, chunk_bytes: int) -> None:
-        layout, _ = read_index(partial)
-        if not isinstance(layout, Layout):
-            raise ValueError("only a partial with a signature can be cut into stripes")
-        self._partial, self._layout, self._places = partial, layout, places_of(layout)
-        self._dense = dense = dense_layout(layout)
-        self._dense_places = places_of(dense)
-        self.bounds = _cut(dense, chunk_bytes)
-        self._sparse = {
-            number: SparseArray(partial[self._places.arrays[number] :], leaf)
-            for number, leaf in enumerate(layout.arrays)
-            if leaf.sparse
-        }
+        self._partial, self._flat = partial, stored_flat(partial)
+        self._layout = self._flat.layout
+        self._is_sparse = read_index(partial)[0] != self._layout
+        self.bounds = _cut(self._layout, chunk_bytes)
 
     def read(self, i: int) -> memoryview | None:
-        """Chunk `i` of this partial, or None if it is all zeros because no window touches it."""
+        """Chunk `i` of this partial, or None if it is all zeros because no run touches it."""
         start, stop = self.bounds[i]
-        if not self._sparse:
+        if not self._is_sparse:
             return self._partial[start:stop]
         if i == 0:
-            rest = self._partial[len(self._places.prefix) : self._places.scalars.stop]
-            return memoryview(bytearray(self._dense_places.prefix) + rest)
-        runs = self.bounds.runs(i)
-        if len(runs) == 1 and runs[0].array not in self._sparse:
-            return self._stored(runs[0])
-        if not any(
-            run.array not in self._sparse or self._sparse[run.array].near(run.first, run.length) for run in runs
-        ):
+            return self._flat.header
+        parts = [(run, part) for run in self.bounds.runs(i) if (part := self._part(run)) is not None]
+        if not parts:
             return None
+        if parts[0][1].nbytes == stop - start:
+            return parts[0][1].view(np.uint8).data
         chunk = np.zeros(stop - start, np.uint8).data
-        touched = False
-        for run in runs:
-            if run.array in self._sparse:
-                touched |= self._sparse[run.array].render(run.first, run.over(chunk))
-            else:
-                stored = self._stored(run)
-                chunk[run.offset : run.offset + len(stored)] = stored
-                touched = True
-        return chunk if touched else None
+        for run, part in parts:
+            run.over(chunk)[...] = part
+        return chunk
 
     def combine(self, i: int, left: memoryview | None, right: memoryview | None, out: memoryview) -> memoryview | None:
         """Chunk `i` of `op(left, right)`, where None is all zeros. `out` may be an operand, or longer than a chunk."""
@@ -135,7 +113,7 @@ class Stripes:
         with np.errstate(all="ignore"):
             if i == 0:
                 assert left is not None and right is not None, "a header is never all zeros"
-                combine_headers(self._dense, left, right, out)
+                combine_headers(self._layout, left, right, out)
             for run in self.bounds.runs(i):
                 # Zeros are really added: the other operand may come from a dense array, and -0.0 + 0.0 is +0.0.
                 first = _zeros(run.length, run.dtype) if left is None else run.over(left)
@@ -143,25 +121,8 @@ class Stripes:
                 self._layout.arrays[run.array].operation.on_arrays(first, second, run.over(out))
         return out
 
-    def _stored(self, run: _Run) -> memoryview:
-        start = self._places.arrays[run.array] + run.first * run.dtype.itemsize
-        return self._partial[start : start + run.length * run.dtype.itemsize]
-
-
-def combine_in_place(left: memoryview, right: memoryview, each: Callable[..., Iterable[None]] = map) -> None:
-    """Make `left` hold `op(left, right)`. Both are stored densely and have one signature.
-
-    `each` is `map`, or an executor's, to share the work among threads.
-    """
-    stripes = Stripes(left, SLICE_BYTES)
-    if stripes._sparse or read_index(right)[0] != stripes._layout:
-        raise ValueError("only dense partials of one signature can be combined in place")
-
-    def combine(i: int) -> None:
-        start, stop = stripes.bounds[i]
-        stripes.combine(i, left[start:stop], right[start:stop], left[start:stop])
-
-    list((each if len(left) > SLICE_BYTES else map)(combine, range(len(stripes.bounds))))
+    def _part(self, run: _Run) -> Array | None:
+        return self._flat.arrays[run.array].part(run.first, run.length, prod(self._layout.arrays[run.array].shape))
 
 
 @lru_cache(maxsize=4)

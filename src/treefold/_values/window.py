@@ -9,11 +9,10 @@ import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import ArrayLike, DTypeLike
 
+from treefold._native.kernels import normalize
 from treefold._values.arrays import PLAIN_CODES, Array, Index
 from treefold._values.boxes import Boxes, add_boxes, boxes_of, overlaps, paint, single
 from treefold._values.containers import replace_leaves
-
-_FLOAT_PARTS = {"e": ("e", "i2"), "f": ("f", "i4"), "d": ("d", "i8"), "F": ("f", "i4"), "D": ("d", "i8")}
 
 
 class Window(NDArrayOperatorsMixin):
@@ -45,7 +44,7 @@ class Window(NDArrayOperatorsMixin):
         offset: Sequence[SupportsIndex] | SupportsIndex,
         shape: Sequence[SupportsIndex] | SupportsIndex,
     ) -> None:
-        values = _copy_numbers(data)
+        values = _numbers(data)
         low, self.shape = _indices("offset", offset), _indices("shape", shape)
         if not 0 < values.ndim == len(low) == len(self.shape):
             raise ValueError(
@@ -56,8 +55,9 @@ class Window(NDArrayOperatorsMixin):
         if min(low) < 0 or any(map(operator.gt, high, self.shape)):
             raise ValueError(f"data of shape {values.shape} at offset {low} does not fit in shape {self.shape}")
         self.dtype = values.dtype
-        self._has_nan = _normalize(values)
-        self._boxes = single(low, high, values)
+        own = np.empty_like(values)
+        self._has_nan = normalize(own, values)
+        self._boxes = single(low, high, own)
 
     @property
     def nbytes(self) -> int:
@@ -90,7 +90,7 @@ class Window(NDArrayOperatorsMixin):
         else:
             image = np.asarray(self)
             image += other
-            self._has_nan = _normalize(image)
+            self._has_nan = normalize(image, image)
             self._boxes = _whole(image)
         return self
 
@@ -155,13 +155,13 @@ def _nans_differ(left: Array, right: Array) -> bool:
     return False
 
 
-def _copy_numbers(data: ArrayLike) -> Array:
+def _numbers(data: ArrayLike) -> Array:
     if type(data) is not np.ndarray and isinstance(data, np.ma.MaskedArray):
         raise TypeError("a Window cannot hold a mask; pass data.filled(0)")
-    values = np.array(data, order="C")
+    values = np.asarray(data, order="C")
     if values.dtype.char not in PLAIN_CODES:
         raise TypeError(f"a Window holds booleans, integers, floats or complex numbers, not {values.dtype}")
-    return values.astype(values.dtype.char, copy=False)  # native byte order
+    return values.astype(values.dtype.char, copy=not values.flags.aligned)  # in native byte order
 
 
 def _indices(name: str, value: Any) -> Index:
@@ -169,24 +169,3 @@ def _indices(name: str, value: Any) -> Index:
         return tuple(map(operator.index, value)) if np.iterable(value) else (operator.index(value),)
     except TypeError:
         raise TypeError(f"a Window's {name} must be integers, not {value!r}") from None
-
-
-def _normalize(values: Array) -> bool:
-    """Change what adding +0.0 would change, so that later zeros change nothing. Returns whether there is a NaN.
-
-    Really adding it would flush tiny values in a process where native code has left flush-to-zero on.
-    """
-    if values.dtype.char not in _FLOAT_PARTS or not values.size:
-        return False
-    float_code, integer_code = _FLOAT_PARTS[values.dtype.char]
-    bits = values.view(integer_code)
-    negative_zero = -(1 << (8 * bits.itemsize - 1))
-    if bits.item(bits.argmin()) == negative_zero:
-        bits[bits == negative_zero] = 0
-    floats = values.view(float_code)
-    largest = floats.item(floats.argmax())  # argmax stops at a NaN
-    if largest == largest:
-        return False
-    with np.errstate(invalid="ignore"):
-        floats[np.isnan(floats)] += 0  # quiets signalling NaNs
-    return True

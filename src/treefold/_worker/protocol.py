@@ -42,11 +42,14 @@ class Compute(Message):
     job: JobId
     span: Span
     operands: list[bytearray | Extent]
+    most_held_bytes: int = 0
 
 
 class Store(Message):
     extent: Extent
+    """It may be longer than the result."""
     serial: int
+    is_fresh: bool
     in_background: bool
 
 

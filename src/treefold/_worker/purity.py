@@ -15,6 +15,7 @@ from treefold._core import ranges
 from treefold._core.tree import Span, length
 from treefold._errors import ImpureFunction
 from treefold._fold.compare import Summary, summarize
+from treefold._fold.fold import Hold
 from treefold._fold.objects import ATOMS
 from treefold._ship.requests import Change
 from treefold._ship.variables import Mark, quoted
@@ -60,20 +61,20 @@ class Guard:
             self._restores_slowly |= is_changed and time.perf_counter() - began > _SMALL_SHARE * self._item_s
         self.job.enter()
 
-    def fold(self, span: Span, page: memoryview | None, observers: _Observers) -> dict[Span, Any]:
+    def fold(self, span: Span, page: memoryview | None, observers: _Observers, hold: Hold) -> dict[Span, Any]:
         """See `Folder.fold_until_stopped`."""
         self._enter(span)
         if self._watch is None:
-            return self._fold(span, page, observers)
+            return self._fold(span, page, observers, hold)
         watch, last, kept = self._watch, (span[1] - 1, span[1]), list[Summary]()
         was_unchanged, on_changed_state = not watch.changed, self._on_changed_state
         if not was_unchanged and self._is_due(watch, length(span)):
             observers.setdefault(last[0], lambda value: kept.append(summarize(value)))
         generators.begin_span()
         began = time.perf_counter()
-        values = self._fold(span, page, observers)
-        if span not in values:
-            span, self._on_changed_state = (span[0], max(values)[1]), on_changed_state  # a test is still due
+        values = self._fold(span, page, observers, hold)
+        if (reached := max(values)[1]) < span[1]:
+            span, self._on_changed_state = (span[0], reached), on_changed_state  # a test is still due
         item_s = (time.perf_counter() - began) / length(span)
         self._item_s = item_s if was_unchanged else self._item_s
         draws, new = generators.unseeded_draws(length(span)), watch.look(length(span))
@@ -89,11 +90,11 @@ class Guard:
         self._report(new, span[0])
         return values
 
-    def _fold(self, span: Span, page: memoryview | None, observers: _Observers) -> dict[Span, Any]:
+    def _fold(self, span: Span, page: memoryview | None, observers: _Observers, hold: Hold) -> dict[Span, Any]:
         def fold(items: Sequence[Any]) -> dict[Span, Any]:
             if self._watch:
                 self._watch.before_first_item()
-            return self.job.folder.fold_until_stopped(items, span[0], observers)
+            return self.job.folder.fold_until_stopped(items, span[0], observers, hold)
 
         before, self._mapped = self._mapped, ranges.union(self._mapped, [span])
         values: dict[Span, Any] = self.job.with_items(span, page, fold)

@@ -25,6 +25,7 @@ from treefold._values.encoding import Encoded, decode, encode
 from treefold._values.joined import join_lists
 from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
+from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.purity import Guard
 from treefold._worker.replays import Replayer
@@ -59,6 +60,11 @@ def _merge(operands: list[Callable[[], memoryview]], span: Span, job: LoadedJob)
     return stack.pop()
 
 
+def _ending_task(encoded: dict[Span, Encoded], job: LoadedJob) -> dict[Span, Encoded]:
+    job.folder.first_values, job.local = {}, {}
+    return encoded
+
+
 class Runner:
     def __init__(self, buffers: list[list[Extent]], ask: Ask, position: memoryview | None = None) -> None:
         """`buffers` says where each of the job's is."""
@@ -76,7 +82,7 @@ class Runner:
         self._guard = self._guard or Guard(Replayer(self._load, self._discard), self._ask)
         return self._guard
 
-    def fold(self, span: Span, page: memoryview | None) -> dict[Span, Encoded]:
+    def fold(self, span: Span, page: memoryview | None, most_held_bytes: int = 0) -> dict[Span, Encoded]:
         """See `Folder.fold_until_stopped`. `page` holds its items, unless the job has no pages."""
         if self._manifest.audited:
             for change in self._manifest.audited:
@@ -87,14 +93,17 @@ class Runner:
             each: functools.partial(self._verify, each) for each in verified
         }
         guard = self.load()
-        return self._encode(guard.fold(span, page, observers), guard.job)
+        leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
+        values = guard.fold(span, page, observers, leaves.hold)
+        return _ending_task(leaves.encode(values, span[1], guard.job.folder), guard.job)
 
     def merge(self, operands: list[Callable[[], memoryview]], span: Span) -> Encoded:
         """`op` of the encoded partials of the span's children. Each operand gives a copy-on-write view of one."""
         guard = self.load()
         if joined := join_lists(guard.job.folder.op_name, operands[0](), operands[1]()):
             return joined
-        return self._encode({span: guard.merge(functools.partial(_merge, operands, span))}, guard.job)[span]
+        value = guard.merge(functools.partial(_merge, operands, span))
+        return _ending_task({span: self._encode(value, span, guard.job)}, guard.job)[span]
 
     def capture(self, error: BaseException) -> bytes:
         return capture(error, self._jobs[0] if self._jobs else Originals())
@@ -111,12 +120,7 @@ class Runner:
                 return True
         return False
 
-    def _encode(self, values: dict[Span, Any], job: LoadedJob) -> dict[Span, Encoded]:
-        encoded = {span: self._encode_one(value, span, job) for span, value in values.items()}
-        job.folder.first_values, job.local = {}, {}
-        return encoded
-
-    def _encode_one(self, value: Any, span: Span, job: LoadedJob) -> Encoded:
+    def _encode(self, value: Any, span: Span, job: LoadedJob) -> Encoded:
         folder = job.folder
         if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
             folder.try_op()

@@ -22,11 +22,13 @@ from .. import _worker
 from .._core.messages import JobId, Message
 from .._fold.notes import take_place
 from .._fold.position import NO_ITEM, POSITION_BYTES
-from .._libc import keep_freed_memory, map_file, prefault, return_freed_memory
+from .._libc import keep_freed_memory, map_file, populate, prefault, return_freed_memory
 from .._machine import limit
+from .._native.kernels import keep_zeros_lazy
 from .._report.output import apply_logging_levels, forward_logging
 from .._ship.packet import split
 from .._values.encoding import Encoded
+from .._values.fused import FusedValue
 from .._wire.protocol import ClearCache
 from . import files, generators, importer
 from .loaded import kept_caches
@@ -82,6 +84,7 @@ class Worker:
         os.register_at_fork(after_in_child=self._let_go)
         faulthandler.enable(all_threads=False)
         keep_freed_memory()
+        keep_zeros_lazy()
         forward_logging(self._log)
         for part in (files, generators, importer):
             part.install()
@@ -111,7 +114,7 @@ class Worker:
             if len(operands) == 2:
                 results = {task.span: runner.merge([*operands], task.span)}
             else:
-                results = runner.fold(task.span, operands[0]() if operands else None)
+                results = runner.fold(task.span, operands[0]() if operands else None, task.most_held_bytes)
         except BaseException as error:
             if os.getpid() != self._pid:
                 _end_fork(error)
@@ -137,8 +140,11 @@ class Worker:
         self._reply(Need(result.form.nbytes))
         store = self._wait_for(Store)
         seconds = time.perf_counter() - began
-        target = self._writable(store.extent, store.serial)  # now, before the next item can meddle with descriptors
-        if not (store.in_background and not left_files and self._store_in_background(result, target, seconds)):
+        view = self._writable(store.extent, store.serial)  # now, before the next item can meddle with descriptors
+        target = functools.partial(view, result.form.nbytes, store.is_fresh)
+        # Holding several leaves through the next task would take twice the memory.
+        may_overlap = store.in_background and not left_files and type(result) is not FusedValue
+        if not (may_overlap and self._store_in_background(result, target, seconds)):
             result.write_into(target())
             self._reply(Computed(result.form, time.perf_counter() - began, None))
 
@@ -225,14 +231,18 @@ class Worker:
         """Copy-on-write, so that nothing `op` does, dying included, can harm a stored partial."""
         return memoryview(operand[:]) if isinstance(operand, bytearray) else self._map(operand, shared=False)
 
-    def _map_for_writing(self, extent: Extent, serial: int) -> Callable[[], memoryview]:
+    def _map_for_writing(self, extent: Extent, serial: int) -> Callable[[int, bool], memoryview]:
         """With a new `serial` the pages are new, and a kept mapping would fault on each."""
-        view = self._map(extent, shared=True)
+        view, ready_bytes = self._map(extent, shared=True), 0
 
-        @functools.cache
-        def ready() -> memoryview:
-            prefault(view)
-            return view
+        def ready(nbytes: int, is_fresh: bool) -> memoryview:
+            nonlocal ready_bytes
+            if is_fresh:
+                prefault(view)
+            elif nbytes > ready_bytes:
+                populate(view[:nbytes])
+            ready_bytes = max(ready_bytes, nbytes)
+            return view[:nbytes]
 
         return ready
 

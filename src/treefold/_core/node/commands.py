@@ -17,10 +17,16 @@ class Task:
     """Also the number of its result."""
     job: JobId
     kind: Literal["map", "merge", "add"]
-    """An "add" is an elementwise merge into the left operand. It runs no user code, so it needs no worker."""
+    """An "add" is an elementwise merge of any number of operands. It runs no user code, so it needs no worker."""
     span: Span
     operands: tuple[ValueId, ...]
-    """The left and right partials, or a map's page of items if it has one."""
+    """The partials in order, or a map's page of items if it has one."""
+    spans: tuple[Span, ...] = ()
+    """Those of the partials."""
+    into: ValueId | None = None
+    """The operand that an add overwrites, if one is dense."""
+    most_held_bytes: int = 0
+    """What a map's leaves may take while they wait to be folded in one pass."""
 
     def describe(self) -> str:
         start, stop = self.span

@@ -44,7 +44,9 @@ class Dispatch:
 
     def start_merges(self, ready: list[Tenant], silent: list[Tenant], now: float) -> None:
         """Merges free memory and finish jobs, so each job may run one even when every core is taken."""
+        is_short = self._room.is_short()
         for tenant in ready:
+            tenant.folding.add_early(is_short)
             while step := tenant.folding.next_merge():
                 merging = any(other.kind == "merge" for other in tenant.folding.running.values())
                 if step.kind == "merge" and merging and self._free_cores() < tenant.cores:
@@ -78,9 +80,7 @@ class Dispatch:
 
     def _start(self, tenant: Tenant, step: Step, silent: list[Tenant], now: float) -> bool:
         if step.kind == "add":
-            if not self._room.spills:
-                self._commands.append(Run(tenant.folding.start(step), None))
-            return not self._room.spills
+            return self._start_add(tenant, step, silent)
         if (most := self._room.most_workers.get(tenant.admit.job)) and len(self._crew.working_for(tenant)) >= most:
             return False
         warm = self._crew.warm_for(tenant)
@@ -91,4 +91,14 @@ class Dispatch:
         task = tenant.folding.start(step)
         tenant.served_at = now
         self._commands.append(Run(task, self._crew.assign(tenant, task, now).id))
+        return True
+
+    def _start_add(self, tenant: Tenant, step: Step, silent: list[Tenant]) -> bool:
+        nbytes = tenant.folding.output_bytes(step)
+        if self._room.spills or (nbytes and not self._room.make(nbytes, tenant, silent)):
+            return False
+        free, task = self._room.free_bytes(), tenant.folding.start(step)
+        if nbytes > free:  # once its size is known, it goes to disk if need be
+            self._room.unreserve(task.id)
+        self._commands.append(Run(task, None))
         return True

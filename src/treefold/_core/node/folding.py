@@ -1,6 +1,7 @@
 """One job's tree inside one node: what to map next, what to merge, and what is a finished piece."""
 
 from dataclasses import dataclass, replace
+from itertools import chain
 from math import inf, sqrt
 from typing import Literal
 
@@ -23,11 +24,15 @@ PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
 TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`, which holds one more partial
-PARTIALS_IN_STEP = {"map": 1, "add": 2, "merge": 3}  # operands and result, in shared memory
+FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
+MOST_HELD_LEAVES = 64
+COSTLY_RATE = 250e6  # bytes a second; storing leaves that come faster takes a tenth of a worker's time or more
+HELD_COSTLY_LEAVES = 8
 
 
 @dataclass(frozen=True)
 class Partial:
+    span: Span
     value: ValueId
     form: Form
 
@@ -44,6 +49,16 @@ class Step:
     is_sequel: bool = False
     """A map that was stopped has a value for each span of its items. It gives the first, and a sequel has the rest."""
 
+    @property
+    def into(self) -> ValueId | None:
+        dense = (operand.value for operand in self.operands if not operand.form.sparse)
+        return next(dense, None) if self.kind == "add" else None
+
+    @property
+    def partials(self) -> int:
+        """Its operands and its result, in shared memory."""
+        return len(self.operands) + (self.into is None)
+
 
 class Folding:
     def __init__(self, admit: Admit, slots: int, usable: int, ledger: Ledger, commands: list[Command]) -> None:
@@ -57,13 +72,15 @@ class Folding:
         self.running: dict[ValueId, Step] = {}
         self.round: Round | None = None
         self._mergeable: Ranges = []
-        self._lonely: dict[Span, Partial] = {}  # waiting for their siblings
+        self._lonely: dict[Span, tuple[Partial, ...]] = {}
+        """Spans that wait for their siblings. One of several partials also waits to be added up."""
         self._merges: list[Step] = []
         self._fetched: dict[Span, Partial] = {}
         self._pages: dict[int, ValueId] = {}
         self._fetching: dict[ValueId, int | Span] = {}
-        self._mapped_bytes = 0
+        self._mapped_bytes = self._leaf_bytes = 0
         self._longest_span = 0
+        self._holds_two = False
         self._probe: Span | None = None
 
     # Events
@@ -75,7 +92,7 @@ class Folding:
         self._rethink()
 
     def expects(self, value: ValueId) -> bool:
-        return value in self._fetching
+        return value in self._fetching or value in self.running
 
     def fetched(self, value: ValueId, form: Form) -> bool:
         """A page or another node's piece has come. False if it is no longer expected."""
@@ -83,7 +100,7 @@ class Folding:
         if what is None:
             return False
         if isinstance(what, tuple):
-            self._fetched[what] = Partial(value, form)
+            self._fetched[what] = Partial(what, value, form)
         return True
 
     def shorten(self, task: Task, reached: int) -> Task:
@@ -118,13 +135,13 @@ class Folding:
             return None
         if step.for_round:
             self._ledger.discard(*(self._fetched.pop(s).value for s in children(step.span) if s in self._fetched))
-            self._publish(step.span, Partial(task.id, form))
+            self._publish(Partial(step.span, task.id, form))
             self._rethink()
             return None
-        if step.kind == "add":
-            self._ledger.move(step.operands[0].value, task.id)
+        if task.into is not None:
+            self._ledger.move(task.into, task.id)
         self._ledger.discard(*(operand.value for operand in step.operands))
-        self._settle(step.span, Partial(task.id, form))
+        self._settle(step.span, (Partial(step.span, task.id, form),))
         return sequel
 
     def interrupted(self, task: Task, failure: FailedAttempt | None = None) -> None:
@@ -159,8 +176,18 @@ class Folding:
             return None
         return merge if merge and (merge.kind == "add" or self._may_start(merge.span)) else None
 
+    def add_early(self, is_short_of_memory: bool) -> None:
+        """Partials wait, since an add of many reads each only once. But not while that holds anything up."""
+        span = max(self._lonely, key=lambda span: len(self._lonely[span]), default=None)
+        if span is None or len(self._lonely[span]) == 1:
+            return
+        is_adding = any(step.kind == "add" for step in (*self.running.values(), *self._merges))
+        is_ending = not self.backlog.queue and 2 * len(self.running) <= self._slots
+        if is_short_of_memory or (not is_adding and (is_ending or not self.running or self._is_full())):
+            self._merges.append(Step("add", span, self._lonely.pop(span)))
+
     def next_map(self, task_s: float) -> Step | None:
-        if not self.backlog.queue or (self.running and self._partials() + 3 > self._most_partials()):
+        if not self.backlog.queue or (self.running and self._is_full()):
             return None
         span = self.backlog.next_span(self._span_limit(task_s))
         is_probe = span == self._probe and not ranges.contains(self.backlog.unstarted, span)
@@ -184,19 +211,24 @@ class Folding:
     def output_bytes(self, step: Step) -> int:
         if step.kind == "map":
             return self._mapped_bytes
-        return 0 if step.kind == "add" else max(operand.form.nbytes for operand in step.operands)
+        sizes = [operand.form.nbytes for operand in step.operands]
+        if step.kind == "merge":
+            return max(sizes)
+        return min(2 * sum(sizes), step.operands[0].form.dense_bytes) if step.into is None else 0
 
     def start(self, step: Step) -> Task:
         operands = tuple(operand.value for operand in step.operands)
         if step.kind == "map":
             self.backlog.begin(step.span)
+            self._holds_two |= length(step.span) > 1 and self._most_held_bytes() > PRIVATE_PARTIAL_BYTES
             if self._admit.page_items:
                 operands = (self._pages[step.span[0] // self._admit.page_items],)
         elif not step.for_round:
             del self._merges[next(at for at in reversed(range(len(self._merges))) if self._merges[at] is step)]
         value = self._ledger.reserve(self._admit.job, self.output_bytes(step))
         self.running[value] = step
-        return Task(value, self._admit.job, step.kind, step.span, operands)
+        spans = tuple(operand.span for operand in step.operands)
+        return Task(value, self._admit.job, step.kind, step.span, operands, spans, step.into, self._most_held_bytes())
 
     def stream_items(self) -> None:
         """Keep the pages of the next items at hand, and no others."""
@@ -236,7 +268,7 @@ class Folding:
         """The partials and pages that no task is using."""
         waiting = [operand for step in self._merges for operand in step.operands]
         in_use = {operand for step in self.running.values() for operand in step.operands}
-        everything = (*self.pieces.values(), *self._lonely.values(), *self._fetched.values(), *waiting)
+        everything = (*self.pieces.values(), *chain(*self._lonely.values()), *self._fetched.values(), *waiting)
         pages = [] if self.running else [value for value in self._pages.values() if value not in self._fetching]
         return [partial.value for partial in everything if partial not in in_use] + pages
 
@@ -247,28 +279,41 @@ class Folding:
 
     def _rethink(self) -> None:
         self._mergeable = ranges.subtract(self.backlog.wanted, ranges.union(self.pieces))
-        waiting, self._lonely, merges, self._merges = list(self._lonely.items()), {}, self._merges, []
-        waiting[:0] = [pair for step in merges for pair in zip(children(step.span), step.operands, strict=True)]
-        for span, partial in waiting:
-            self._settle(span, partial)
+        waiting = [*chain(*(step.operands for step in self._merges), *self._lonely.values())]
+        self._lonely, self._merges = {}, []
+        for partial in waiting:
+            self._settle(partial.span, (partial,))
         under_way = [step.span for step in (*self.running.values(), *self._merges) if not step.for_round]
         probe = self.backlog.rulings.probe
         is_due = probe and probe.after >= self.work.last_mapped and probe.item not in under_way
         self._probe = probe.item if probe and is_due else None
         self.backlog.refill(ranges.union(self.pieces, self._lonely, under_way), self._probe)
 
-    def _settle(self, span: Span, partial: Partial) -> None:
+    def _settle(self, span: Span, partials: tuple[Partial, ...]) -> None:
         above = parent(span, self._count)
-        if above is None or not ranges.contains(self._mergeable, above):
-            self._publish(span, partial)
+        if above is None or not ranges.contains(self._mergeable, above) or len(partials) >= FAN_IN:
+            if len(partials) == 1:
+                self._publish(partials[0])
+            else:
+                self._merges.append(Step("add", span, partials))
             return
-        self._lonely[span] = partial
-        if all(child in self._lonely for child in children(above)):
-            left, right = (self._lonely.pop(child) for child in children(above))
-            elementwise = left.form.signature and left.form == right.form and not left.form.sparse
-            self._merges.append(Step("add" if elementwise else "merge", above, (left, right)))
+        self._lonely[span] = partials
+        if not all(child in self._lonely for child in children(above)):
+            return
+        left, right = (self._lonely.pop(child) for child in children(above))
+        if left[0].form.signature and left[0].form.signature == right[0].form.signature:
+            self._settle(above, left + right)
+        elif len(left) == len(right) == 1:
+            self._merges.append(Step("merge", above, left + right))
+        else:
+            for child, side in zip(children(above), (left, right), strict=True):
+                if len(side) == 1:
+                    self._lonely[child] = side
+                else:
+                    self._merges.append(Step("add", child, side))
 
-    def _publish(self, span: Span, partial: Partial) -> None:
+    def _publish(self, partial: Partial) -> None:
+        span = partial.span
         if span in self.pieces:
             self._ledger.discard(partial.value)
             return
@@ -309,27 +354,45 @@ class Folding:
         self.item_s += weight * (item_s - self.item_s)
         self._longest_span = max(self._longest_span, length(span))
         self._mapped_bytes = max(form.nbytes, self._mapped_bytes // 2)
+        self._leaf_bytes = form.leaf_bytes and max(form.leaf_bytes, self._leaf_bytes // 2)
         self.work.longest_item_s = max(self.work.longest_item_s, item_s)
 
     def _span_limit(self, task_s: float) -> int:
+        items = self._items_in(task_s)
+        if self._leaf_bytes:
+            if self._leaf_bytes > COSTLY_RATE * self.item_s:
+                items = max(items, min(HELD_COSTLY_LEAVES, ranges.size(self.backlog.unstarted) / self._slots + 1))
+            most = min(self._most_held_bytes() // self._leaf_bytes, MOST_HELD_LEAVES)
+        else:  # folding 2**k items holds k + 1 partials, and one more while the result is stored
+            most = 1 << min(max(self._most_held_bytes() // max(self._mapped_bytes, 1) - 3, 0), 40)
+        return floor_power_of_two(min(items, most, 64 * self._longest_span, self._admit.page_items or inf))
+
+    def _items_in(self, task_s: float) -> float:
         if not 0 < self.item_s < TURN_S:  # such an item hides the cost of a task by itself
             return 1
-        # Folding 2**k items holds k + 1 partials, and one more while the result is stored.
-        private_bytes = min(PRIVATE_PARTIAL_BYTES, self._spare_bytes // self._slots)
-        levels = min(max(private_bytes // max(self._mapped_bytes, 1) - 3, 0), 40)
-        left_s, per_page = ranges.size(self.backlog.unstarted) * self.item_s, self._admit.page_items
+        left_s = ranges.size(self.backlog.unstarted) * self.item_s
         # The rest in n tasks takes left_s / n of a worker and n * NODE_S of the node, so shorter ones would not help.
         seconds = min(max(left_s / self._slots, sqrt(left_s * NODE_S)), task_s)
-        if per_page >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page has to unpickle all of it
+        if self._admit.page_items >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page unpickles all of it
             seconds = max(seconds, LEAST_LONG_PAGE_TASK_S)
-        return floor_power_of_two(min(seconds / self.item_s, 1 << levels, 64 * self._longest_span, per_page or inf))
+        return seconds / self.item_s
+
+    def _most_held_bytes(self) -> int:
+        share = self._spare_bytes // self._slots
+        has_room_for_two = self._leaf_bytes <= share and self._leaf_bytes > COSTLY_RATE * self.item_s
+        return max(min(PRIVATE_PARTIAL_BYTES, share), 2 * self._leaf_bytes * has_room_for_two)
+
+    def _is_full(self) -> bool:
+        """A map needs a place for its result, and must leave one for a worker's merge."""
+        return self._partials() + (1 if self._leaf_bytes else 3) > self._most_partials()
 
     def _partials(self) -> int:
-        """How many take up memory. Each worker keeps room for one, even while it is idle."""
-        running = sum(PARTIALS_IN_STEP[step.kind] for step in self.running.values())
+        """How many take up memory. Each worker keeps room for one or two, even while it is idle."""
+        waiting = sum(map(len, self._lonely.values())) + sum(len(step.operands) for step in self._merges)
+        running = sum(step.partials for step in self.running.values())
         spans = (*self._lonely, *(step.span for step in (*self.running.values(), *self._merges)))
         for_the_trial = any(stop <= TRIED_PAIR_STOP for _, stop in spans)
-        return self._slots + len(self._lonely) + 2 * len(self._merges) + running + for_the_trial
+        return (1 + self._holds_two) * self._slots + waiting + running + for_the_trial
 
     def _most_partials(self) -> int:
         if_small = min(self._spare_bytes, PRIVATE_PARTIAL_BYTES) // max(self._mapped_bytes, 1)

@@ -8,7 +8,7 @@ from collections.abc import Collection
 from ..._sizes import format_size
 from ..blocks import BlockKey
 from ..messages import JobId
-from .commands import Task
+from .commands import Task, ValueId
 from .crew import Crew, Worker
 from .ledger import HEADROOM, Ledger
 from .tenant import Tenant
@@ -17,6 +17,7 @@ ALLOCATION_RATE = 8e9  # bytes a second: about the most that one worker can touc
 COASTING_TICKS = 3  # measurements from the last one that looks safe until a stopped worker's memory is back
 MOST_COASTING_BYTES = 128 << 20
 NOISE_BYTES = 1 << 20
+SHORT_SHARE = 0.25
 
 
 class Room:
@@ -35,6 +36,12 @@ class Room:
         unnamed = sum(tenant.unnamed_bytes for tenant in self._tenants.values() if tenant.state == "fetching")
         in_workers = sum(worker.expected_bytes for worker in self._crew.workers.values())
         return self._usable - self._ledger.used_bytes - unnamed - in_workers
+
+    def is_short(self) -> bool:
+        return self.free_bytes() + self._ledger.cached_bytes < SHORT_SHARE * self._usable
+
+    def unreserve(self, value: ValueId) -> None:
+        self._ledger.resize(value, 0, on_disk=False)
 
     def owed_bytes(self, worker: Worker) -> int:
         """What its result will take beyond its reservation, which was made when less was known."""

@@ -81,7 +81,7 @@ class Scheduler:
             tenant.state, tenant.progress_at = "ready", now
 
     def place_fetched(self, job: JobId, value: ValueId, nbytes: int) -> bool | None:
-        """A page or a piece is about to come. Says whether it goes on disk, or None if it is no longer wanted."""
+        """A page, a piece or a sum is on its way. Says whether it goes on disk, or None if it is no longer wanted."""
         tenant = self._admitted(job)
         if tenant is None or not tenant.folding.expects(value):
             return None

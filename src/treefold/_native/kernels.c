@@ -1,0 +1,26 @@
+/* The module. kernels.pyi says what each function does. */
+
+#define IMPORTS_NUMPY
+#include "kernels.h"
+
+static PyMethodDef functions[] = {
+    {"fold", fold, METH_VARARGS, NULL},
+    {"find_nonzero", find_nonzero, METH_VARARGS, NULL},
+    {"keep_zeros_lazy", keep_zeros_lazy, METH_NOARGS, NULL},
+    {"normalize", normalize, METH_VARARGS, NULL},
+    {NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, functions};
+
+PyMODINIT_FUNC PyInit_kernels(void) {
+    import_array();
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddIntMacro(module, TILE_ELEMENTS) < 0)
+        Py_CLEAR(module);
+#ifdef Py_GIL_DISABLED
+    if (module)
+        PyUnstable_Module_SetGIL(module, Py_MOD_GIL_NOT_USED);
+#endif
+    return module;
+}

@@ -1,0 +1,21 @@
+#define PY_SSIZE_T_CLEAN
+#define NPY_NO_DEPRECATED_API NPY_1_22_API_VERSION
+#define NPY_TARGET_VERSION NPY_1_22_API_VERSION
+#define PY_ARRAY_UNIQUE_SYMBOL treefold_array_api
+#ifndef IMPORTS_NUMPY
+#define NO_IMPORT_ARRAY
+#endif
+#include <Python.h>
+#include <numpy/arrayobject.h>
+
+/* Which of two NaNs survives depends on their place in numpy's vector loop. Cutting an array only at multiples of
+   this, into runs at least this long, keeps each element's place. */
+#define TILE_ELEMENTS 4096
+
+#define LESSER(a, b) ((a) < (b) ? (a) : (b))
+#define GREATER(a, b) ((a) > (b) ? (a) : (b))
+
+PyObject *fold(PyObject *, PyObject *);
+PyObject *find_nonzero(PyObject *, PyObject *);
+PyObject *keep_zeros_lazy(PyObject *, PyObject *);
+PyObject *normalize(PyObject *, PyObject *);

@@ -1,0 +1,36 @@
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+_Runs = tuple[NDArray[np.int64], NDArray[Any]]
+
+TILE_ELEMENTS: int
+
+def fold(
+    out: _Runs,
+    operands: list[_Runs],
+    merges: bytes,
+    size: int,
+    tiles: tuple[int, int],
+    ufunc: np.ufunc | None = None,
+    swapped: bool = False,
+    keeps_zeros: bool = True,
+    /,
+) -> None:
+    """Fill the runs of `out` that lie in these tiles of an array of `size` elements. `out` may be an operand.
+
+    The operands are pushed in turn, and after each come so many `merges` of the last two values.
+    """
+
+def find_nonzero(array: NDArray[Any], pagemap: int, /) -> tuple[bytes, int]:
+    """Runs outside which a contiguous array has only zero bits, and how many of its bytes take up no memory.
+
+    The runs are int64s: each one's start and stop, in bytes.
+    """
+
+def normalize(out: NDArray[Any], source: NDArray[Any], /) -> bool:
+    """Copy floats as adding +0.0 would leave them, and say whether there is a NaN. `out` may be `source`."""
+
+def keep_zeros_lazy() -> None:
+    """From now on, in this context, a large `np.zeros` has no pages until it is written to."""

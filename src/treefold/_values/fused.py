@@ -1,0 +1,140 @@
+"""A subtree of flat partials, computed in one pass as it is stored. It unpickles nothing and calls no user code."""
+
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+from math import prod
+from typing import NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+
+from treefold._core.form import Form
+from treefold._core.tree import Span, merges_after
+from treefold._native.kernels import TILE_ELEMENTS
+from treefold._native.kernels import fold as fold_tiles
+from treefold._values.arrays import Array
+from treefold._values.layout import ArrayLeaf, Layout, Sparse, combine_headers, dense_layout, places_of, read_index
+from treefold._values.runs import Runs, one_run, stored_runs, union
+
+SLICE_BYTES = 16 << 20
+"""What a thread reads in one call."""
+_MOST_SLICES = 128
+_Value = TypeVar("_Value")
+
+
+class Flat(NamedTuple):
+    """A partial, wherever its arrays are."""
+
+    layout: Layout
+    """That of its dense form."""
+    header: memoryview
+    """Likewise."""
+    arrays: list[Runs]
+    are_windows: list[bool]
+
+
+def stored_flat(partial: memoryview) -> Flat:
+    layout, _ = read_index(partial)
+    if not isinstance(layout, Layout):
+        raise ValueError("only a partial with a signature can be combined without user code")
+    places, dense = places_of(layout), dense_layout(layout)
+    header = bytearray(places_of(dense).prefix) + partial[len(places.prefix) : places.scalars.stop]
+    arrays = [stored_runs(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True)]
+    return Flat(
+        dense, memoryview(header), arrays, [bool(leaf.sparse and leaf.sparse.is_window) for leaf in layout.arrays]
+    )
+
+
+class FusedValue:
+    def __init__(self, operands: list[Flat], spans: Sequence[Span], signature: bytes) -> None:
+        """`spans` are the operands', and make up one span in order."""
+        dense = operands[0].layout
+        if any(operand.layout != dense for operand in operands[1:]):
+            raise ValueError("only partials of one signature can be combined without user code")
+        self._operands, self._merges = operands, bytes(merges_after(spans))
+        leaves, self._tables = zip(*map(self._plan, range(len(dense.arrays))), strict=True)
+        is_sparse = any(leaf.sparse for leaf in leaves)
+        self._layout = msgspec.structs.replace(dense, arrays=leaves) if is_sparse else dense
+        self._places, self._dense_places = places_of(self._layout), places_of(dense)
+        self.form = Form(self._places.nbytes, signature, self._dense_places.nbytes, is_sparse)
+
+    def write_into(self, out: memoryview, each: Callable[..., Iterable[None]] = map) -> None:
+        """`out` may be where an operand is stored, if none of its arrays is sparse. `each` may be an executor's map."""
+        places = self._places
+        out[len(places.prefix) : places.scalars.stop] = self._header()[len(self._dense_places.prefix) :]
+        out[: len(places.prefix)] = places.prefix
+        slices = []
+        for number, (start, leaf, table) in enumerate(
+            zip(places.arrays, self._layout.arrays, self._tables, strict=True)
+        ):
+            target, operands = stored_runs(out[start:], leaf), [operand.arrays[number] for operand in self._operands]
+            if leaf.sparse:
+                target.table[...] = table
+            if prod(leaf.shape) == 1 and len(operands) > 1:
+                target.elements[...] = self._one_element(leaf, operands)
+            elif each is map or (count := self._slice_count(target, operands)) == 1:
+                self._fold(leaf, target, operands, (0, prod(leaf.shape)))
+            else:
+                slices += [(leaf, target, operands, tiles) for tiles in _slices(table, prod(leaf.shape), count)]
+        list(each(lambda arguments: self._fold(*arguments), slices))
+
+    def _plan(self, number: int) -> tuple[ArrayLeaf, Array]:
+        """How one array of the result is stored, and its runs."""
+        leaf = self._operands[0].layout.arrays[number]
+        size, tables = prod(leaf.shape), [operand.arrays[number].table for operand in self._operands]
+        whole = one_run(0, size)
+        if size > 1 and leaf.operation.keeps_zeros and not any(table is whole for table in tables):
+            table = union(tables)
+            # Only a sum of Windows is one: other operations can give -0.0.
+            is_window = all(operand.are_windows[number] for operand in self._operands) and (
+                len(tables) == 1 or leaf.operation.name == "add"
+            )
+            sparse = Sparse(table.shape[1], int((table[1] - table[0]).sum()), is_window)
+            # Dense is otherwise at most twice the size, and can be read and overwritten where it is.
+            if 2 * (thin := msgspec.structs.replace(leaf, sparse=sparse)).nbytes <= leaf.nbytes:
+                return thin, table
+        return leaf, whole
+
+    def _header(self) -> memoryview:
+        def combine(left: memoryview, right: memoryview) -> memoryview:
+            combine_headers(self._operands[0].layout, left, right, out := memoryview(bytearray(len(left))))
+            return out
+
+        headers = [operand.header for operand in self._operands]
+        return self._tree(headers, combine) if self._layout.scalars else headers[0]
+
+    def _one_element(self, leaf: ArrayLeaf, operands: list[Runs]) -> Array:
+        def combine(left: Array, right: Array) -> Array:
+            with np.errstate(all="ignore"):
+                leaf.operation.on_arrays(left, right, out := np.empty(1, leaf.code))
+            return out
+
+        return self._tree(
+            [runs.elements if runs.elements.size else np.zeros(1, leaf.code) for runs in operands], combine
+        )
+
+    def _tree(self, values: list[_Value], combine: Callable[[_Value, _Value], _Value]) -> _Value:
+        stack: list[_Value] = []
+        for value, merges in zip(values, self._merges, strict=True):
+            stack.append(value)
+            for _ in range(merges):
+                stack.append(combine(stack.pop(-2), stack.pop()))
+        return stack.pop()
+
+    @staticmethod
+    def _slice_count(target: Runs, operands: list[Runs]) -> int:
+        nbytes = sum(runs.elements.nbytes for runs in (target, *operands))
+        return min(nbytes // SLICE_BYTES + 1, _MOST_SLICES) if target.elements.size else 1
+
+    def _fold(self, leaf: ArrayLeaf, target: Runs, operands: list[Runs], tiles: tuple[int, int]) -> None:
+        how = leaf.operation
+        fold_tiles(target, [*operands], self._merges, prod(leaf.shape), tiles, how.ufunc, how.swapped, how.keeps_zeros)
+
+
+def _slices(table: Array, size: int, count: int) -> list[tuple[int, int]]:
+    """Ranges of tiles that hold about equal shares of the runs' elements."""
+    starts, stops, offsets = table
+    shares = np.arange(count) * ((offsets[-1] + stops[-1] - starts[-1]) // count)
+    runs = offsets.searchsorted(shares, "right") - 1
+    cuts = np.minimum(starts[runs] + shares - offsets[runs], max(size - TILE_ELEMENTS, 0)) // TILE_ELEMENTS
+    return list(itertools.pairwise([*np.unique(cuts).tolist(), size]))

@@ -1,0 +1,123 @@
+"""An array that is zero outside some runs of consecutive elements, which are numbered in memory order."""
+
+from functools import lru_cache
+from math import prod
+from operator import mul
+from typing import NamedTuple
+
+import numpy as np
+
+from treefold._native.kernels import find_nonzero, normalize
+from treefold._native.kernels import fold as fold_tiles
+from treefold._values.arrays import Array, Index, array_over, usable_array_over
+from treefold._values.boxes import single
+from treefold._values.layout import ArrayLeaf
+from treefold._values.window import Window, window_of
+
+_SEARCHED_BYTES = 1 << 20
+"""A smaller array is quicker to copy than to search for zeros."""
+
+
+class Runs(NamedTuple):
+    table: Array
+    """Three rows: each run's start, its stop, and where it begins in `elements`. Runs are in order and apart."""
+    elements: Array
+
+    def part(self, first: int, length: int, size: int) -> Array | None:
+        """These elements of an array of `size`, or None if no run holds any. It may be a view."""
+        starts, stops, offsets = self.table
+        if (at := stops.searchsorted(first, "right")) == len(stops) or starts[at] >= first + length:
+            return None
+        if starts[at] <= first and first + length <= stops[at]:
+            return self.elements[offsets[at] + first - starts[at] :][:length]
+        out = np.empty(length, self.elements.dtype)
+        fold_tiles((one_run(first, first + length), out), [self], b"\0", size, (0, size))
+        return out
+
+
+@lru_cache(maxsize=64)
+def one_run(start: int, stop: int) -> Array:
+    return np.array([[start], [stop], [0]], np.int64)
+
+
+def packed(starts: Array, stops: Array) -> Array:
+    """The table of runs whose elements follow each other."""
+    lengths = stops - starts
+    return np.array([starts, stops, lengths.cumsum() - lengths], np.int64)
+
+
+def union(tables: list[Array]) -> Array:
+    starts, stops = (np.sort(np.concatenate([table[row] for table in tables]), kind="stable") for row in (0, 1))
+    apart = starts[1:] > stops[:-1]
+    return packed(np.concatenate([starts[:1], starts[1:][apart]]), np.concatenate([stops[:-1][apart], stops[-1:]]))
+
+
+def runs_of_array(array: Array, order: Index) -> tuple[Runs, int]:
+    """And the memory that it takes. Pages of +0.0 are left out, and those never written to are not even read."""
+    elements = (array.transpose(order) if order else array).ravel()
+    if array.nbytes < _SEARCHED_BYTES:
+        return Runs(one_run(0, array.size), elements), array.nbytes
+    with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+        found, absent_bytes = find_nonzero(elements, pagemap.fileno())
+    starts, stops = np.frombuffer(found, np.int64).reshape(-1, 2).T
+    table = np.stack([starts // array.itemsize, -(-stops // array.itemsize), starts // array.itemsize])
+    return Runs(table, elements), array.nbytes - absent_bytes
+
+
+def runs_of_window(window: Window) -> Runs:
+    strides = [prod(window.shape[axis + 1 :]) for axis in range(len(window.shape))]
+    tables, parts, offset = [np.zeros((3, 0), np.int64)], [np.zeros(0, window.dtype)], 0
+    for low, _, data in window._boxes.values():
+        first = sum(map(mul, low, strides))
+        tables.append(_rows(data.shape, window.shape) + np.array([[first], [first], [offset]]))
+        parts.append(data.ravel())
+        offset += data.size
+    if len(parts) == 2:
+        return Runs(tables[1], parts[1])
+    table = np.concatenate(tables, axis=1)
+    return Runs(table.take(table[0].argsort(kind="stable"), axis=1), np.concatenate(parts))
+
+
+@lru_cache(maxsize=16)
+def _rows(box: Index, shape: Index) -> Array:
+    """The table of a box at the origin. The axes that it fills are part of its runs."""
+    inner = next((axis for axis in reversed(range(len(shape))) if box[axis] < shape[axis]), 0)
+    starts = np.zeros(1, np.int64)
+    for axis in range(inner):
+        starts = np.add.outer(starts, np.arange(box[axis]) * prod(shape[axis + 1 :])).ravel()
+    return packed(starts, starts + prod(box[inner:]))
+
+
+def stored_runs(stored: memoryview, leaf: ArrayLeaf) -> Runs:
+    """Over the bytes themselves."""
+    if leaf.sparse is None:
+        return Runs(one_run(0, prod(leaf.shape)), array_over(stored, leaf.code, (prod(leaf.shape),)))
+    table = array_over(stored, np.int64, (3, leaf.sparse.runs))
+    elements = array_over(stored[leaf.table_bytes :], leaf.code, (leaf.sparse.elements,))
+    return Runs(table, elements)
+
+
+def read_array(stored: memoryview, leaf: ArrayLeaf) -> Array | Window:
+    if leaf.sparse is None:
+        return usable_array_over(stored, leaf.code, leaf.shape, leaf.order)
+    runs, size = stored_runs(stored, leaf), prod(leaf.shape)
+    if leaf.sparse.is_window:
+        return _window(runs, leaf.shape)
+    elements = np.zeros(size, leaf.code)
+    fold_tiles((runs.table[[0, 1, 0]], elements), [runs], b"\0", size, (0, size))
+    return array_over(elements.view(np.uint8).data, leaf.code, leaf.shape, leaf.order)
+
+
+def _window(runs: Runs, shape: Index) -> Window:
+    """Of one box around all the runs."""
+    starts, lasts = runs.table[0], runs.table[1] - 1
+    low, high = [0] * len(shape), list(shape) if len(starts) else [0] * len(shape)
+    for axis in range(len(shape) if len(starts) else 0):
+        stride, outer = prod(shape[axis + 1 :]), prod(shape[axis:])
+        if (starts // outer == lasts // outer).all():
+            low[axis], high[axis] = int((starts % outer).min()) // stride, int((lasts % outer).max()) // stride + 1
+    data = np.empty(np.subtract(high, low), runs.elements.dtype)
+    window = window_of(single(tuple(low), tuple(high), data), shape, data.dtype, has_nan=False)
+    fold_tiles(runs_of_window(window), [runs], b"\0", prod(shape), (0, prod(shape)))
+    window._has_nan = normalize(data, data)
+    return window

@@ -1,0 +1,72 @@
+"""Large leaves wait in their worker until a span of them is stored, so that each is read once and never copied."""
+
+import itertools
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from treefold._core.tree import Span, children, cover
+from treefold._fold.fold import Folder
+from treefold._values.containers import container_kind, take_apart
+from treefold._values.encoding import Encoded
+from treefold._values.flat import FlatValue
+from treefold._values.fused import FusedValue
+from treefold._values.window import Window
+
+LEAST_ARRAY_BYTES = 4 << 20
+"""Smaller arrays are added while they are still in the cache."""
+LEAST_WINDOW_BYTES = 128 << 10
+_DEEPEST, _WIDEST = 3, 16
+
+
+class HeldLeaves:
+    def __init__(self, encode: Callable[[Any, Span], Encoded], most_bytes: int) -> None:
+        self._encode, self._most_bytes, self._held_bytes = encode, most_bytes, 0
+        self._leaves: dict[Span, FlatValue] = {}
+        self._signature = b""
+
+    def hold(self, value: Any, span: Span) -> bool | None:
+        """Whether another leaf could wait beside this one, or None if it cannot wait. Those that do are all alike."""
+        leaf = self._encode(value, span) if self._leaves or is_worth_holding(value) else None
+        if not isinstance(leaf, FlatValue) or leaf.form.signature != (self._signature or leaf.form.signature):
+            return None
+        self._leaves[span], self._signature = leaf, leaf.form.signature
+        self._held_bytes += leaf.held_bytes
+        return self._held_bytes + leaf.held_bytes <= self._most_bytes
+
+    def encode(self, values: dict[Span, Any], stop: int, folder: Folder) -> dict[Span, Encoded]:
+        """The fewest spans that cover `values`, which it consumes. The task's span ends at `stop`."""
+
+        def merged(span: Span) -> Any:
+            if span in values:
+                return values.pop(span)
+            left, right = children(span)
+            stack = [merged(left), merged(right)]
+            folder.merge_last_two(stack, (left[0], *right))
+            return stack.pop()
+
+        def encode(span: Span) -> Encoded:
+            spans = [each for each in values if span[0] <= each[0] < span[1]]
+            if not all(each in self._leaves for each in spans):
+                return self._encode(merged(span), span)
+            leaves = [self._leaves[each] for each in spans]
+            fused = (
+                leaves[0] if len(leaves) == 1 else FusedValue([leaf.flat for leaf in leaves], spans, self._signature)
+            )
+            fused.form = msgspec.structs.replace(fused.form, leaf_bytes=max(leaf.held_bytes for leaf in leaves))
+            return fused
+
+        return {span: encode(span) for span in cover(min(values)[0], max(values)[1], stop)}
+
+
+def is_worth_holding(value: Any, depth: int = 0) -> bool:
+    if type(value) is np.ndarray:
+        return value.nbytes >= LEAST_ARRAY_BYTES
+    if type(value) is Window:
+        return value.nbytes >= LEAST_WINDOW_BYTES
+    if depth == _DEEPEST or not (kind := container_kind(value.__class__)):
+        return False
+    parts = value.values() if kind == "mapping" else value if kind == "sequence" else take_apart(value, kind)[1]
+    return any(is_worth_holding(part, depth + 1) for part in itertools.islice(parts, _WIDEST))
