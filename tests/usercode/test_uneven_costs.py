@@ -24,7 +24,7 @@ def test_a_stopped_fold_gives_its_finished_subtrees(value, last):
         return value(i)
 
     folder = Folder(fn, operator.add)
-    values = folder.fold_until_stopped(range(512, 812), 512, None)
+    values = folder.fold_until_stopped(range(512, 812), 512, None, lambda *_: None)
     assert mapped == [*range(512, last + 1)]
     spans = cover(512, last + 1, 812)
     assert values == {span: treefold.serial_map_reduce(value, operator.add, range(*span)) for span in spans}

@@ -1,0 +1,142 @@
+"""Leaves that are large enough to wait in their worker and on their node, and `treefold.accumulate`."""
+
+import dataclasses
+import operator
+import os
+
+import numpy as np
+import pytest
+
+import treefold
+
+SHAPE = (300, 100, 300)  # 36 MB of float32, whose zeros are lazy
+
+
+def tree(op, values):
+    if len(values) == 1:
+        return values[0]
+    split = 1 << (len(values) - 1).bit_length() - 1
+    return op(tree(op, values[:split]), tree(op, values[split:]))
+
+
+def patch(i):
+    rng = np.random.default_rng(i)
+    (x, y), (width, depth) = rng.integers(0, 70, 2), rng.integers(10, 30, 2)
+    data = rng.standard_normal((width, depth, 300), "f") * 10 ** int(i % 5)
+    return (slice(3 * x, 3 * x + width), slice(y, y + depth)), data
+
+
+def zeros(i):
+    image, (box, data) = np.zeros(SHAPE, "f"), patch(i)
+    image[box] = data
+    return image
+
+
+def window(i):
+    box, data = patch(i)
+    return treefold.Window(data, (box[0].start, box[1].start, 0), SHAPE)
+
+
+def kernel(i, image):
+    box, data = patch(i)
+    image[box] += data
+
+
+def plane(image):
+    return np.array(np.asarray(image)[..., 7])
+
+
+@pytest.mark.parametrize("op", [operator.add, np.maximum])
+@pytest.mark.parametrize(
+    "fn",
+    [
+        window,
+        zeros,
+        lambda i: zeros(i) + np.float32(i) if i % 9 == 0 else window(i),
+        lambda i: zeros(i).astype("d") if i == 37 else zeros(i),
+        lambda i: np.float32(2) if i == 42 else window(i),
+    ],
+    ids=["windows", "zeros", "some dense", "one of another type", "one number"],
+)
+def test_the_trees_bits(cluster, fn, op):
+    values = (fn(i) for i in range(75))
+    expected = tree(op, [plane(value) if np.shape(value) else value for value in values])
+    assert plane(cluster.map_reduce(fn, op, range(75))).tobytes() == expected.tobytes()
+
+
+def test_zeros_are_zeros_in_memory_that_was_used_before(one_worker):
+    def fn(i):
+        np.full(SHAPE, 7, "f")
+        return np.count_nonzero(np.zeros(9_000_001 - i, "f"))
+
+    assert one_worker.map_reduce(fn, operator.add, range(5)) == 0
+
+
+def test_untouched_zeros_take_no_memory(one_worker):
+    def fn(i):
+        grid = np.zeros(1 << 30, "b")
+        grid[i] = 1
+        with open("/proc/self/statm") as statm:
+            return int(statm.read().split()[1]) * os.sysconf("SC_PAGESIZE")
+
+    assert one_worker.map_reduce(fn, max, range(5)) < 600e6
+
+
+@pytest.mark.parametrize("block", [1, 10, 16, 100])
+@pytest.mark.parametrize("make_items", [lambda items: items, list, iter, np.array])
+def test_a_leaf_is_a_block_added_in_order(cluster, block, make_items):
+    leaves = [sum(plane(zeros(i)) for i in range(start, min(start + block, 35))) for start in range(0, 35, block)]
+    image = treefold.accumulate(kernel, make_items(range(35)), shape=SHAPE, dtype="f", block=block, cluster=cluster)
+    assert image.shape == SHAPE and plane(image).tobytes() == tree(np.add, leaves).tobytes()
+
+
+@dataclasses.dataclass
+class Sums:
+    misfit: object
+    hits: object
+
+
+def test_a_container_of_shapes(cluster):
+    def add(i, sums):
+        sums["both"].misfit += i / 2
+        sums["both"].hits[i % 3] += 1
+        sums["image"][1, i % 2] += i
+
+    shape, dtype = {"both": Sums((), 3), "image": (2, 2)}, {"both": Sums(float, int), "image": "f"}
+    sums = treefold.accumulate(add, range(60), shape=shape, dtype=dtype, cluster=cluster)
+    assert sums["both"].misfit == 885 and sums["both"].hits.tolist() == [20, 20, 20] and sums["both"].hits.dtype == int
+    assert sums["image"].tolist() == [[0, 0], [870, 900]] and sums["image"].dtype == "f"
+
+
+class Record:
+    number = 0
+
+
+def test_an_iterator_may_reuse_its_items(cluster):
+    def records():
+        trace, record = np.zeros(3), Record()
+        for record.number in range(40):
+            trace[:] = record.number
+            yield trace, record
+
+    def add(item, image):
+        image += item[0] + item[1].number
+
+    assert treefold.accumulate(add, records(), shape=3, cluster=cluster).tolist() == [1560] * 3
+
+
+def test_no_items_give_zeros_or_the_initial_image(cluster):
+    assert treefold.accumulate(kernel, [], shape=2, cluster=cluster).tolist() == [0, 0]
+    assert treefold.accumulate(kernel, iter([]), shape=2, initial=np.ones(2), cluster=cluster).tolist() == [1, 1]
+
+
+def test_mistakes_are_named(cluster):
+    with pytest.raises(TypeError, match="Add in place"):
+        treefold.accumulate(lambda i, image: image + i, range(5), shape=3, cluster=cluster)
+    with pytest.raises(ZeroDivisionError) as raised:
+        treefold.accumulate(lambda i, image: 1 / (i - 21), range(50), shape=3, cluster=cluster)
+    assert "The kernel was on item 21." in raised.value.__notes__[0]
+    with pytest.raises(ValueError, match="block must be at least 1"):
+        treefold.accumulate(kernel, range(5), shape=3, block=0, cluster=cluster)
+    with pytest.raises(ValueError, match="negative dimensions"):
+        treefold.accumulate(kernel, range(5), shape=-3, cluster=cluster)
