@@ -9,7 +9,7 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from treefold._cores import BINDING_VARIABLES, own_cores, run_on
+from treefold._cores import BINDING_VARIABLES, use_own_cores
 from treefold._errors import JobError
 from treefold._launch import supervised
 from treefold._launch.key import find_key
@@ -115,7 +115,7 @@ def _node(args: argparse.Namespace) -> int:
     from treefold._core.node.ledger import usable_bytes
     from treefold._node.daemon import run_node
 
-    run_on(own_cores())  # numpy may have loaded OpenMP
+    use_own_cores()  # numpy may have loaded OpenMP
     for name in BINDING_VARIABLES:
         os.environ.pop(name, None)
     memory = args.memory or available_memory()

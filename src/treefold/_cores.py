@@ -35,10 +35,10 @@ def _places() -> set[int]:
     return cores
 
 
-def run_on(cores: set[int], pid: int = 0) -> None:
-    """By default it is for this thread, and so for those that it starts."""
+def use_own_cores(pid: int = 0) -> None:
+    """For a new process, or else for this thread and those that it starts."""
     with contextlib.suppress(OSError):  # the process has ended, or the system decides
-        os.sched_setaffinity(pid, cores)
+        os.sched_setaffinity(pid, own_cores())
 
 
 def ignore_binding() -> None:

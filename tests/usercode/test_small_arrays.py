@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from treefold._driver.naming import name_blocks
+from treefold._ship.hashers import Hashers
 
 
 def layers():
@@ -18,7 +19,7 @@ def test_the_caller_makes_no_copy_of_it(packed):
     model = [np.ones(25_000) for _ in range(500)]
     tracemalloc.start()
     try:
-        list(name_blocks("job", packed(model.__getitem__, max, range(1)).blocks))
+        list(name_blocks("job", packed(model.__getitem__, max, range(1)).blocks, Hashers()))
         assert tracemalloc.get_traced_memory()[1] < 25e6
     finally:
         tracemalloc.stop()

@@ -21,6 +21,7 @@ from .. import _worker
 from .._core.job.coordinator import Coordinator, beat_s, refusal
 from .._core.job.policy import Policy
 from .._core.messages import Admit, Names
+from .._cores import use_own_cores
 from .._errors import EnvironmentMismatch, ImpureFunction, JobTimeout, NotSerializable
 from .._fold.initial import NO_INITIAL, empty_result
 from .._launch.key import find_key
@@ -30,6 +31,7 @@ from .._report.model import Progress, Report
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
 from .._ship.copies import Copies
+from .._ship.hashers import Hashers
 from .._ship.job import Options, PackedJob, warn
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
@@ -77,11 +79,13 @@ class Cluster:
         self._pid = os.getpid()
         self._own_nodes = False
         self._jobs: set[Job[Any]] = set()
-        self._copies = Copies()
+        self._hashers = Hashers()
+        self._copies = Copies(self._hashers)
         self._last_reporter: Callable[[], Report] | None = None
         self._loop = asyncio.new_event_loop()
         self._resources = contextlib.ExitStack()
         self._finalizer = weakref.finalize(self, _close_if_owner, self._pid, self._resources)
+        self._resources.callback(self._hashers.close)
         self._resources.callback(_stop, self._loop, in_background(_run_then_close, self._loop))
 
         async def start() -> Session:
@@ -318,7 +322,8 @@ class Cluster:
         self._check_open()  # from here on, closing cancels it
         self._loop.call_soon_threadsafe(session.start, job, admit.job, make_run, deadline, is_submitted)
         job.add_done_callback(end)
-        for names in [Names(admit.job, 0, packed.digests)] if packed.digests else name_blocks(admit.job, blocks):
+        known = [Names(admit.job, 0, packed.digests)] if packed.digests else None
+        for names in known or name_blocks(admit.job, blocks, self._hashers):
             self._loop.call_soon_threadsafe(session.named, names)
 
 
@@ -373,6 +378,7 @@ def _show_progress(job: Job[Any], progress: ProgressOption, updates: Updates) ->
 
 
 def _run_then_close(loop: asyncio.AbstractEventLoop) -> None:
+    use_own_cores()
     loop.run_forever()
     for task in asyncio.all_tasks(loop):  # another thread may be waiting for one
         task.cancel()

@@ -4,15 +4,15 @@ from collections.abc import Iterator
 
 from .._core.blocks import digest
 from .._core.messages import JobId, Names
-from .._ship.copies import AT_ONCE_BYTES, in_parallel
+from .._ship.hashers import AT_ONCE_BYTES, Hashers
 from .._ship.joined import Buffer
 
 INSTALMENTS = (1 / 32, 1 / 4)  # each takes about as long to send as one core takes to hash the next
 
 
-def name_blocks(job: JobId, blocks: list[Buffer]) -> Iterator[Names]:
+def name_blocks(job: JobId, blocks: list[Buffer], hashers: Hashers) -> Iterator[Names]:
     """In instalments, so that the first blocks travel while the rest are hashed."""
-    digests, first = in_parallel(digest, blocks), 0
+    digests, first = hashers.map(digest, blocks), 0
     shares = INSTALMENTS if sum(map(len, blocks)) > AT_ONCE_BYTES else ()
     for stop in sorted({int(share * len(blocks)) + 1 for share in shares} | {len(blocks)}):
         yield Names(job, first, b"".join(next(digests) for _ in range(stop - first)))

@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
-from treefold._cores import own_cores, run_on
+from treefold._cores import use_own_cores
 from treefold._launch import supervised
 
 _START_TIMEOUT_S = 60.0
@@ -58,7 +58,7 @@ class NodeProcess:
         assert self._process.stdin is not None
         self._lifeline = self._process.stdin
         self.pid = self._process.pid
-        run_on(own_cores(), self.pid)
+        use_own_cores(self.pid)
         _started_here.add(self)
         with contextlib.suppress(BrokenPipeError):  # it has failed already, and its output says why
             os.write(self._lifeline.fileno(), supervised.encode_key(key))

@@ -4,23 +4,16 @@ import contextlib
 import mmap
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from itertools import accumulate, chain, pairwise
-from typing import TypeVar
+from collections.abc import Callable, Iterable, Sequence
+from itertools import accumulate, pairwise
 
 import numpy as np
 
 from treefold._core.blocks import block_sizes, digest
-from treefold._cores import own_cores, run_on
 from treefold._ship.arrays import LARGE_BYTES
-from treefold._ship.joined import Buffer, memory_of
+from treefold._ship.hashers import HASH_THREADS, Hashers
+from treefold._ship.joined import Buffer
 from treefold._values.arrays import Array
-
-HASH_THREADS = 8
-AT_ONCE_BYTES = 4 << 20
-_SMALL_BLOCK_BYTES, _SMALL_BLOCKS_THREADS = 1 << 20, 4  # more would only queue for the GIL
-_Result = TypeVar("_Result")
 
 
 def cut_into_blocks(buffers: Iterable[Buffer]) -> list[Buffer]:
@@ -29,23 +22,6 @@ def cut_into_blocks(buffers: Iterable[Buffer]) -> list[Buffer]:
         for buffer in buffers
         for start, stop in pairwise(accumulate(block_sizes(len(buffer)), initial=0))
     ]
-
-
-def in_parallel(work: Callable[[memoryview], _Result], blocks: Sequence[Buffer]) -> Iterator[_Result]:
-    """`map`, in batches that are worth handing to a thread."""
-    batches, nbytes = [list[Buffer]()], 0
-    for block in blocks:
-        if nbytes > AT_ONCE_BYTES:
-            batches.append([])
-            nbytes = 0
-        batches[-1].append(block)
-        nbytes += len(block)
-    if len(batches) == 1:
-        yield from map(work, map(memory_of, blocks))
-        return
-    count = HASH_THREADS if sum(map(len, blocks)) > _SMALL_BLOCK_BYTES * len(blocks) else _SMALL_BLOCKS_THREADS
-    with ThreadPoolExecutor(count, "treefold-hash", run_on, (own_cores(),)) as threads:
-        yield from chain.from_iterable(threads.map(lambda batch: [*map(work, map(memory_of, batch))], batches))
 
 
 def _new_memory(nbytes: int) -> Array:
@@ -59,13 +35,14 @@ def _new_memory(nbytes: int) -> Array:
 
 
 class Copies:
-    def __init__(self) -> None:
+    def __init__(self, hashers: Hashers) -> None:
+        self._hashers = hashers
         self._kept: weakref.WeakValueDictionary[bytes, Array] = weakref.WeakValueDictionary()
         self._turns = threading.Semaphore(HASH_THREADS)  # or many threads that submit would each hold a spare copy
 
     def keep(self, blocks: Sequence[Buffer]) -> tuple[list[memoryview], bytes]:
         """Read-only copies, which last as long as any job has them, and their digests."""
-        kept = list(in_parallel(self._keep, blocks))
+        kept = list(self._hashers.map(self._keep, blocks))
         return [copy for copy, _ in kept], b"".join(name for _, name in kept)
 
     def keep_array(self, array: Array) -> Callable[[], Array]:
