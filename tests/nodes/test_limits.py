@@ -58,6 +58,13 @@ def test_gaps_are_reused_and_joined():
     assert gaps.take(10) == 0
 
 
+def test_a_large_range_begins_on_a_huge_page():
+    gaps, huge = Gaps(), 2 << 20
+    gaps.give(1, huge + 1)
+    gaps.give(2 * huge + 1, 4 * huge)
+    assert [gaps.take(size) for size in (huge, huge, huge - 1)] == [3 * huge, None, 2 * huge + 1]
+
+
 @pytest.mark.parametrize(("name", "most"), [("FSIZE", 4 * MB), ("AS", 700 * MB)])
 def test_a_loop_of_jobs_outlasts_a_limit(name, most):
     with limited(name, most) as node:

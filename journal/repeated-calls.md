@@ -1,0 +1,58 @@
+# Repeated calls
+
+## Problem
+
+An inversion makes the same call many times. Blocks that a node has are not sent again, but each call still paid for pickling, hashing,
+loading in every worker, mapping, and the marks that show whether `fn` changed anything. With a dict of 500,000 tuples a warm call took
+81% of the first one's time. With a 400 MB array that 32 workers each read, it took 0.21 s, of which 0.13 s went on page faults and unmapping.
+
+All figures are from one 32-core virtual machine that had other load.
+
+## Mapping the model
+
+1. **Keep a worker's mapping between jobs.** Not built. It does nothing for a model that changes, and moves the unmapping to the start of the next call.
+2. **Huge pages, by `MADV_COLLAPSE`.** Chosen. It works from Linux 6.1 even where shared memory gets no huge pages by default, and keeps no state.
+   Ranges and mappings are aligned so that whole pages can be mapped. Older kernels run as before.
+
+| 400 MB, ms | Small pages | Huge pages |
+|---|---|---|
+| Allocate | 391 | 34 |
+| Touch in a worker | 64 | 2 |
+| Unmap | 66 | 0.1 |
+| Read `pagemap` | 11 | 1 |
+
+The machine's host takes back free huge pages, and then the first touch costs as much as with small ones. So a changed model arrived in
+0.26 to 0.5 s, against 0.4 to 0.5 s. Collapsing a whole run in one call was no faster than a page at a time.
+
+## Loading Python objects
+
+1. **Keep the whole loaded job if its bytes are the same.** Not built. A changed step number would lose it all, and the caller would still pickle.
+   It is also unsound: marks cannot see a library's hidden state, or a `__setstate__` that reads a file.
+2. **Keep only tables: large containers of atoms.** Chosen. They have no hidden state, so "the same objects in the same places" proves that one
+   is unchanged, in the caller and in a worker. That takes 19 ms for 500,000 entries. Comparing the addresses as bytes took 23.
+
+| Warm call on 8 workers, s | Before | After |
+|---|---|---|
+| A dict of 500,000 tuples | 1.39 | 0.24 |
+| A frame with 500,000 strings | 0.54 | 0.15 |
+| 1,000 arrays of 100 kB | 0.16 | 0.08 |
+| 25,000 arrays of 4 kB | 1.51 | 0.43 |
+| No model | 0.04 | 0.04 |
+
+Finding tables needs `persistent_id`, which adds 1.2 µs to each captured array. Objects of the user's classes are still loaded for each job.
+
+## Many small arrays
+
+Their bytes must be hashed on every call, so keeping the arrays would save little. Packing 100 MB into one `bytes` took 100 ms, and into huge
+pages 20. Now they are joined a block at a time, while it is hashed. Hashing is then bound by handing over the GIL: blocks of 256 KiB took
+80 ms a GB on four threads and 170 on eight. Gathering with `pwritev`, or in C without the GIL, gained at most 4 ms of 70, and hashing each array in place was slower.
+
+## Kernels
+
+A kernel keeps the arrays that it was compiled with. If one lay in the job's mapping, the worker had to drop its caches or end, and numba
+took 3 s on every call. Such arrays now travel as copies. numba compiles in only the address of an array over 1 MB, so that kernel lasts for one job.
+
+## Garbage
+
+Collecting once loading had taken longer than the last collection failed: a collection's time includes freeing the garbage, so the interval
+grew without end. A worker now collects when its heap in use has grown by a quarter.
