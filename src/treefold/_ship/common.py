@@ -22,6 +22,7 @@ _SAMPLED_PAIRS = 128
 _MOST_SEARCHED_BYTES = 32 << 20
 _WORTH_SHARING_BYTES = 4096
 _SEARCH_S, _SEARCHED_TOGETHER = 0.3, 64
+_SHORT_TUPLE = 64
 NEAR_OBJECTS = 4096
 _TEXTS = {str, bytes}
 
@@ -65,7 +66,7 @@ def shared_objects(items: Sequence[Any], *, may_stream: bool) -> Common:
     """An item that holds a part of a shared object must get that very part."""
     bytes_left, held_bytes = _MOST_SEARCHED_BYTES, 0
     for number, item in enumerate(sample):
-        if bytes_left <= 0 or type(item) in (int, float) or (is_immutable(item) and not _is_large(item)):
+        if bytes_left <= 0 or _holds_nothing_to_share(item):
             continue
         others = collections.ChainMap(inside, seen if number else objects_in(sample[1:2], NEAR_OBJECTS))
         meeting = Meeting(item, others, shared)
@@ -130,6 +131,13 @@ def objects_in(level: list[Any], most: int = sys.maxsize) -> dict[int, Any]:
 
 def _is_slight(obj: Any) -> bool:
     return type(obj) in ATOMS and (type(obj) not in _TEXTS or len(obj) <= _WORTH_SHARING_BYTES)
+
+
+def _holds_nothing_to_share(item: Any) -> bool:
+    """A quick look, which must not read through a long tuple that every item holds."""
+    if type(item) is tuple and len(item) <= _SHORT_TUPLE:
+        return all(map(_holds_nothing_to_share, item))
+    return _is_slight(item)
 
 
 def _is_large(obj: Any) -> bool:

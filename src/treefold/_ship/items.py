@@ -36,7 +36,8 @@ _PAGES_IN_MEMORY = 128
 _LIGHT_PAGE_SHARE = 1 / 8
 _MOST_INLINE_ITEMS = 1024
 _MOST_INLINE_BYTES = 16 << 10
-_MOST_CACHED_BYTES = 32 << 20
+_LEAST_KEPT_BYTES, _MOST_KEPT_BYTES, _KEPT_BYTES_AN_ITEM = 32 << 20, 256 << 20, 128
+"""Pickles are kept if they take about as much room as the smallest objects do. Others are made again to be sent."""
 _MANY_PAGES = 1024
 _SMALL_PAGE_BYTES = 64 << 10
 _ODD_PAGE_BYTES = 16 << 20
@@ -164,6 +165,7 @@ class Pages:
     def _survey(self) -> bool:
         """Pickle every page. False if that must be done again, with shorter pages or with more memory broadcast."""
         self._kept.clear()
+        room = min(_LEAST_KEPT_BYTES + _KEPT_BYTES_AN_ITEM * len(self._items), _MOST_KEPT_BYTES)
         rows, arrays, sizes, kept_bytes = list[Any](), list[Any](), [], 0
         for number, start in enumerate(range(0, len(self._items), self.page_items)):
             frames, beside = self._dump(start, start + self.page_items)
@@ -181,7 +183,7 @@ class Pages:
                 arrays += itertools.compress(layout.arrays, is_callers.tolist())
                 own_bytes -= int(rows[-1]["cost"].sum())
             own_bytes *= own_bytes > _LIGHT_PAGE_SHARE * size
-            if self._snapshot or kept_bytes + own_bytes <= _MOST_CACHED_BYTES:
+            if self._snapshot or kept_bytes + own_bytes <= room:
                 self._kept[number] = page
                 kept_bytes += own_bytes
         if records := self._common.records:  # as one more page, since two items of one page may hold the same
