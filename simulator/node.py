@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from treefold._core.blocks import BlockKey
-from treefold._core.form import Form
+from treefold._core.form import Form, Joinable
 from treefold._core.messages import DriverId, JobId, NodeId, ToNode
 from treefold._core.node import commands as do
 from treefold._core.node.commands import Task, ValueId, WorkerId
@@ -21,7 +21,7 @@ from .clock import Signal
 from .network import Control, Host, Machine
 from .scenario import NodeSpec
 from .transfers import Transfers
-from .values import Violation, tree
+from .values import Violation, op, tree
 from .workers import Workers
 
 if TYPE_CHECKING:
@@ -101,6 +101,8 @@ class Node(Host):
         form = Form(size) if spec.kind == "whole" else Form(size, b"array", size, spec.kind == "sparse")
         if spec.kind != "whole" and task.kind == "map" and size >= LEAST_ARRAY_BYTES:
             form = msgspec.structs.replace(form, leaf_bytes=size)
+        if spec.kind == "gathered":  # but a few merges are for workers
+            form = Form(size, joinable=Joinable() if bits % 16 else None)
         if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now):
             self.values[task.id] = bits
         self.decide_soon()
@@ -166,6 +168,8 @@ class Node(Host):
                 self.jobs[command.job].fetch_page(command)
             case do.FetchPiece():
                 self.jobs[command.job].fetch_piece(command)
+            case do.Join(_, value, (left, right)):
+                self.values[value] = op(self.values[left], self.values[right])
             case do.Publish(job, span, value):
                 self.jobs[job].publish(span, value)
             case do.SetRound(job, plan):

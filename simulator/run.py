@@ -9,12 +9,14 @@ from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import Collect
 from treefold._core.job.standing import Cause
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Round, Status
+from treefold._core.tree import Span, children
 from treefold._driver.run import DECIDE_S_PER_NODE, STALE_S
 
 from .clock import Scope, Steps
 from .network import Route
 from .stripes import pull_stripes
 from .transfers import await_piece
+from .values import op
 from .workers import MAY_PASS
 
 if TYPE_CHECKING:
@@ -49,6 +51,7 @@ class Run:
         self._scope = Scope(driver)
         self._chunks: dict[int, int] = {}
         self._prefix = (b"", 0)
+        self._pieces: dict[Span, int] = {}
         self._flows_left = 0
         self._due = float("inf")
         driver.runs[job] = self
@@ -139,9 +142,13 @@ class Run:
 
     def _collect(self, part: Round, signature: bytes) -> None:
         self._scope.cancel()
+        self._pieces = {}
         self._prefix, self._flows_left = (signature, self._prefix[1]), len(part.inbound)
         for flow in part.inbound:
             self._scope.start(self._receive(part, flow))
+
+    def _join(self, span: Span) -> int:
+        return self._pieces[span] if span in self._pieces else op(*map(self._join, children(span)))
 
     def _receive(self, part: Round, flow: Flow) -> Steps:
         def deliver(flow: Flow, numbers: range, values: dict[int, int]) -> None:
@@ -157,7 +164,9 @@ class Run:
             else:
                 bits, sender = yield from await_piece(route, self.id, flow.span)
                 yield from route.carry(nbytes, sender)
-                self._chunks = {0: bits}
+                self._pieces[flow.span] = bits
+                if len(self._pieces) == len(part.inbound):
+                    self._chunks = {0: self._join((0, self.spec.count))}
             self._flows_left -= 1
             if not self._flows_left and part.chunk_bytes and len(self._chunks) * part.chunk_bytes < nbytes:
                 raise ConnectionError("the round ended with chunks missing")

@@ -32,7 +32,7 @@ class JobSpec:
     """What the first 0, 1, ... `count` items cost together."""
     buffer_sizes: list[int]
     partial_bytes: int
-    kind: Literal["striped", "sparse", "whole"] = "striped"
+    kind: Literal["striped", "sparse", "whole", "gathered"] = "striped"
     scratch_bytes: int = 0
     """What a worker allocates while it computes, its own partial included."""
     private_bytes: int = 0

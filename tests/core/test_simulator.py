@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from simulator.scale import healthy_job
-from simulator.scenario import Fault
+from simulator.scenario import Fault, draw
 from simulator.seeds import try_seed
 from simulator.world import World
 from treefold._core.job.assignment import Assignment
@@ -32,6 +32,12 @@ def test_seeds_keep_every_promise(first):
 @pytest.mark.parametrize("seed", [23606, 30570, 37246, 55000, 56961, 97869, 99963, 306912])
 def test_seeds_that_reach_rare_states_keep_every_promise(seed):
     assert try_seed(seed) == ""
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_seeds_keep_every_promise_when_results_are_gathered(seed):
+    scenario = draw(seed)
+    World(replace(scenario, jobs=[replace(job, kind="gathered") for job in scenario.jobs])).play()
 
 
 def test_a_thousand_nodes_survive_a_fault_in_each_phase():

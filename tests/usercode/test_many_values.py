@@ -7,11 +7,7 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.values.samples import rule
-from treefold._ship.identity import Originals
 from treefold._ship.variables import changes, take_marks
-from treefold._values.encoding import decode, encode
-from treefold._values.joined import join_lists
 
 
 def stored(encoded):
@@ -37,21 +33,6 @@ def test_long_lists_of_tiny_arrays_come_back_in_order_and_writable(remotely, op)
     assert type(result) is list
     assert [(a.dtype, a.tolist()) for a in result] == [(a.dtype, a.tolist()) for a in expected]
     assert all(array.flags.behaved for array in result)
-
-
-def test_only_plain_lists_under_plus_are_joined_as_pickles():
-    class Reversing(list):
-        def __add__(self, other):
-            return list(other) + list(self)
-
-    numbers = list(range(20_000))
-    plain = stored(encode(numbers, rule("operator.add"), Originals()))
-    joined = stored(join_lists("operator.add", plain, plain))
-    assert decode(stored(join_lists("operator.iadd", joined, plain)), Originals()) == numbers * 3
-    for name in (None, "treefold.add", "np.add"):
-        assert join_lists(name, plain, plain) is None
-    for other in (Reversing(numbers), tuple(numbers), np.array(numbers)):
-        assert join_lists("operator.add", stored(encode(other, rule("operator.add"), Originals())), plain) is None
 
 
 @pytest.mark.parametrize("entry", [lambda i: [i], lambda i, text="x" * 100_000: [text]])

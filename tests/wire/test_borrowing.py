@@ -69,13 +69,13 @@ def test_nodes_that_others_started_are_not_asked_for_a_loan(cluster, monkeypatch
 
 
 def test_what_was_read_from_a_node_that_died_meanwhile_is_not_used(monkeypatch):
-    def copy_rubbish(loan):
+    def copy_rubbish(loan, out):
         monkeypatch.undo()
-        (lender,) = (pid for pid in node_pids if holds(pid, os.fstat(loan._fd)))
+        (lender,) = (pid for pid in node_pids if holds(pid, os.fstat(loan._parts[0][0])))
         os.kill(lender, signal.SIGKILL)
         wait_until(lambda: not os.path.exists(f"/proc/{lender}"))
         node_pids.remove(lender)
-        return memoryview(bytearray(loan.nbytes))
+        return out
 
     def holds(pid, file):
         return any(path.exists() and os.path.samestat(path.stat(), file) for path in Path(f"/proc/{pid}/fd").iterdir())

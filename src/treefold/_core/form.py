@@ -3,6 +3,15 @@
 from msgspec import Struct
 
 
+class Joinable(Struct, frozen=True, array_like=True):
+    """What tells whether merging two partials would save bytes."""
+
+    waste: int = 0
+    """About how many of its bytes the merges that are undone, or the next one, would save."""
+    sample: tuple[tuple[int, int], ...] = ()
+    """Some of the leaves that `op` would combine with another partial's: a hash of each one's keys, and its size."""
+
+
 class Form(Struct, frozen=True, array_like=True):
     nbytes: int
     """Its size as it is stored."""
@@ -15,3 +24,5 @@ class Form(Struct, frozen=True, array_like=True):
     """Why there is no signature, in the user's terms."""
     leaf_bytes: int = 0
     """What one of its leaves took in the worker, if they were kept apart and folded in one pass."""
+    joinable: Joinable | None = None
+    """None if its merge cannot be left to the caller."""

@@ -1,4 +1,4 @@
-"""Copies a piece straight out of the memory of a node that this process started, which is ten times a socket's speed.
+"""Copies a piece straight out of the memory of a node that this process started, at many times a socket's speed.
 
 The node lends the piece until it is told that the copy is done. Only its answer to that proves the bytes good.
 """
@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
+from .._core.joining import padded
 from .._values.stripes import Stripes
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
@@ -18,82 +19,107 @@ from .._wire.protocol import Done, Later, Lent, PullPiece
 
 LEAST_BYTES = 256 << 10  # less is as quick through the socket
 SLICE_BYTES = 4 << 20
-HUGE_PAGE_BYTES = 2 << 20
 MOST_THREADS = 12  # more only wait for the memory
+
+Part = bytes | tuple[int, int, int]
+"""Itself, or a descriptor, an offset and a size."""
 
 
 @contextlib.contextmanager
 def borrow(channel: Channel, request: PullPiece, scope: Scope) -> Iterator["Loan"]:
     """What the block has copied may be used only if no exception comes out of it."""
     channel.send(request)
-    while isinstance(lent := channel.receive(), Later):
-        pass
-    if not isinstance(lent, Lent):
-        raise BadFrame("the node does not lend that piece")
-    with open(lent.path, "rb", buffering=0) as file:
-        if os.fstat(file.fileno()).st_ino != lent.inode:
-            raise FileNotFoundError(f"{lent.path} is another file here than in the node")
-        yield Loan(file.fileno(), lent.offset, lent.nbytes, scope)
+    parts: list[Part] = []
+    fds: dict[int, int] = {}
+    with contextlib.ExitStack() as files:
+        while not isinstance(lent := channel.receive(), Done):
+            if isinstance(lent, Later):
+                continue
+            if not isinstance(lent, Lent):
+                raise BadFrame(f"{type(lent).__name__} came in answer to a request for a loan")
+            for number in lent.files.keys() - fds.keys():
+                path, inode = lent.files[number]
+                fds[number] = files.enter_context(open(path, "rb", buffering=0)).fileno()
+                if os.fstat(fds[number]).st_ino != inode:
+                    raise FileNotFoundError(f"{path} is another file here than in the node")
+            parts += [part if isinstance(part, bytes) else (fds[part[0]], part[1], part[2]) for part in lent.parts]
+            nbytes = lent.nbytes
+        yield Loan(parts, nbytes, scope)
     channel.send(Done())
     if not isinstance(channel.receive(), Done):
         raise BadFrame("the node did not end its loan")
 
 
 class Loan:
-    def __init__(self, fd: int, offset: int, nbytes: int, scope: Scope) -> None:
-        self._fd, self._offset, self.nbytes, self._scope = fd, offset, nbytes, scope
+    def __init__(self, parts: list[Part], nbytes: int, scope: Scope) -> None:
+        self._parts, self.nbytes, self._scope = parts, nbytes, scope
 
-    def copy(self) -> memoryview:
+    def copy(self, out: memoryview) -> memoryview:
         """As it is stored. Reading spares us the page tables of a mapping, which cost as much as the copy."""
-        out = _zeros(self.nbytes)
+        # Two threads that met in a new huge page would each clear one, so slices begin where pages do.
+        slices: dict[int, list[tuple[int, list[memoryview], int]]] = {}
+        position, address = 0, np.asarray(out).ctypes.data
+        for part in self._parts:
+            if isinstance(part, bytes):
+                out[position : position + len(part)] = part
+                position += padded(len(part))
+                continue
+            (fd, offset, nbytes), start = part, position
+            while start < position + nbytes:
+                number = (address + start) // SLICE_BYTES
+                stop = min((number + 1) * SLICE_BYTES - address, position + nbytes)
+                slices.setdefault(number, []).append((fd, [out[start:stop]], offset + start - position))
+                start = stop
+            position += padded(nbytes)
+        reads = list(slices.values())
 
         def read(number: int) -> None:
-            start = number * SLICE_BYTES
-            target = out[start : start + SLICE_BYTES]
-            if os.preadv(self._fd, [target], self._offset + start) != len(target):
-                raise OSError("the node's file is shorter than it said")
+            for fd, targets, offset in reads[number]:
+                if os.preadv(fd, targets, offset) != len(targets[0]):
+                    raise OSError("the node's file is shorter than it said")
 
-        self._share_out(read, -(-self.nbytes // SLICE_BYTES))
+        self._share_out(read, len(reads))
         return out
 
-    def copy_densely(self, dense_bytes: int) -> memoryview:
-        """What no Window touches stays untouched here too."""
-        stored = mmap.mmap(self._fd, self.nbytes, prot=mmap.PROT_READ, offset=self._offset)
-        stripes, out = Stripes(memoryview(stored), SLICE_BYTES), np.asarray(_zeros(dense_bytes))
+    def copy_densely(self, out: memoryview) -> memoryview:
+        """`out` is zero, and stays untouched where no Window is."""
+        (part,) = self._parts
+        stored = part if isinstance(part, bytes) else mmap.mmap(part[0], part[2], prot=mmap.PROT_READ, offset=part[1])
+        stripes, target = Stripes(memoryview(stored), SLICE_BYTES), np.asarray(out)
 
         def read(number: int) -> None:
             if chunk := stripes.read(number):
-                out[slice(*stripes.bounds[number])] = np.asarray(chunk)
+                target[slice(*stripes.bounds[number])] = np.asarray(chunk)
 
         self._share_out(read, len(stripes.bounds))
-        return out.data
+        return out
 
     def _share_out(self, work: Callable[[int], None], count: int) -> None:
-        numbers, errors = iter(range(count)), []
+        share_out(work, count, min(count // 2, MOST_THREADS, len(os.sched_getaffinity(0))), self._scope)
 
-        def take_turns() -> None:
-            try:
-                for number in numbers:
-                    self._scope.check()
-                    work(number)
-            except BaseException as error:
-                errors.append(error)
 
-        threads = []
-        with contextlib.suppress(RuntimeError):  # the system allows no more
-            for _ in range(min(count // 2, MOST_THREADS, len(os.sched_getaffinity(0))) - 1):
-                threads.append(in_background(take_turns))
-        take_turns()
-        for thread in threads:
-            thread.join()
+def share_out(work: Callable[[int], None], count: int, most_threads: int, scope: Scope) -> None:
+    """Call `work` with each number below `count`. The first exception is raised once all threads have ended."""
+    numbers = iter(range(count))
+    errors: list[BaseException] = []
+
+    def take_turns() -> None:
+        try:
+            while not errors and (number := next(numbers, None)) is not None:
+                scope.check()
+                work(number)
+        except BaseException as error:
+            errors.append(error)
+
+    threads = []
+    with contextlib.suppress(RuntimeError):  # the system allows no more
+        for _ in range(most_threads - 1):
+            threads.append(in_background(take_turns))
+    take_turns()
+    for thread in threads:
+        thread.join()
+    try:
         if errors:
-            raise errors.pop()
-
-
-def _zeros(nbytes: int) -> memoryview:
-    """numpy asks for huge pages. Two threads that met in one would each clear one."""
-    if nbytes <= SLICE_BYTES:
-        return np.zeros(nbytes, np.uint8).data
-    spacious = np.zeros(nbytes + HUGE_PAGE_BYTES, np.uint8)
-    start = -spacious.ctypes.data % HUGE_PAGE_BYTES
-    return spacious[start : start + nbytes].data
+            raise errors[0]
+    finally:
+        errors.clear()  # or a cycle would keep the buffer

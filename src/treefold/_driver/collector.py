@@ -7,15 +7,20 @@ from collections.abc import Callable
 import numpy as np
 
 from .._core.form import Form
+from .._core.job.reduction import Collect
 from .._core.messages import Flow, JobId, NodeId, Round
+from .._core.tree import Span
 from .._errors import OutOfMemory
 from .._launch.resources import available_memory
 from .._sizes import format_size
+from .._values.joined import lay_out
 from .._wire.channel import Channel
+from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope, in_background_for
 from .._wire.protocol import Chunk, PullPiece, PullStripes
 from .._wire.streams import new_buffer, pull_stripes, pull_value
 from . import borrowing
+from .borrowing import Loan
 
 IN_FLIGHT_BYTES = 2 << 20
 """Dozens of flows left to themselves overflow the queue of the driver's link, and heartbeats are lost with them."""
@@ -33,7 +38,14 @@ def check_room_for(result_bytes: int) -> None:
 
 def _new_root(nbytes: int) -> memoryview:
     check_room_for(nbytes)
-    return new_buffer(nbytes)
+    return np.zeros(nbytes, np.uint8).data
+
+
+def _copier(form: Form) -> Callable[[Loan], memoryview]:
+    """What a striped round would give, from its one piece."""
+    if form.sparse:
+        return lambda loan: loan.copy_densely(_new_root(form.dense_bytes))
+    return lambda loan: loan.copy(_new_root(loan.nbytes))
 
 
 class Collector:
@@ -47,7 +59,7 @@ class Collector:
     ) -> None:
         self._in_background = functools.partial(in_background_for, on_error)
         self._job, self._pool, self._on_root, self._on_broken = job, pool, on_root, on_broken
-        self._scope = Scope()
+        self._scope, self._lock = Scope(), threading.Lock()
         self._thread: threading.Thread | None = None
         self._signature = b""
         self._root = memoryview(b"")
@@ -56,15 +68,16 @@ class Collector:
         self._prefix = (b"", 0)
         self.received_bytes = 0
 
-    def collect(self, part: Round, form: Form, root: bytes, may_borrow: bool) -> None:
-        """`root` is the whole value, if that has come already. `may_borrow`: it will be a piece of our own node's."""
+    def collect(self, plan: Collect, root: bytes, may_borrow: bool) -> None:
+        """`root` is the whole value, if that has come already. `may_borrow`: the flows are pieces of our own nodes."""
         self._scope.cancel()
         self._scope = Scope()
         if root:
             self.received_bytes += len(root)
             self._in_background(self._on_root, memoryview(root))
         else:
-            self._thread = self._in_background(self._collect, part, form, may_borrow, self._scope, self._thread)
+            may_borrow = may_borrow and plan.form.nbytes >= borrowing.LEAST_BYTES
+            self._thread = self._in_background(self._collect, plan, may_borrow, self._scope, self._thread)
 
     def prefix(self) -> tuple[bytes, int]:
         """The signature of the striped root, and how many of its first chunks are here."""
@@ -74,57 +87,82 @@ class Collector:
         self._scope.cancel()
         self._thread, self._root = None, memoryview(b"")
 
-    def _collect(
-        self, part: Round, form: Form, may_borrow: bool, scope: Scope, earlier: threading.Thread | None
-    ) -> None:
+    def _collect(self, plan: Collect, may_borrow: bool, scope: Scope, earlier: threading.Thread | None) -> None:
         if earlier:
             earlier.join()  # only one round at a time may write to the result
+        part, form = plan.part, plan.form
         try:
             scope.check()
-            root = self._borrow(part, form, scope) if may_borrow and form.nbytes >= borrowing.LEAST_BYTES else None
-            if root is None:
-                root = (
-                    self._collect_stripes(part, form, scope) if part.chunk_bytes else self._collect_whole(part, scope)
-                )
+            if not part.chunk_bytes:
+                root = self._collect_whole(plan, may_borrow, scope)
+            elif may_borrow and not part.skip and (copy := self._borrow(part, part.inbound[0], _copier(form), scope)):
+                root = copy
+            else:
+                root = self._collect_stripes(part, form, scope)
         except OSError:
-            self._on_broken(part.id, None if part.chunk_bytes else part.inbound[0].peer.id)
+            self._on_broken(part.id, None)
             return
         self._on_root(root)
 
-    def _borrow(self, part: Round, form: Form, scope: Scope) -> memoryview | None:
+    def _collect_whole(self, plan: Collect, may_borrow: bool, scope: Scope) -> memoryview:
+        self._signature, self._root, self._prefix = b"", memoryview(b""), (b"", 0)
+        part = plan.part
+        if not plan.sizes:
+            return self._pull_piece(part, part.inbound[0], _new_root, may_borrow, scope)
+        root = _new_root(plan.form.nbytes)
+        places: dict[Span, memoryview] = {}
+        lay_out(root, (0, max(stop for _, stop in plan.sizes)), plan.sizes, places)
+
+        def pull(number: int) -> None:
+            def place(nbytes: int) -> memoryview:
+                if nbytes != len(places[flow.span]):  # the node has made it anew
+                    raise BadFrame("a piece has another size than was planned for")
+                return places[flow.span]
+
+            flow = part.inbound[number]
+            self._pull_piece(part, flow, place, may_borrow, scope)
+
+        borrowing.share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_FLOWS), scope)
+        return root
+
+    def _pull_piece(
+        self, part: Round, flow: Flow, allocate: Callable[[int], memoryview], may_borrow: bool, scope: Scope
+    ) -> memoryview:
+        if may_borrow and (piece := self._borrow(part, flow, lambda loan: loan.copy(allocate(loan.nbytes)), scope)):
+            return piece
+        try:
+            piece = pull_value(self._pool, flow.peer, PullPiece(self._job, flow.span), part.patience_s, scope, allocate)
+        except OSError:
+            self._on_broken(part.id, flow.peer.id)
+            raise
+        with self._lock:
+            self.received_bytes += len(piece)
+        return piece
+
+    def _borrow(self, part: Round, flow: Flow, copy: Callable[[Loan], memoryview], scope: Scope) -> memoryview | None:
         """None if that fails in any way. The socket then serves, or shows who is at fault."""
-        if part.skip:  # the caller has no room for a second root
-            return None
-        flow = part.inbound[0]
         try:
             with (
                 self._pool.channel(flow.peer, part.patience_s, scope) as channel,
                 borrowing.borrow(channel, PullPiece(self._job, flow.span, borrow=True), scope) as loan,
             ):
-                check_room_for(loan.nbytes)
-                root = loan.copy_densely(form.dense_bytes) if part.chunk_bytes and form.sparse else loan.copy()
+                piece = copy(loan)
         except OSError:
             return None
-        self.received_bytes += loan.nbytes
-        return root
-
-    def _collect_whole(self, part: Round, scope: Scope) -> memoryview:
-        self._signature, self._root, self._prefix = b"", memoryview(b""), (b"", 0)
-        (flow,) = part.inbound
-        root = pull_value(self._pool, flow.peer, PullPiece(self._job, flow.span), part.patience_s, scope, _new_root)
-        self.received_bytes += len(root)
-        return root
+        with self._lock:
+            self.received_bytes += loan.nbytes
+        return piece
 
     def _collect_stripes(self, part: Round, form: Form, scope: Scope) -> memoryview:
         if form.signature != self._signature:
             self._root = np.zeros(form.dense_bytes, np.uint8).data
             self._signature, self._have, self._prefix = form.signature, set(), (form.signature, 0)
-        root, lock = self._root, threading.Lock()
+        root = self._root
         at_once = min(max(IN_FLIGHT_BYTES // part.chunk_bytes, 3), 16)
         turns = threading.Semaphore(at_once) if len(part.inbound) > max(at_once, UNPACED_FLOWS) else None
         receive = functools.partial(self._in_background, self._receive, part)
-        others = [receive(flow, root, lock, turns, scope) for flow in part.inbound[1:]]
-        self._receive(part, part.inbound[0], root, lock, turns, scope)
+        others = [receive(flow, root, turns, scope) for flow in part.inbound[1:]]
+        self._receive(part, part.inbound[0], root, turns, scope)
         for thread in others:
             thread.join()
         if not self._have or len(self._have) < self._chunk_count:
@@ -136,7 +174,6 @@ class Collector:
         part: Round,
         flow: Flow,
         root: memoryview,
-        lock: threading.Lock,
         turns: threading.Semaphore | None,
         scope: Scope,
     ) -> None:
@@ -144,7 +181,7 @@ class Collector:
             if nbytes := channel.body_bytes:
                 again = chunk.number in self._have
                 channel.read_body(new_buffer(nbytes) if again else root[chunk.offset : chunk.offset + nbytes])
-            with lock:
+            with self._lock:
                 self.received_bytes += nbytes
                 self._chunk_count = chunk.total
                 self._have.add(chunk.number)

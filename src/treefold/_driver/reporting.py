@@ -58,12 +58,11 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
     reducing_at = coordinator.reduction.reducing_since or tally.ended_at
     ready_at = min(median_low([member.ready_at for member in members if member.ready_at] or [reducing_at]), reducing_at)
     marks = pairwise([tally.called_at, tally.admitted_at, ready_at, reducing_at, tally.ended_at])
+    plan = coordinator.reduction
     if pieces <= 1:
         reason = "one node held the whole result" if pieces else "the job ended before the map did"
     else:
-        reason = (
-            coordinator.reduction.why_whole or "op is elementwise and the partials are arrays of one shape and type"
-        )
+        reason = plan.why_whole or "op is elementwise and the partials are arrays of one shape and type"
     return Report(
         items=coordinator.admit.count,
         wall_s=tally.ended_at - tally.called_at,
@@ -75,7 +74,13 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         driver_item_bytes_sent=tally.items_sent,
         driver_partial_bytes_received=tally.partials_received,
         driver_bytes_relayed=tally.relayed,
-        reduction="none" if pieces <= 1 else "whole" if coordinator.reduction.why_whole else "striped",
+        reduction="none"
+        if pieces <= 1
+        else "gathered"
+        if plan.is_gathering
+        else "whole"
+        if plan.why_whole
+        else "striped",
         reduction_reason=reason,
         rounds=coordinator.reduction.rounds,
         nodes=tuple(_node_report(coordinator, member, tally, processors[member.id]) for member in members),

@@ -241,11 +241,11 @@ class Run:
                 case Send(node, message):
                     if link := self._links.by_node.get(node):
                         link.send(message)
-                case Collect(part, form):
+                case Collect(part):
                     holder = self.coordinator.members[part.inbound[0].peer.id].status
                     root = holder.root if holder and not part.chunk_bytes else b""
                     is_a_piece = not part.chunk_bytes or len(self.coordinator.reduction.holders) == 1
-                    self._collector.collect(part, form, root, self._own_nodes and is_a_piece)
+                    self._collector.collect(command, root, self._own_nodes and is_a_piece)
                 case Fail(error):
                     in_background(self.settle, functools.partial(_raise, error))
                 case Reraise(exception, address) if self._packed:

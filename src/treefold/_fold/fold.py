@@ -13,6 +13,7 @@ import numpy as np
 from treefold._core.node.folding import TRIED_PAIR_STOP
 from treefold._core.tree import Span, cover
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, trial_stop
+from treefold._fold.gathering import gathering_of, only_gathers
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
 from treefold._fold.notes import add_note, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
@@ -51,6 +52,7 @@ class Folder:
         self.op = op
         self.rule = Rule(op)
         self.op_name = self.rule.name
+        self.gathering = gathering_of(op)
         self.ownership = Ownership(op)
         self.first_values: dict[int, Any] = {}
         """Copies for the trial of `op`, by index."""
@@ -220,6 +222,8 @@ class Folder:
         return self._check_op and is_of_the_pair and self._needs_a_trial(value)
 
     def _needs_a_trial(self, value: Any) -> bool:
+        if only_gathers(self.gathering, value) and (self._initial is NO_INITIAL or type(self._initial) is type(value)):
+            return False
         if self.op_name and is_plain_sum(self._initial, value, leafwise=self._leafwise):
             return False
         # Leaves are promoted only for listed operators, so for others `initial` can show that a loop would differ.

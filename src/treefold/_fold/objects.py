@@ -91,15 +91,15 @@ def first_large_array(value: Any) -> Any:
     return None
 
 
-def is_larger(value: Any, most_bytes: int) -> bool:
-    """Whether `value` and what it holds take more memory than that, roughly."""
+def sizes(value: Any) -> Iterator[int]:
+    """They add up to the memory that `value` and what it holds take, roughly."""
     for part in reachable(value):
         if issubclass(type(part), np.ndarray) or is_tensor(part):
-            most_bytes -= part.itemsize * math.prod(part.shape)
+            yield part.itemsize * math.prod(part.shape)
         elif not issubclass(type(part), CONSTANTS):
-            most_bytes -= sys.getsizeof(part, 0)
-            if most_bytes >= 0:
-                most_bytes -= sum(len(each) for each in gc.get_referents(part) if type(each) in (str, bytes))
-        if most_bytes < 0:
-            return True
-    return False
+            yield sys.getsizeof(part, 0)
+            yield sum(len(each) for each in gc.get_referents(part) if type(each) in (str, bytes))
+
+
+def is_larger(value: Any, most_bytes: int) -> bool:
+    return any(total > most_bytes for total in itertools.accumulate(sizes(value)))

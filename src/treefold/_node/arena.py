@@ -18,6 +18,7 @@ from typing import IO
 
 import numpy as np
 
+from .._core.node.commands import ValueId
 from .._core.tree import floor_power_of_two
 from .._libc import HUGE_PAGE_BYTES, map_file, memfd_create, punch_hole, whole_pages
 from .._machine import free_address_space, limit
@@ -50,6 +51,14 @@ class Segment:
     """Of the range that it is the start of."""
     is_fresh: bool = False
     """Whether its pages have yet to be made."""
+    joins: tuple[ValueId, ...] = ()
+    """In the head of a joined value: its operands."""
+
+
+def parts_of(value: ValueId, values: dict[ValueId, Segment]) -> list[Segment]:
+    """Where a value's bytes are, in order."""
+    segment = values[value]
+    return [segment, *(part for operand in segment.joins for part in parts_of(operand, values))]
 
 
 @dataclass(eq=False)
@@ -281,8 +290,8 @@ class Storage:
     def fds(self) -> list[int]:
         return [file.fileno() for file in (*self.memory.files, *self.disk.files)]
 
-    def fd_of(self, extent: Extent) -> int:
-        return self.fds[extent[0] - self._first]
+    def fd_of(self, file: int) -> int:
+        return self.fds[file - self._first]
 
     def allocate_value(self, nbytes: int, on_disk: bool) -> Segment:
         if nbytes <= INLINE_BYTES:

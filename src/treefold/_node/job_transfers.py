@@ -10,6 +10,7 @@ from concurrent.futures import Future
 from typing import Protocol, TypeVar
 
 from .._core.blocks import block_sizes
+from .._core.joining import padded
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
 from .._core.tree import Span
@@ -19,7 +20,7 @@ from .._wire.pool import Cancelled, Scope
 from .._wire.protocol import Done, Later, Lent, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
 from .._wire.streams import KEEPALIVE_S, PASSING_ERRORS, pull_value, send_value
 from .._worker.protocol import Load
-from .arena import Segment
+from .arena import Segment, parts_of
 from .block_store import BlockStore
 from .broadcast import Broadcast
 from .client import DRIVER_PATIENCE_S, Client
@@ -28,6 +29,7 @@ from .striped_round import StripedRound
 
 MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
 TINY_BYTES = 512
+LENT_PARTS = 256  # to a message, which holds the small ones themselves
 Found = TypeVar("Found")
 
 
@@ -94,7 +96,7 @@ class JobTransfers:
 
     def tiny_root(self) -> bytes:
         root = self._values.get(self._pieces.get((0, self.admit.count), 0))
-        return bytes(root.view) if root and len(root.view) <= TINY_BYTES else b""
+        return bytes(root.view) if root and len(root.view) <= TINY_BYTES and not root.joins else b""
 
     def set_round(self, plan: Round | None) -> None:
         with self._changed:
@@ -131,11 +133,15 @@ class JobTransfers:
             if isinstance(request, PullChunks):
                 self.broadcast.serve(channel, request)
             elif isinstance(request, PullPiece):
-                piece = self._await(lambda: self._values.get(self._pieces.get(request.span, 0)), channel)
+                piece = self._await(lambda: self._pieces.get(request.span), channel)
+                try:
+                    parts = parts_of(piece, self._values)
+                except KeyError:  # the job has just ended
+                    raise Cancelled from None
                 if request.borrow:
-                    self._lend(channel, piece)
+                    self._lend(channel, parts)
                 else:
-                    send_value(channel, [piece.view], request.offset, self._count_sent)
+                    send_value(channel, _in_a_row(parts), request.offset, self._count_sent)
             else:
                 self._await(lambda: self._round(request.round), channel).serve(channel, request)
 
@@ -144,13 +150,17 @@ class JobTransfers:
         self.set_round(None)
         self.broadcast.close()
 
-    def _lend(self, channel: Channel, piece: Segment) -> None:
-        """A piece never changes, and its range is not reused while this refers to it."""
-        if piece.extent:
-            fd = self._storage.fd_of(piece.extent)
-            channel.send(Lent(f"/proc/{os.readlink('/proc/self')}/fd/{fd}", os.fstat(fd).st_ino, *piece.extent[1:]))
-            channel.receive()
-            self._count_sent(len(piece.view))
+    def _lend(self, channel: Channel, parts: list[Segment]) -> None:
+        """A piece never changes, and its ranges are not reused while this refers to them."""
+        fds = {part.extent[0]: self._storage.fd_of(part.extent[0]) for part in parts if part.extent}
+        folder, nbytes = f"/proc/{os.readlink('/proc/self')}/fd", sum(map(len, _in_a_row(parts)))
+        files = {number: (f"{folder}/{fd}", os.fstat(fd).st_ino) for number, fd in fds.items()}
+        for first in range(0, len(parts), LENT_PARTS):
+            places = [part.extent or bytes(part.view) for part in parts[first : first + LENT_PARTS]]
+            channel.send(Lent(nbytes, files, places))
+        channel.send(Done())
+        channel.receive()
+        self._count_sent(nbytes)
         channel.send(Done())
 
     def _round(self, round_id: int) -> StripedRound | None:
@@ -216,3 +226,10 @@ class JobTransfers:
         self._damage[peer.id] += isinstance(error, BadFrame)
         passing = isinstance(error, PASSING_ERRORS)
         self._events.transfer_broke(self._job, peer.id, round_id, not passing or self._damage[peer.id] >= MOST_DAMAGE)
+
+
+def _in_a_row(parts: list[Segment]) -> list[memoryview]:
+    if len(parts) == 1:
+        return [parts[0].view]
+    views = (part.view for part in parts)
+    return [each for view in views for each in (view, memoryview(bytes(padded(len(view)) - len(view))))]

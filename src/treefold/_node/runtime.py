@@ -19,6 +19,7 @@ from .._core.node.crew import SAMPLE_S
 from .._core.node.scheduler import Scheduler
 from .._libc import prefault, return_freed_memory, share_one_heap
 from .._values.fused import SLICE_BYTES, FusedValue, stored_flat
+from .._values.joined import head
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled, in_background
 from .._wire.protocol import ClearCache, Later, PullChunks, PullPiece, PullStripes
@@ -35,7 +36,7 @@ from .._worker.protocol import (
     Unload,
     Unloaded,
 )
-from .arena import NoRoom, Segment, Storage, most_shared_bytes
+from .arena import NoRoom, Segment, Storage, most_shared_bytes, parts_of
 from .block_store import Block, BlockStore
 from .broadcast import STARVED_S
 from .client import Client
@@ -281,6 +282,8 @@ class Runtime:
                 self._jobs[command.job].fetch_page(command)
             case do.FetchPiece():
                 self._jobs[command.job].fetch_piece(command)
+            case do.Join(_, value, joins, left_bytes):
+                self._values[value] = Segment(memoryview(head(left_bytes)), joins=joins)
             case do.Publish(job_id, span, value):
                 self._jobs[job_id].publish(span, value)
             case do.SetRound(job_id, plan):
@@ -321,8 +324,8 @@ class Runtime:
             process.send(load)
         process.task, process.began_at = task, time.monotonic()
         process.set_stop(False)
-        operands = [self._values[operand] for operand in task.operands]
-        places = [operand.extent or bytearray(operand.view) for operand in operands]
+        operands = [parts_of(operand, self._values) for operand in task.operands]
+        places = [[part.extent or bytearray(part.view) for part in parts] for parts in operands]
         process.send(Compute(task.job, task.span, places, task.most_held_bytes))
 
     def _worker_said(self, process: WorkerProcess, message: FromWorker) -> None:

@@ -66,7 +66,7 @@ class Report:
     driver_item_bytes_sent: int
     driver_partial_bytes_received: int
     driver_bytes_relayed: int
-    reduction: Literal["striped", "whole", "none"]
+    reduction: Literal["striped", "whole", "gathered", "none"]
     reduction_reason: str
     rounds: int
     nodes: tuple[NodeReport, ...]

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, NoReturn
 import numpy as np
 
 from treefold._core.blocks import block_sizes
+from treefold._fold import joins
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES
 from treefold._fold.compare import digest
 from treefold._fold.fold import Folder
@@ -39,7 +40,6 @@ from treefold._ship.requests import Answers, Change
 from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables
 from treefold._ship.snapshot import freeze
 from treefold._values.elementwise import elementwise_name
-from treefold._values.encoding import decode
 
 _THREADS_OWN_SETTINGS = ("numpy", "decimal")
 _SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
@@ -222,7 +222,8 @@ class PackedJob:
         else:
             initial = folder.ownership.copy(initial)
         try:
-            value = decode(copy_memory(root) if root.readonly else root, self._originals())
+            stored = copy_memory(root) if root.readonly else root
+            value = joins.load([stored], (0, self.count), self._originals(), folder.op)
             return folder.finish(initial, value)
         except BaseException as error:
             show_place(error)

@@ -7,7 +7,6 @@ from treefold._fold.rule import Rule as OpRule
 from treefold._values.elementwise import ELEMENTWISE
 from treefold._values.flat import FlatValue, NotFlat, Rule, unflatten
 from treefold._values.garbage import no_collections
-from treefold._values.joined import list_parts
 from treefold._values.layout import Layout, Pickled, read_index
 from treefold._values.pickled import Codec, PickledValue, unpickle
 
@@ -41,7 +40,6 @@ def decode(data: memoryview, codec: Codec) -> Any:
     index, body_start = read_index(data)
     if isinstance(index, Layout):
         return unflatten(index, data, codec)
+    assert isinstance(index, Pickled), "only `op` can give a joined partial's value"
     with no_collections():
-        if isinstance(index, Pickled):
-            return unpickle(index, data[body_start:], codec)
-        return [element for part in list_parts(data) for element in decode(part, codec)]
+        return unpickle(index, data[body_start:], codec)

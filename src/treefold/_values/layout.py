@@ -30,13 +30,12 @@ class Pickled(Struct, frozen=True, array_like=True, tag=0):
     pickle_bytes: int
     buffers: list[tuple[int, int]]
     """Where each out-of-band buffer starts and stops in the body."""
-    is_list: bool
 
 
 class Joined(Struct, frozen=True, array_like=True, tag=2):
-    """A list, as the pickled partials of its consecutive parts. Each is padded to the alignment."""
+    """The head of two partials whose merge has been left undone."""
 
-    part_bytes: list[int]
+    left_bytes: int
 
 
 class Sparse(Struct, frozen=True, array_like=True):

@@ -35,7 +35,7 @@ class PickledValue:
             start = aligned(stop)
             stop = start + array.nbytes
             self._buffers.append((start, stop))
-        self._prefix = prefix_of(Pickled(pickle_bytes, self._buffers, type(value) is list))
+        self._prefix = prefix_of(Pickled(pickle_bytes, self._buffers))
         self.form = Form(len(self._prefix) + stop, why_whole=why_whole)
 
     def write_into(self, out: memoryview) -> None:

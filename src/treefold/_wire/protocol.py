@@ -124,7 +124,7 @@ class PullPiece(Message):
     span: Span
     offset: int = 0
     borrow: bool = False
-    """Answered by `Lent`, or by `Done` if the piece is in no file."""
+    """Answered by `Lent`s and `Done`. The loan lasts until the borrower says `Done`, which the node confirms."""
 
 
 class PullStripes(Message):
@@ -166,12 +166,13 @@ class Ready(Message):
 
 
 class Lent(Message):
-    """Where a process of the node's own user and machine can read a piece, until both ends have said `Done`."""
+    """Where a process of the node's own user and machine can read a piece's next parts."""
 
-    path: str
-    inode: int
-    offset: int
     nbytes: int
+    files: dict[int, tuple[str, int]]
+    """The path and inode of each."""
+    parts: list[bytes | tuple[int, int, int]]
+    """Each one itself, or its file, offset and size."""
 
 
 class Done(Message):

@@ -55,7 +55,8 @@ class HeldLeaves:
             fused = (
                 leaves[0] if len(leaves) == 1 else FusedValue([leaf.flat for leaf in leaves], spans, self._signature)
             )
-            fused.form = msgspec.structs.replace(fused.form, leaf_bytes=max(leaf.held_bytes for leaf in leaves))
+            leaf_bytes = max(leaf.held_bytes for leaf in leaves)
+            fused.form = msgspec.structs.replace(fused.form, leaf_bytes=leaf_bytes, joinable=leaves[0].form.joinable)
             return fused
 
         return {span: encode(span) for span in cover(min(values)[0], max(values)[1], stop)}

@@ -41,7 +41,8 @@ class Compute(Message):
 
     job: JobId
     span: Span
-    operands: list[bytearray | Extent]
+    operands: list[list[bytearray | Extent]]
+    """The parts of each. Only a joined partial has several."""
     most_held_bytes: int = 0
 
 

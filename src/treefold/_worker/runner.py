@@ -10,10 +10,15 @@ import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
+from treefold._core.form import Form
 from treefold._core.tree import Span, children
 from treefold._errors import EnvironmentMismatch
+from treefold._fold import joins
 from treefold._fold.associativity import TRIAL_ITEMS, trial_stop
 from treefold._fold.compare import digest
+from treefold._fold.gathering import joinable
 from treefold._fold.numerics import reset_float_state
 from treefold._fold.position import new_position
 from treefold._ship import libraries
@@ -21,8 +26,7 @@ from treefold._ship.exceptions import capture
 from treefold._ship.identity import Originals
 from treefold._ship.job import Manifest
 from treefold._ship.settings import arithmetic_can_raise, close_cached_files
-from treefold._values.encoding import Encoded, decode, encode
-from treefold._values.joined import join_lists
+from treefold._values.encoding import Encoded, encode
 from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
@@ -45,9 +49,10 @@ def _likeness(holder: Any) -> tuple[int, ...]:
     return id(holder), id(type(holder)), *map(id, gc.get_referents(holder))
 
 
-def _merge(operands: list[Callable[[], memoryview]], span: Span, job: LoadedJob) -> Any:
+def _merge(operands: list[Callable[[], list[memoryview]]], span: Span, job: LoadedJob) -> Any:
     def load(side: int) -> Any:
-        if type(partial := decode(operands[side](), job)) is not _WithFirstValues:
+        partial = joins.load(operands[side](), children(span)[side], job, job.folder.op)
+        if type(partial) is not _WithFirstValues:
             return partial
         job.folder.first_values |= partial.first_values
         return partial.value
@@ -71,6 +76,7 @@ class Runner:
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
         self._guard: Guard | None = None
+        self._last_form = Form(0)
         self._jobs: list[LoadedJob] = []
         self._mappings: list[Mapping] = []
         self._holders: set[tuple[int, ...]] = set()
@@ -97,13 +103,12 @@ class Runner:
         values = guard.fold(span, page, observers, leaves.hold)
         return _ending_task(leaves.encode(values, span[1], guard.job.folder), guard.job)
 
-    def merge(self, operands: list[Callable[[], memoryview]], span: Span) -> Encoded:
-        """`op` of the encoded partials of the span's children. Each operand gives a copy-on-write view of one."""
+    def merge(self, operands: list[Callable[[], list[memoryview]]], span: Span) -> Encoded:
+        """`op` of the encoded partials of the span's children. Each operand gives copy-on-write views of one."""
         guard = self.load()
-        if joined := join_lists(guard.job.folder.op_name, operands[0](), operands[1]()):
-            return joined
         value = guard.merge(functools.partial(_merge, operands, span))
-        return _ending_task({span: self._encode(value, span, guard.job)}, guard.job)[span]
+        operand_bytes = sum(len(part) for read in operands for part in read())
+        return _ending_task({span: self._encode(value, span, guard.job, operand_bytes)}, guard.job)[span]
 
     def capture(self, error: BaseException) -> bytes:
         return capture(error, self._jobs[0] if self._jobs else Originals())
@@ -120,15 +125,23 @@ class Runner:
                 return True
         return False
 
-    def _encode(self, value: Any, span: Span, job: LoadedJob) -> Encoded:
+    def _encode(self, value: Any, span: Span, job: LoadedJob, operand_bytes: int = 0) -> Encoded:
         folder = job.folder
         if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
             folder.try_op()
         first_values = {index: each for index, each in folder.first_values.items() if span[0] <= index < span[1]}
         if first_values and span[1] <= trial_stop(span[0]):
             return encode(_WithFirstValues(value, first_values), None, job)
-        is_for_nodes = self._may_stripe and not folder.awaits_its_trial(value, span)
-        return encode(value, folder.rule if is_for_nodes else None, job)
+        is_awaited = folder.awaits_its_trial(value, span)
+        encoded = encode(value, folder.rule if self._may_stripe and not is_awaited else None, job)
+        if not is_awaited:
+            form, last = encoded.form, self._last_form
+            if form.signature and form.signature == last.signature:  # so its keys are the same too
+                facts = last.joinable
+            else:
+                facts = joinable(folder.gathering, value, form.nbytes, operand_bytes)
+            encoded.form = self._last_form = replace(form, joinable=facts)
+        return encoded
 
     def _verify(self, index: int, value: Any) -> None:
         expected, text = self._ask("expected", index)[0]

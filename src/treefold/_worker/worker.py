@@ -110,11 +110,11 @@ class Worker:
         try:
             runner.load()
             began = time.perf_counter()
-            operands = [functools.partial(self._read, operand) for operand in task.operands]
+            operands = [functools.partial(self._read_parts, operand) for operand in task.operands]
             if len(operands) == 2:
                 results = {task.span: runner.merge([*operands], task.span)}
             else:
-                results = runner.fold(task.span, operands[0]() if operands else None, task.most_held_bytes)
+                results = runner.fold(task.span, operands[0]()[0] if operands else None, task.most_held_bytes)
         except BaseException as error:
             if os.getpid() != self._pid:
                 _end_fork(error)
@@ -230,6 +230,18 @@ class Worker:
     def _read(self, operand: bytearray | Extent) -> memoryview:
         """Copy-on-write, so that nothing `op` does, dying included, can harm a stored partial."""
         return memoryview(operand[:]) if isinstance(operand, bytearray) else self._map(operand, shared=False)
+
+    def _read_parts(self, parts: list[bytearray | Extent]) -> list[memoryview]:
+        """With one mapping a file, since a process may have only 65,530."""
+        starts: dict[int, int] = {}
+        stops: dict[int, int] = {}
+        for file, offset, nbytes in (part for part in parts if not isinstance(part, bytearray)):
+            starts[file], stops[file] = min(offset, starts.get(file, offset)), max(offset + nbytes, stops.get(file, 0))
+        views = {file: self._read((file, start, stops[file] - start)) for file, start in starts.items()}
+        return [
+            self._read(part) if isinstance(part, bytearray) else views[part[0]][part[1] - starts[part[0]] :][: part[2]]
+            for part in parts
+        ]
 
     def _map_for_writing(self, extent: Extent, serial: int) -> Callable[[int, bool], memoryview]:
         """With a new `serial` the pages are new, and a kept mapping would fault on each."""

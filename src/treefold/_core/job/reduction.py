@@ -1,14 +1,16 @@
 """When a round starts, and when it has to be planned again."""
 
+import functools
 from dataclasses import dataclass
 
 from ..form import Form
+from ..joining import join_pieces
 from ..messages import DRIVER, Admit, NodeId, Peer, Round
 from ..tree import Span, tile
 from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
 from .member import MOST_PATIENCE_S, PATIENCE_S, Member
 from .roster import Roster
-from .rounds import plan_round, stripe_bytes, stripe_period, why_whole
+from .rounds import plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
 from .standing import Cause
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
@@ -23,6 +25,8 @@ class Collect:
 
     part: Round
     form: Form
+    sizes: dict[Span, int]
+    """Those of the pieces, if the driver is to join them. Otherwise empty."""
 
 
 class Reduction:
@@ -33,6 +37,7 @@ class Reduction:
         self.holders: dict[Span, NodeId] = {}
         """The pieces of the current round."""
         self.why_whole = ""
+        self.is_gathering = False
         self.held_items = 0
         """By all members, spare copies included."""
         self.is_tiled = False
@@ -117,8 +122,10 @@ class Reduction:
     def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> Collect:
         self.holders, self._round_broken_at, self._moved_at = holders, None, now
         self.reducing_since = now if self.reducing_since is None else self.reducing_since
-        forms = [self._members[node].pieces[span] for span, node in holders.items()]
-        form, self.why_whole = forms[0], why_whole(forms)
+        pieces = {span: self._members[node].pieces[span] for span, node in holders.items()}
+        joined = join_pieces(pieces, self._count) if why_whole(pieces.values()) else None
+        forms = [joined] if joined else list(pieces.values())
+        form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
         chunk_bytes, period, skip = 0, 1, 0
         if not self.why_whole:
             chunk_bytes = stripe_bytes(form.dense_bytes)
@@ -134,13 +141,12 @@ class Reduction:
 
         able = (member.id for member in live if member.state == "ready" and member.id not in self._shunned)
         stand_in = next(able, None) if self.why_whole else None
-        parts = plan_round(
-            self._count,
-            holders,
-            lambda: Round(self.rounds + 1, chunk_bytes, period, skip, self._flow_patience_s),
-            reach,
-            dict.fromkeys(self._shunned, stand_in) if stand_in else {},
-        )
+        new_part = functools.partial(Round, self.rounds + 1, chunk_bytes, period, skip, self._flow_patience_s)
+        if joined:
+            parts = plan_gathering(holders, new_part, reach)
+        else:
+            stand_ins = dict.fromkeys(self._shunned, stand_in) if stand_in else {}
+            parts = plan_round(self._count, holders, new_part, reach, stand_ins)
         relayed = sum(flow.peer.via_driver for part in parts.values() for flow in part.inbound)
         if relayed > MOST_RELAYED_ON_TRUST and self._flow_patience_s < PROOF_OF_CUTS_S:
             # So many time-outs at once are likelier a stall than cut links, and relaying them would swamp the driver.
@@ -153,4 +159,4 @@ class Reduction:
             if member.round or member.id in parts:
                 member.round = parts.get(member.id)
                 self._roster.touched.add(member.id)
-        return Collect(parts[DRIVER], form)
+        return Collect(parts[DRIVER], form, {span: each.nbytes for span, each in pieces.items() if joined})

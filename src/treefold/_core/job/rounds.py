@@ -29,6 +29,18 @@ def stripe_period(pieces: int, chunks: int) -> int:
     return min(MOST_PERIOD, ceil_power_of_two(max(pieces, LEAST_PERIOD)), floor_power_of_two(chunks / 4))
 
 
+def plan_gathering(
+    holders: dict[Span, NodeId], new_part: Callable[[], Round], peer: Callable[[NodeId, NodeId], Peer]
+) -> dict[NodeId, Round]:
+    """Every piece goes straight to the driver."""
+    parts: dict[NodeId, Round] = defaultdict(new_part)
+    for span, node in holders.items():
+        parts[node].pieces.append(span)
+        parts[node].outbound.append(Flow(span, 1, Peer(DRIVER)))
+        parts[DRIVER].inbound.append(Flow(span, 1, peer(DRIVER, node)))
+    return dict(parts)
+
+
 def plan_round(
     count: int,
     holders: dict[Span, NodeId],

@@ -109,6 +109,16 @@ class EndWorker:
 
 
 @dataclass(frozen=True)
+class Join:
+    """`value` now stands for these two, which stay where they are until it is discarded."""
+
+    job: JobId
+    value: ValueId
+    operands: tuple[ValueId, ValueId]
+    left_bytes: int
+
+
+@dataclass(frozen=True)
 class Publish:
     """Others may now pull this piece."""
 
@@ -162,6 +172,7 @@ Command = (
     | Stop
     | Place
     | EndWorker
+    | Join
     | Publish
     | SetRound
     | Discard

@@ -5,8 +5,11 @@ from itertools import chain
 from math import inf, sqrt
 from typing import Literal
 
+import msgspec
+
 from .. import ranges
 from ..form import Form
+from ..joining import join_siblings
 from ..messages import Admit, FailedAttempt, Orders, Round, Work, WorkKind
 from ..ranges import Ranges
 from ..tree import Span, children, first_span, floor_power_of_two, length, parent
@@ -138,6 +141,8 @@ class Folding:
             self._publish(Partial(step.span, task.id, form))
             self._rethink()
             return None
+        if step.kind == "add":
+            form = msgspec.structs.replace(form, joinable=step.operands[0].form.joinable)
         if task.into is not None:
             self._ledger.move(task.into, task.id)
         self._ledger.discard(*(operand.value for operand in step.operands))
@@ -303,6 +308,9 @@ class Folding:
         left, right = (self._lonely.pop(child) for child in children(above))
         if left[0].form.signature and left[0].form.signature == right[0].form.signature:
             self._settle(above, left + right)
+        elif len(left) == len(right) == 1 and (form := join_siblings(left[0].form, right[0].form)):
+            value = self._ledger.join(left[0].value, right[0].value, left[0].form.nbytes)
+            self._settle(above, (Partial(above, value, form),))
         elif len(left) == len(right) == 1:
             self._merges.append(Step("merge", above, left + right))
         else:

@@ -1,12 +1,12 @@
 """What a node keeps in shared memory: cached blocks, partials and pages of items."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import count
 
 from ..blocks import BlockKey
 from ..messages import Admit, JobId
-from .commands import Command, Discard, Spill, ValueId
+from .commands import Command, Discard, Join, Spill, ValueId
 
 DAEMON_BYTES = 96 << 20  # the node's own process, the one that forks workers, and buffers for transfers
 WORKER_BYTES = 16 << 20  # what a forked worker no longer shares once it has run a small task
@@ -36,6 +36,7 @@ class _Value:
     job: JobId
     nbytes: int
     on_disk: bool = False
+    joins: tuple[ValueId, ...] = ()
 
 
 class Ledger:
@@ -113,7 +114,19 @@ class Ledger:
         """`target` takes over the place where `source` is stored."""
         self.resize(target, self._values[source].nbytes, self._values[source].on_disk)
 
+    def join(self, left: ValueId, right: ValueId, left_bytes: int) -> ValueId:
+        job, value = self._values[left].job, self.new_id()
+        self._values[value] = _Value(job, 0, joins=(left, right))
+        self._commands.append(Join(job, value, (left, right), left_bytes))
+        return value
+
+    def _with_parts(self, values: Iterable[ValueId]) -> Iterator[ValueId]:
+        for value in values:
+            yield value
+            yield from self._with_parts(self._values[value].joins)
+
     def discard(self, *values: ValueId) -> None:
+        values = tuple(dict.fromkeys(self._with_parts(values)))
         for value in values:
             self.value_bytes -= self.in_memory(value)
             del self._values[value]
@@ -148,9 +161,9 @@ class Ledger:
         """Move `nbytes` to disk: of `values`, then of the blocks that only `blocks_of` pin. False if nothing moves."""
         spill, target = Spill([], [], needy), self.used_bytes - nbytes
         for value in values:
-            if self.used_bytes > target and self.in_memory(value):
-                self.resize(value, self._values[value].nbytes, on_disk=True)
-                spill.values.append((self._values[value].job, value))
+            for part in filter(self.in_memory, self._with_parts([value])) if self.used_bytes > target else ():
+                self.resize(part, self._values[part].nbytes, on_disk=True)
+                spill.values.append((self._values[part].job, part))
         for key, block in self._blocks.items():
             if self.used_bytes > target and block.pins and block.pins <= blocks_of and not block.on_disk:
                 block.on_disk = True
