@@ -24,8 +24,8 @@ of three runs, old and new in turn. The 32-core machine's load average was 45 to
    large one. Now a page is halved only if both halves shrink, and an odd page may reach 16 MiB if the typical one would
    otherwise fall below 64 KiB. Pages of varying length would be the full cure, but page numbers are arithmetic on
    both sides of the wire.
-2. **A list was pickled and unpickled again at every level of the tree.** Under `+`, two long lists are now joined as
-   pickles, so each element is pickled once and loaded once.
+2. **A list was pickled and unpickled again at every level of the tree.** Such merges are now
+   [left to the caller](gathering.md), so each element is pickled once and loaded once.
 3. **Python ran for each object.** Tiny arrays take a short way into the pickle, and an ordinary class is examined once.
    The cycle collector is off while we pickle and load. Copying every tiny array of a result broke the rule that a
    result's arrays are not copied, so the first 16 keep the long way.
