@@ -38,28 +38,26 @@ class HeldLeaves:
 
     def encode(self, values: dict[Span, Any], stop: int, folder: Folder) -> dict[Span, Encoded]:
         """The fewest spans that cover `values`, which it consumes. The task's span ends at `stop`."""
+        return {span: self._encode_span(values, span, folder) for span in cover(min(values)[0], max(values)[1], stop)}
 
-        def merged(span: Span) -> Any:
-            if span in values:
-                return values.pop(span)
-            left, right = children(span)
-            stack = [merged(left), merged(right)]
-            folder.merge_last_two(stack, (left[0], *right))
-            return stack.pop()
+    def _encode_span(self, values: dict[Span, Any], span: Span, folder: Folder) -> Encoded:
+        spans = [each for each in values if span[0] <= each[0] < span[1]]
+        if not all(each in self._leaves for each in spans):
+            return self._encode(_merged(values, span, folder), span)
+        leaves = [self._leaves[each] for each in spans]
+        fused = leaves[0] if len(leaves) == 1 else FusedValue([leaf.flat for leaf in leaves], spans, self._signature)
+        leaf_bytes = max(leaf.held_bytes for leaf in leaves)
+        fused.form = msgspec.structs.replace(fused.form, leaf_bytes=leaf_bytes, joinable=leaves[0].form.joinable)
+        return fused
 
-        def encode(span: Span) -> Encoded:
-            spans = [each for each in values if span[0] <= each[0] < span[1]]
-            if not all(each in self._leaves for each in spans):
-                return self._encode(merged(span), span)
-            leaves = [self._leaves[each] for each in spans]
-            fused = (
-                leaves[0] if len(leaves) == 1 else FusedValue([leaf.flat for leaf in leaves], spans, self._signature)
-            )
-            leaf_bytes = max(leaf.held_bytes for leaf in leaves)
-            fused.form = msgspec.structs.replace(fused.form, leaf_bytes=leaf_bytes, joinable=leaves[0].form.joinable)
-            return fused
 
-        return {span: encode(span) for span in cover(min(values)[0], max(values)[1], stop)}
+def _merged(values: dict[Span, Any], span: Span, folder: Folder) -> Any:
+    if span in values:
+        return values.pop(span)
+    left, right = children(span)
+    stack = [_merged(values, left, folder), _merged(values, right, folder)]
+    folder.merge_last_two(stack, (left[0], *right))
+    return stack.pop()
 
 
 def is_worth_holding(value: Any, depth: int = 0) -> bool:
