@@ -39,7 +39,8 @@ The machine's host takes back free huge pages, and then the first touch costs as
 | 25,000 arrays of 4 kB | 1.51 | 0.43 |
 | No model | 0.04 | 0.04 |
 
-Finding tables needs `persistent_id`, which adds 1.2 µs to each captured array. Objects of the user's classes are still loaded for each job.
+Finding tables needs `persistent_id`, which adds 1.2 µs to each captured array. A call with a large model that is no table, or a first call with one that is,
+takes up to half as long again. Objects of the user's classes are still loaded for each job.
 
 ## Many small arrays
 

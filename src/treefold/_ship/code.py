@@ -162,7 +162,7 @@ class _PartPickler(ItemPickler):
         """Only this sees lists and dicts."""
         if (kind := type(obj)) in KINDS:
             return (call := self.tables.reference_to(obj)) and [call]
-        return name_a_nan(self, obj) if kind is float else None
+        return name_a_nan(self, obj) if kind is float and obj != obj else None
 
     def write(self, roots: dict[str, Any]) -> None:
         self.batch = [(None, name, value) for name, value in roots.items()]

@@ -107,35 +107,24 @@ class TableFinder:
 
     def __init__(self, *, with_data: bool) -> None:
         self._with_data = with_data
-        self._found: list[tuple[_Pickled, Call]] = []
-        self._passed: set[int] = set()
-        """The containers that the pickle holds itself, and so no table may."""
-
-    @property
-    def nbytes(self) -> int:
-        return sum(len(table.data) for table, _ in self._found)
+        self.nbytes = 0
+        self._homes: dict[int, tuple[_Pickled, Call] | None] = {}
+        """The table of each container that has been met. One that the pickle holds itself has none."""
 
     def reference_to(self, container: Any) -> Call | None:
         """If it is a table or a part of one."""
-        kind = type(container)
+        kind, key = type(container), id(container)
         if (kind is tuple and len(container) < _LEAST_LENGTH) or (kind is np.ndarray and container.dtype.kind != "O"):
             return None
-        if id(container) in self._passed:
-            return None
-        for table, call in self._found:
-            if (position := table.positions.get(id(container))) is not None:
-                return Call(operator.getitem, call, position)
-        if _looks_large(container) and (new := _table_of(container)) and all(self._is_apart(new)):
-            data = pickle.PickleBuffer(new.data) if self._with_data else None
-            self._found.append((new, Call(receive, "table", new.name, data)))
-            return self.reference_to(container)
-        if kind not in _IMMUTABLE:
-            self._passed.add(id(container))
+        if key not in self._homes:
+            table = _table_of(container) if _looks_large(container) else None
+            if table and table.positions.keys().isdisjoint(self._homes.keys()):
+                data = pickle.PickleBuffer(table.data) if self._with_data else None
+                self._homes |= dict.fromkeys(table.positions, (table, Call(receive, "table", table.name, data)))
+                self.nbytes += len(table.data)
+        if home := self._homes.setdefault(key, None):
+            return Call(operator.getitem, home[1], home[0].positions[key])
         return None
-
-    def _is_apart(self, table: _Pickled) -> Iterator[bool]:
-        yield table.positions.keys().isdisjoint(self._passed)
-        yield from (table.positions.keys().isdisjoint(other.positions.keys()) for other, _ in self._found)
 
 
 def _looks_large(value: Any) -> bool:
