@@ -96,6 +96,8 @@ def _is_justified(world: "World", run: Run, error: Exception) -> bool:
             is_bad = is_its_own or (bad_item in ("errs", "crashes") and bool(world.mishaps[run.id]))
             is_bad = is_bad and run.coordinator.attempts.fatal.failure.span == (spec.bad_item[1], spec.bad_item[1] + 1)
             return is_bad or _has_run_out_of_tries(world, run)
+        case errors.OutOfMemory() if spec.kind == "gathered" and "the merge of items" in str(error):
+            return True  # a worker's merge of joined values needs room for all that they hold
         case errors.InputTooLarge() | errors.OutOfMemory():
             left = [
                 world.hosts[member.id] for member in run.coordinator.members.values() if Cause.GONE not in member.causes
