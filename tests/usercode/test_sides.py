@@ -1,0 +1,97 @@
+"""Values beside the arrays, and ops of the user's, must not keep the arrays from being striped."""
+
+import collections
+import dataclasses
+
+import numpy as np
+import pytest
+
+import treefold
+from tests.values.samples import assert_same, store
+from treefold import Collect, Window, add, elementwise
+
+
+@pytest.fixture(scope="module")
+def nodes():
+    with treefold.Cluster.local(nodes=3, workers=1) as cluster:
+        yield cluster
+
+
+@dataclasses.dataclass
+class Shots:
+    image: np.ndarray
+    seen: set
+
+    def merge(self, other):
+        self.image += other.image
+        self.seen |= other.seen
+        return self
+
+
+def image(i):
+    return np.random.default_rng(i).random(300_000, np.float32)
+
+
+def pairwise(a, b):
+    return tuple(x + y for x, y in zip(a, b, strict=True))
+
+
+STRIPED = {
+    "a lambda": (lambda i: (i / 3, image(i)), pairwise),
+    "a ufunc in chunks": (lambda i: [i / 3, image(i)], elementwise(np.hypot)),
+    "a key for each item": (lambda i: {"image": image(i), "misfit": i / 3, "rms": {i: i / 7}}, add),
+    "keys beside the array": (lambda i: {f"shot {i}": 1, "image": image(i)}, add),
+    "a rare key": (lambda i: {"image": image(i)} | ({"warning": "dead"} if i == 17 else {}), add),
+    "an array for each item": (lambda i: {"image": image(i), "traces": {i: image(i)[:50_000]}}, add),
+    "more than the image": (lambda i: (image(i), Collect(image(-i % 5))), add),
+    "text, counts or None": (lambda i: (image(i), f"{i},", collections.Counter([i % 3]), "x" if i > 9 else None), add),
+    "Windows": (lambda i: {"image": Window(image(i)[:99], 999 * i, 300_000), "ids": Collect(i)}, add),
+    "a list that may be empty": (lambda i: (image(i), [i] * (i == 5), i / 3), pairwise),
+    "a set": (lambda i: Shots(image(i), {i}), Shots.merge),
+    "a dict": (lambda i: (image(i), {i: 1}), lambda a, b: (np.maximum(a[0], b[0]), {**a[1], **b[1]})),
+    "a growing array": (lambda i: (image(i), np.full(3000, i)), lambda a, b: (a[0] + b[0], np.append(a[1], b[1]))),
+}
+
+
+@pytest.mark.parametrize("name", STRIPED)
+def test_the_arrays_are_striped_and_all_is_as_in_the_serial_call(nodes, name):
+    fn, op = STRIPED[name]
+    assert_same(nodes.map_reduce(fn, op, range(43)), treefold.serial_map_reduce(fn, op, range(43)))
+    assert nodes.last_report.reduction == "striped", nodes.last_report.reduction_reason
+
+
+@pytest.mark.parametrize("count", [1, 2, 21])
+def test_one_node_and_initial(remotely, count):
+    def fn(i):
+        return {"image": image(i), "ids": Collect(i)}
+
+    initial = {"ids": [-1], "image": 0.0}
+    expected = treefold.serial_map_reduce(fn, add, range(count), initial=initial)
+    assert_same(remotely(fn, add, range(count), initial=initial), expected)
+
+
+def test_an_error_in_the_side_is_raised(nodes):
+    with pytest.raises(TypeError, match="unsupported operand"):
+        nodes.map_reduce(lambda i: {"image": image(i), "name": i if i < 8 else "text"}, add, range(12))
+
+
+def loops_over_the_side(a, b):
+    for _ in {**b[1]}:
+        a[0][:] += b[0]
+    return a[0], {**a[1], **b[1]}
+
+
+@pytest.mark.parametrize(
+    "op",
+    [
+        lambda a, b: (a[0] + b[0], a[1] | b[1]) if b[1] else a,
+        lambda a, b: a if b[1].get(0) is None else (a[0] + b[0], a[1] | b[1]),
+        lambda a, b: (a[0] + b[0], a[1] | {0: b[0]}),
+        lambda a, b: (a[0] + b[0], a[1].get(0, b[0])),
+        lambda a, b: ({"k": a[0], **a[1]}["k"] + b[0], b[1]),
+        lambda a, b: (a[0] + b[0], a[1] | {0: a[0].shape}),
+        loops_over_the_side,
+    ],
+)
+def test_an_op_that_mixes_the_side_with_the_arrays_gets_both(op):
+    assert not store((image(0), {0: "text"}), op)[0].signature
