@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterable
 from functools import lru_cache
 from typing import Any, Literal
 
+import numpy as np
+
 Kind = Literal["sequence", "mapping", "dataclass"]
 
 ATOMS = frozenset({int, float, complex, bool, str, bytes})
@@ -29,6 +31,13 @@ def container_kind(cls: type) -> Kind | None:
 def summed_kind(cls: type) -> Kind | None:
     """As `container_kind`, but a class that defines its own `+` is a leaf."""
     return container_kind(cls) if getattr(cls, "__add__", None) in _STANDARD_ADDS else None
+
+
+def is_literal(key: Any) -> bool:
+    """Whether two such keys with the same `repr` are equal."""
+    if type(key) is tuple:
+        return all(map(is_literal, key))
+    return key is None or ((type(key) in ATOMS or isinstance(key, np.integer | np.str_)) and key == key)
 
 
 def take_apart(value: Any, kind: Kind) -> tuple[list[Any], list[Any]]:

@@ -3,14 +3,14 @@
 import sys
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from blake3 import blake3
 
 from treefold._errors import OutOfMemory
 from treefold._values.arrays import Array, is_plain, memory_order
-from treefold._values.containers import ATOMS, Kind, build, summed_kind, take_apart
+from treefold._values.containers import Kind, build, is_literal, summed_kind, take_apart
 from treefold._values.fused import Flat, FusedValue
 from treefold._values.layout import (
     SCALAR_CODES,
@@ -25,6 +25,7 @@ from treefold._values.layout import (
 from treefold._values.operations import Operation
 from treefold._values.pickled import Codec
 from treefold._values.runs import read_array, runs_of_array, runs_of_window
+from treefold._values.sides import Side
 from treefold._values.window import Window
 
 MAX_PARTS = 10_000
@@ -41,7 +42,7 @@ class NotFlat(Exception):
     """Says why a value cannot be stored flat."""
 
 
-class Rule(Protocol):
+class Operations(Protocol):
     """What a job's `op` does to a value's parts. Both methods raise `NotFlat` if that is not known."""
 
     def kinds(self, value: Any) -> Callable[[type], Kind | None]: ...
@@ -49,10 +50,30 @@ class Rule(Protocol):
     def operations(self, value: Any, leaves: list[Any]) -> list[Operation]: ...
 
 
+class Split(NamedTuple):
+    """A value's large arrays by their paths, which nodes combine, and its side, in which those are left empty."""
+
+    arrays: dict[Any, Array | Window]
+    for_arrays: list[Operation]
+    outline: str
+    """Whatever else two values must share for `op` to combine their arrays so."""
+    side: Any
+
+    def kinds(self, value: Any) -> Callable[[type], Kind | None]:
+        return summed_kind
+
+    def operations(self, value: Any, leaves: list[Any]) -> list[Operation]:
+        return self.for_arrays
+
+
+class Rule(Operations, Protocol):
+    def split(self, value: Any, items: int, *, if_flat_too: bool) -> Split | None: ...
+
+
 class Flattened:
     """A value's arrays and scalars, depth first, with the operation that combines each."""
 
-    def __init__(self, value: Any, rule: Rule) -> None:
+    def __init__(self, value: Any, rule: Operations) -> None:
         self._kind_of, self._parts = rule.kinds(value), 0
         self.leaves: list[Any] = []
         self.classes: set[type] = set()
@@ -89,7 +110,7 @@ class Flattened:
                 raise NotFlat(f"a partial result holds a {cls.__name__} that may have more state than its items")
             self.classes.add(cls)
         skeletons = [self._flatten(child) for child in children]
-        if kind == "mapping" and not all(map(_is_literal, keys)):
+        if kind == "mapping" and not all(map(is_literal, keys)):
             raise NotFlat("a partial result has dict keys other than strings, numbers and tuples of them")
         return cls, () if kind == "sequence" else keys, skeletons
 
@@ -106,7 +127,7 @@ class Flattened:
 
 
 class FlatValue(FusedValue):
-    def __init__(self, value: Any, rule: Rule, codec: Codec) -> None:
+    def __init__(self, value: Any, rule: Operations, codec: Codec, side: Side | None = None, outline: str = "") -> None:
         parts = Flattened(value, rule)
         skeleton, description, skeleton_bytes = b"", b"", 0
         if parts.skeleton:
@@ -133,8 +154,10 @@ class FlatValue(FusedValue):
             (runs_of_window(each), each.nbytes) if type(each) is Window else runs_of_array(each, leaf.order)
             for each, leaf in arrays
         ]
-        self.held_bytes = sum([nbytes for _, nbytes in found])
-        self.flat = Flat(layout, header, [runs for runs, _ in found], [type(each) is Window for each, _ in arrays])
+        self.held_bytes = sum([nbytes for _, nbytes in found]) + (2 * len(side.partial) if side else 0)
+        are_windows = [type(each) is Window for each, _ in arrays]
+        self.flat = Flat(layout, header, [runs for runs, _ in found], are_windows, [side] if side else [])
+        description += b"beside" + outline.encode(errors="backslashreplace") if side else b""
         super().__init__([self.flat], [(0, 1)], blake3(places.prefix + description).digest(16))
 
 
@@ -164,13 +187,6 @@ def _pickle_skeleton(skeleton: Any, codec: Codec) -> bytes:
     if arrays:
         raise NotFlat("a partial result's class holds an array")
     return b"".join(frames)
-
-
-def _is_literal(key: Any) -> bool:
-    """Whether two such keys with the same `repr` are equal."""
-    if type(key) is tuple:
-        return all(map(_is_literal, key))
-    return key is None or ((type(key) in ATOMS or isinstance(key, np.integer | np.str_)) and key == key)
 
 
 def _describe(array: Array | Window, operation: Operation) -> ArrayLeaf:

@@ -13,8 +13,9 @@ from treefold._core.tree import Span, merges_after
 from treefold._native.kernels import TILE_ELEMENTS
 from treefold._native.kernels import fold as fold_tiles
 from treefold._values.arrays import Array
-from treefold._values.layout import ArrayLeaf, Layout, Sparse, combine_headers, dense_layout, places_of, read_index
+from treefold._values.layout import ArrayLeaf, Layout, Sparse, aligned, combine_headers, dense_layout, places_of, read_index
 from treefold._values.runs import Runs, one_run, stored_runs, union
+from treefold._values.sides import Side, read_sides, sides_bytes, write_sides
 
 SLICE_BYTES = 16 << 20
 """What a thread reads in one call."""
@@ -31,6 +32,7 @@ class Flat(NamedTuple):
     """Likewise."""
     arrays: list[Runs]
     are_windows: list[bool]
+    sides: list[Side]
 
 
 def stored_flat(partial: memoryview) -> Flat:
@@ -40,9 +42,8 @@ def stored_flat(partial: memoryview) -> Flat:
     places, dense = places_of(layout), dense_layout(layout)
     header = bytearray(places_of(dense).prefix) + partial[len(places.prefix) : places.scalars.stop]
     arrays = [stored_runs(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True)]
-    return Flat(
-        dense, memoryview(header), arrays, [bool(leaf.sparse and leaf.sparse.is_window) for leaf in layout.arrays]
-    )
+    are_windows = [bool(leaf.sparse and leaf.sparse.is_window) for leaf in layout.arrays]
+    return Flat(dense, memoryview(header), arrays, are_windows, read_sides(partial[aligned(places.nbytes) :]))
 
 
 class FusedValue:
@@ -56,11 +57,15 @@ class FusedValue:
         is_sparse = any(leaf.sparse for leaf in leaves)
         self._layout = msgspec.structs.replace(dense, arrays=leaves) if is_sparse else dense
         self._places, self._dense_places = places_of(self._layout), places_of(dense)
-        self.form = Form(self._places.nbytes, signature, self._dense_places.nbytes, is_sparse)
+        self._sides = _lined_up([side for operand in operands for side in operand.sides])
+        side_bytes = sides_bytes(self._sides)
+        nbytes = aligned(self._places.nbytes) + side_bytes if side_bytes else self._places.nbytes
+        self.form = Form(nbytes, signature, self._dense_places.nbytes, is_sparse, side_bytes=side_bytes)
 
     def write_into(self, out: memoryview, each: Callable[..., Iterable[None]] = map) -> None:
-        """`out` may be where an operand is stored, if none of its arrays is sparse. `each` may be an executor's map."""
+        """`out` may be where an operand is stored densely and with no side. `each` may be an executor's map."""
         places = self._places
+        write_sides(out[aligned(places.nbytes) :], self._sides)
         out[len(places.prefix) : places.scalars.stop] = self._header()[len(self._dense_places.prefix) :]
         out[: len(places.prefix)] = places.prefix
         slices = []
@@ -129,6 +134,16 @@ class FusedValue:
     def _fold(self, leaf: ArrayLeaf, target: Runs, operands: list[Runs], tiles: tuple[int, int]) -> None:
         how = leaf.operation
         fold_tiles(target, [*operands], self._merges, prod(leaf.shape), tiles, how.ufunc, how.swapped, how.keeps_zeros)
+
+
+def _lined_up(sides: list[Side]) -> list[Side]:
+    """Those that are all flat and alike become one."""
+    signatures = {side.signature for side in sides}
+    if len(sides) < 2 or len(signatures) > 1 or not (signature := signatures.pop()):
+        return sides
+    total = FusedValue([stored_flat(side.partial) for side in sides], [side.span for side in sides], signature)
+    total.write_into(partial := np.empty(total.form.nbytes, np.uint8).data)
+    return [Side((sides[0].span[0], sides[-1].span[1]), signature, partial)]
 
 
 def _slices(table: Array, size: int, count: int) -> list[tuple[int, int]]:
