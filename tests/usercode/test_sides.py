@@ -9,6 +9,9 @@ import pytest
 import treefold
 from tests.values.samples import assert_same, store
 from treefold import Collect, Window, add, elementwise
+from treefold._fold import joins
+from treefold._ship.identity import Originals
+from treefold._values.fused import FusedValue, stored_flat
 
 
 @pytest.fixture(scope="module")
@@ -94,4 +97,25 @@ def loops_over_the_side(a, b):
     ],
 )
 def test_an_op_that_mixes_the_side_with_the_arrays_gets_both(op):
-    assert not store((image(0), {0: "text"}), op)[0].signature
+    assert not store((image(0), {0: "text"}), op, (0, 1))[0].signature
+
+
+def test_a_node_sums_sides_that_are_alike_and_lines_up_the_others():
+    def added(fn):
+        stored = [store(fn(i), add, (i, i + 1)) for i in range(4)]
+        spans = [(i, i + 1) for i in range(4)]
+        total = FusedValue([stored_flat(data) for _, data in stored], spans, stored[0][0].signature)
+        total.write_into(out := np.empty(total.form.nbytes, np.uint8).data)
+        assert_same(joins.load([out], (0, 4), Originals(), add), treefold.serial_map_reduce(fn, add, range(4)))
+        return [side.span for side in stored_flat(out).sides]
+
+    assert added(lambda i: {"image": image(i), "misfit": i / 3}) == [(0, 4)]
+    assert added(lambda i: {"image": image(i), i: "text"}) == [(0, 1), (1, 2), (2, 3), (3, 4)]
+
+
+def test_sides_that_op_shrinks_do_not_pile_up(cluster):
+    def fn(i):
+        return {"image": image(i), "words": collections.Counter(f"word {k}" for k in range(20_000))}
+
+    assert cluster.map_reduce(fn, add, range(64))["words"]["word 7"] == 64
+    assert cluster.last_report.result_bytes < image(0).nbytes + (2 << 20)

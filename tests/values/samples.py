@@ -58,9 +58,9 @@ def rule(op):
     return op and Rule(ELEMENTWISE[op].op if isinstance(op, str) else op)
 
 
-def store(value, op_name):
+def store(value, op_name, span=None):
     """The value's form and bytes, written over garbage."""
-    encoded = encode(value, rule(op_name), Originals())
+    encoded = encode(value, rule(op_name), Originals(), span)
     out = np.full(encoded.form.nbytes, 0xA5, np.uint8).data
     encoded.write_into(out)
     return encoded.form, out

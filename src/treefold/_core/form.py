@@ -26,3 +26,5 @@ class Form(Struct, frozen=True, array_like=True):
     """What one of its leaves took in the worker, if they were kept apart and folded in one pass."""
     joinable: Joinable | None = None
     """None if its merge cannot be left to the caller."""
+    side_bytes: int = 0
+    """What rides behind its arrays, for a worker or the caller to combine. It is part of `nbytes`."""

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from .._core.joining import padded
+from .._values.sides import stored_sides
 from .._values.stripes import Stripes
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
@@ -81,7 +82,7 @@ class Loan:
         self._share_out(read, len(reads))
         return out
 
-    def copy_densely(self, out: memoryview) -> memoryview:
+    def copy_densely(self, out: memoryview, side_bytes: int) -> memoryview:
         """`out` is zero, and stays untouched where no Window is."""
         (part,) = self._parts
         stored = part if isinstance(part, bytes) else mmap.mmap(part[0], part[2], prot=mmap.PROT_READ, offset=part[1])
@@ -92,6 +93,9 @@ class Loan:
                 target[slice(*stripes.bounds[number])] = np.asarray(chunk)
 
         self._share_out(read, len(stripes.bounds))
+        if len(sides := stored_sides(memoryview(stored))) != side_bytes:
+            raise BadFrame("a piece has another size than was planned for")
+        target[len(target) - side_bytes :] = np.asarray(sides)
         return out
 
     def _share_out(self, work: Callable[[int], None], count: int) -> None:

@@ -3,6 +3,7 @@
 import functools
 import threading
 from collections.abc import Callable
+from itertools import accumulate
 
 import numpy as np
 
@@ -13,7 +14,9 @@ from .._core.tree import Span
 from .._errors import OutOfMemory
 from .._launch.resources import available_memory
 from .._sizes import format_size
+from .._values.arrays import write_array
 from .._values.joined import lay_out
+from .._values.layout import aligned
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope, in_background_for
@@ -44,8 +47,21 @@ def _new_root(nbytes: int) -> memoryview:
 def _copier(form: Form) -> Callable[[Loan], memoryview]:
     """What a striped round would give, from its one piece."""
     if form.sparse:
-        return lambda loan: loan.copy_densely(_new_root(form.dense_bytes))
+        return lambda loan: loan.copy_densely(_new_root(_root_bytes(form, form.side_bytes)), form.side_bytes)
     return lambda loan: loan.copy(_new_root(loan.nbytes))
+
+
+def _root_bytes(form: Form, side_bytes: int) -> int:
+    return aligned(form.dense_bytes) + side_bytes if side_bytes else form.dense_bytes
+
+
+def _into(place: memoryview) -> Callable[[int], memoryview]:
+    def allocate(nbytes: int) -> memoryview:
+        if nbytes != len(place):  # the node has made it anew
+            raise BadFrame("a piece has another size than was planned for")
+        return place
+
+    return allocate
 
 
 class Collector:
@@ -98,7 +114,7 @@ class Collector:
             elif may_borrow and not part.skip and (copy := self._borrow(part, part.inbound[0], _copier(form), scope)):
                 root = copy
             else:
-                root = self._collect_stripes(part, form, scope)
+                root = self._collect_striped(plan, scope)
         except OSError:
             self._on_broken(part.id, None)
             return
@@ -114,13 +130,8 @@ class Collector:
         lay_out(root, (0, max(stop for _, stop in plan.sizes)), plan.sizes, places)
 
         def pull(number: int) -> None:
-            def place(nbytes: int) -> memoryview:
-                if nbytes != len(places[flow.span]):  # the node has made it anew
-                    raise BadFrame("a piece has another size than was planned for")
-                return places[flow.span]
-
             flow = part.inbound[number]
-            self._pull_piece(part, flow, place, may_borrow, scope)
+            self._pull_piece(part, flow, _into(places[flow.span]), may_borrow, scope)
 
         borrowing.share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_FLOWS), scope)
         return root
@@ -131,7 +142,8 @@ class Collector:
         if may_borrow and (piece := self._borrow(part, flow, lambda loan: loan.copy(allocate(loan.nbytes)), scope)):
             return piece
         try:
-            piece = pull_value(self._pool, flow.peer, PullPiece(self._job, flow.span), part.patience_s, scope, allocate)
+            request = PullPiece(self._job, flow.span, only_sides=bool(part.chunk_bytes))
+            piece = pull_value(self._pool, flow.peer, request, part.patience_s, scope, allocate)
         except OSError:
             self._on_broken(part.id, flow.peer.id)
             raise
@@ -153,11 +165,30 @@ class Collector:
             self.received_bytes += loan.nbytes
         return piece
 
-    def _collect_stripes(self, part: Round, form: Form, scope: Scope) -> memoryview:
+    def _collect_striped(self, plan: Collect, scope: Scope) -> memoryview:
+        """The arrays come in stripes, and meanwhile each piece's sides come straight from its node."""
+        form, sizes = plan.form, [nbytes for _, nbytes in plan.sides]
+        nbytes, starts = _root_bytes(form, sum(sizes)), list(accumulate(sizes, initial=aligned(form.dense_bytes)))
         if form.signature != self._signature:
-            self._root = np.zeros(form.dense_bytes, np.uint8).data
+            self._root = _new_root(nbytes)
             self._signature, self._have, self._prefix = form.signature, set(), (form.signature, 0)
+        elif len(self._root) != nbytes:  # other pieces have other sides
+            arrays, self._root = self._root[: form.dense_bytes], _new_root(nbytes)
+            write_array(self._root, np.asarray(arrays))
+            del arrays
         root = self._root
+
+        def pull(number: int) -> None:
+            if number == 0:
+                self._collect_stripes(plan.part, root, scope)
+            else:
+                place = _into(root[starts[number - 1] : starts[number]])
+                self._pull_piece(plan.part, plan.sides[number - 1][0], place, False, scope)
+
+        borrowing.share_out(pull, 1 + len(sizes), 1 + min(len(sizes), UNPACED_FLOWS), scope)
+        return root
+
+    def _collect_stripes(self, part: Round, root: memoryview, scope: Scope) -> None:
         at_once = min(max(IN_FLIGHT_BYTES // part.chunk_bytes, 3), 16)
         turns = threading.Semaphore(at_once) if len(part.inbound) > max(at_once, UNPACED_FLOWS) else None
         receive = functools.partial(self._in_background, self._receive, part)
@@ -167,7 +198,6 @@ class Collector:
             thread.join()
         if not self._have or len(self._have) < self._chunk_count:
             raise ConnectionError("the round ended with chunks missing")
-        return root
 
     def _receive(
         self,

@@ -14,6 +14,7 @@ from treefold._core.tree import Span, children
 from treefold._fold.gathering import gathering_of
 from treefold._fold.notes import note_place
 from treefold._fold.numerics import default_float_state
+from treefold._fold.splitting import replaced
 from treefold._fold.stacking import stacker_of
 from treefold._values.add import add
 from treefold._values.arrays import Array, is_plain
@@ -21,6 +22,7 @@ from treefold._values.encoding import decode
 from treefold._values.garbage import no_collections
 from treefold._values.joined import operands_of
 from treefold._values.pickled import Codec
+from treefold._values.sides import read_sides, stored_sides
 
 Op = Callable[[Any, Any], Any]
 
@@ -28,7 +30,7 @@ Op = Callable[[Any, Any], Any]
 def load(stored: Iterable[memoryview], span: Span, codec: Codec, op: Op) -> Any:
     """`stored` is the partial's bytes, in one part or several. `op` may consume its operands."""
     with no_collections():
-        values = {each: decode(part, codec) for each, part in operands_of(iter(stored), span)}
+        values = {each: _with_sides(part, each, codec, op) for each, part in operands_of(iter(stored), span)}
         if span in values:
             return values[span]
         kinds = set(map(type, values.values()))
@@ -39,6 +41,15 @@ def load(stored: Iterable[memoryview], span: Span, codec: Codec, op: Op) -> Any:
                 return stack(arrays)
         with default_float_state():
             return (_merge_dicts if kinds == {dict} else _merge)(values, span, op)
+
+
+def _with_sides(partial: memoryview, span: Span, codec: Codec, op: Op) -> Any:
+    value = decode(partial, codec)
+    if not (sides := {side.span: decode(side.partial, codec) for side in read_sides(stored_sides(partial))}):
+        return value
+    are_dicts = op is add and len(sides) > 1 and set(map(type, sides.values())) == {dict}
+    with default_float_state():
+        return replaced((_merge_dicts if are_dicts else _merge)(sides, span, op), value)
 
 
 def _are_alike(arrays: list[Array]) -> bool:

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._fold.objects import compares_by_identity, reachable
 from treefold._fold.splitting import Path, Survey, replaced
 from treefold._proof.closed import Unproved
 from treefold._proof.prove import SIDE, Prover
@@ -87,6 +88,9 @@ class Rule:
             arrays = {path: arrays[path] for path in Survey(pattern, container_kind).arrays}
             operations, outline = self._proved(pattern, any_shape=True), repr(_outline(pattern))
         side = replaced(value, {path: np.empty(0, array.dtype) for path, array in arrays.items()})
+        # The caller may run `op` on the side, and there such an object could be one of its own.
+        if not is_leafwise and any(compares_by_identity(part) and part is not side for part in reachable(side)):
+            raise NotFlat
         return Split(arrays, operations, outline, side)
 
     def explains(self, value: Any) -> bool:

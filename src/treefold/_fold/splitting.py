@@ -49,14 +49,14 @@ class Survey:
         """
         for path, length in islice(self.dict_lengths.items(), max(MAX_PARTS - len(gathered), 0)):
             gathered.setdefault(path, length == items)
-        named, numbered = [], []
+        paths = []
         for path, size in self._sizes.items():
             keys = [(path[:depth], key) for depth, key in enumerate(path) if path[:depth] in self.dict_lengths]
             if not keys or size * _TINY_SHARE > self.largest:
                 is_an_items = any(gathered.get(above) and not _is_a_name(key) for above, key in keys)
                 is_small = size * _SMALL_SHARE < self.largest and any(type(key) is not str for _, key in keys)
-                (numbered if is_an_items or is_small else named).append(path)
-        return named or numbered
+                paths += [] if is_an_items or is_small else [path]
+        return paths
 
     def _visit(self, part: Any, path: Path) -> None:
         is_array = type(part) is Window or (type(part) is np.ndarray and part.ndim and is_plain(part.dtype))

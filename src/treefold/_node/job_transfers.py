@@ -14,6 +14,7 @@ from .._core.joining import padded
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
 from .._core.tree import Span
+from .._values.sides import stored_sides
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope
@@ -140,6 +141,8 @@ class JobTransfers:
                     raise Cancelled from None
                 if request.borrow:
                     self._lend(channel, parts)
+                elif request.only_sides:
+                    send_value(channel, [stored_sides(parts[0].view)], request.offset, self._count_sent)
                 else:
                     send_value(channel, _in_a_row(parts), request.offset, self._count_sent)
             else:

@@ -1,14 +1,20 @@
 """A partial result as bytes, and back."""
 
+from math import prod
 from typing import Any, Protocol
 
+import numpy as np
+
 from treefold._core.form import Form
-from treefold._fold.rule import Rule as OpRule
-from treefold._values.elementwise import ELEMENTWISE
+from treefold._core.tree import Span, length
 from treefold._values.flat import FlatValue, NotFlat, Rule, unflatten
 from treefold._values.garbage import no_collections
 from treefold._values.layout import Layout, Pickled, read_index
 from treefold._values.pickled import Codec, PickledValue, unpickle
+from treefold._values.sides import Side
+
+_MOST_SIDE_SHARE = 32
+"""If each item gathers so much more than it sums, the arrays are not worth copying the rest at each add."""
 
 
 class Encoded(Protocol):
@@ -20,14 +26,19 @@ class Encoded(Protocol):
         """Fill `form.nbytes` bytes, which the value itself must not be using."""
 
 
-def encode(value: Any, rule: Rule | str | None, codec: Codec) -> Encoded:
-    """With no `rule`, only `op` itself will combine it."""
+def encode(value: Any, rule: Rule | None, codec: Codec, span: Span | None = None) -> Encoded:
+    """With no `rule`, only `op` itself will combine it. With no `span`, it gets no side."""
     if rule is None:
-        return PickledValue(value, "op is not known to be elementwise", codec)
-    if isinstance(rule, str):
-        rule = OpRule(ELEMENTWISE[rule].op)
+        return PickledValue(value, "op is not known to be elementwise, or float errors are to raise", codec)
     try:
-        return FlatValue(value, rule, codec)
+        if span and (with_side := _with_side(value, rule, codec, span, if_flat_too=True)):
+            return with_side
+        try:
+            return FlatValue(value, rule, codec)
+        except NotFlat:
+            if span and (with_side := _with_side(value, rule, codec, span, if_flat_too=False)):
+                return with_side
+            raise
     except NotFlat as reason:
         why_whole = str(reason)
     except RecursionError:
@@ -35,8 +46,22 @@ def encode(value: Any, rule: Rule | str | None, codec: Codec) -> Encoded:
     return PickledValue(value, why_whole, codec)
 
 
+def _with_side(value: Any, rule: Rule, codec: Codec, span: Span, *, if_flat_too: bool) -> FlatValue | None:
+    if not (split := rule.split(value, length(span), if_flat_too=if_flat_too)):
+        return None
+    side = encode(split.side, rule, codec)
+    dense_bytes = sum(prod(array.shape) * array.dtype.itemsize for array in split.arrays.values())
+    if side.form.nbytes > _MOST_SIDE_SHARE * length(span) * dense_bytes:
+        return None
+    side.write_into(stored := np.empty(side.form.nbytes, np.uint8).data)
+    return FlatValue(split.arrays, split, codec, Side(span, side.form.signature, stored), split.outline)
+
+
 def decode(data: memoryview, codec: Codec) -> Any:
-    """The value, with its arrays over `data`. A Window that filled most of its shape may come back dense."""
+    """The value, with its arrays over `data`. A Window that filled most of its shape may come back dense.
+
+    Of a partial with sides, it is only the arrays by their paths.
+    """
     index, body_start = read_index(data)
     if isinstance(index, Layout):
         return unflatten(index, data, codec)

@@ -13,7 +13,16 @@ from treefold._core.tree import Span, merges_after
 from treefold._native.kernels import TILE_ELEMENTS
 from treefold._native.kernels import fold as fold_tiles
 from treefold._values.arrays import Array
-from treefold._values.layout import ArrayLeaf, Layout, Sparse, aligned, combine_headers, dense_layout, places_of, read_index
+from treefold._values.layout import (
+    ArrayLeaf,
+    Layout,
+    Sparse,
+    aligned,
+    combine_headers,
+    dense_layout,
+    places_of,
+    read_index,
+)
 from treefold._values.runs import Runs, one_run, stored_runs, union
 from treefold._values.sides import Side, read_sides, sides_bytes, write_sides
 

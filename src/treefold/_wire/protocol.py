@@ -125,6 +125,7 @@ class PullPiece(Message):
     offset: int = 0
     borrow: bool = False
     """Answered by `Lent`s and `Done`. The loan lasts until the borrower says `Done`, which the node confirms."""
+    only_sides: bool = False
 
 
 class PullStripes(Message):

@@ -133,7 +133,7 @@ class Runner:
         if first_values and span[1] <= trial_stop(span[0]):
             return encode(_WithFirstValues(value, first_values), None, job)
         is_awaited = folder.awaits_its_trial(value, span)
-        encoded = encode(value, folder.rule if self._may_stripe and not is_awaited else None, job)
+        encoded = encode(value, folder.rule if self._may_stripe and not is_awaited else None, job, span)
         if not is_awaited:
             form, last = encoded.form, self._last_form
             if form.signature and form.signature == last.signature:  # so its keys are the same too

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from ..form import Form
 from ..joining import join_pieces
-from ..messages import DRIVER, Admit, NodeId, Peer, Round
+from ..messages import DRIVER, Admit, Flow, NodeId, Peer, Round
 from ..tree import Span, tile
 from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
 from .member import MOST_PATIENCE_S, PATIENCE_S, Member
@@ -27,6 +27,8 @@ class Collect:
     form: Form
     sizes: dict[Span, int]
     """Those of the pieces, if the driver is to join them. Otherwise empty."""
+    sides: list[tuple[Flow, int]]
+    """In a striped round, the pieces whose sides it pulls as well, in order, and their sizes."""
 
 
 class Reduction:
@@ -159,4 +161,6 @@ class Reduction:
             if member.round or member.id in parts:
                 member.round = parts.get(member.id)
                 self._roster.touched.add(member.id)
-        return Collect(parts[DRIVER], form, {span: each.nbytes for span, each in pieces.items() if joined})
+        with_sides = [span for span, each in pieces.items() if chunk_bytes and each.side_bytes]
+        sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
+        return Collect(parts[DRIVER], form, {span: each.nbytes for span, each in pieces.items() if joined}, sides)

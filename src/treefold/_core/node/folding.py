@@ -31,6 +31,7 @@ FAN_IN = 32  # so many partials wait for one add, unless memory is short or core
 MOST_HELD_LEAVES = 64
 COSTLY_RATE = 250e6  # bytes a second; storing leaves that come faster takes a tenth of a worker's time or more
 HELD_COSTLY_LEAVES = 8
+SIDE_BYTES, SIDE_SHARE = 1 << 20, 1 / 64  # sides beyond both go to a worker, since `op` may shrink them
 
 
 @dataclass(frozen=True)
@@ -54,13 +55,17 @@ class Step:
 
     @property
     def into(self) -> ValueId | None:
-        dense = (operand.value for operand in self.operands if not operand.form.sparse)
+        dense = (operand.value for operand in self.operands if not (operand.form.sparse or operand.form.side_bytes))
         return next(dense, None) if self.kind == "add" else None
 
     @property
     def partials(self) -> int:
         """Its operands and its result, in shared memory."""
         return len(self.operands) + (self.into is None)
+
+
+def _side_bytes(partials: tuple[Partial, ...]) -> int:
+    return sum(partial.form.side_bytes for partial in partials)
 
 
 class Folding:
@@ -83,6 +88,7 @@ class Folding:
         self._fetching: dict[ValueId, int | Span] = {}
         self._mapped_bytes = self._leaf_bytes = 0
         self._longest_span = 0
+        self._most_side_bytes = SIDE_BYTES
         self._holds_two = False
         self._probe: Span | None = None
 
@@ -131,6 +137,8 @@ class Folding:
                 self.running[sequel.id] = Step("map", rest, is_sequel=True)
             self.work.items += length(step.span)
         self.work.merges += step.kind == "merge"
+        if step.kind == "merge" and 4 * form.side_bytes > 3 * _side_bytes(step.operands):  # `op` only gathers them
+            self._most_side_bytes = max(self._most_side_bytes, 8 * form.side_bytes)
         if step.is_probe:
             self._ledger.discard(task.id)
             self.backlog.changes += 1
@@ -219,7 +227,8 @@ class Folding:
         sizes = [operand.form.nbytes for operand in step.operands]
         if step.kind == "merge":
             return max(sizes)
-        return min(2 * sum(sizes), step.operands[0].form.dense_bytes) if step.into is None else 0
+        most = step.operands[0].form.dense_bytes + _side_bytes(step.operands)
+        return min(2 * sum(sizes), most) if step.into is None else 0
 
     def start(self, step: Step) -> Task:
         operands = tuple(operand.value for operand in step.operands)
@@ -306,9 +315,11 @@ class Folding:
         if not all(child in self._lonely for child in children(above)):
             return
         left, right = (self._lonely.pop(child) for child in children(above))
-        if left[0].form.signature and left[0].form.signature == right[0].form.signature:
+        are_alike = left[0].form.signature and left[0].form.signature == right[0].form.signature
+        most_side_bytes = max(self._most_side_bytes, left[0].form.dense_bytes * SIDE_SHARE)
+        if are_alike and _side_bytes(left + right) <= most_side_bytes:
             self._settle(above, left + right)
-        elif len(left) == len(right) == 1 and (form := join_siblings(left[0].form, right[0].form)):
+        elif len(left) == len(right) == 1 and not are_alike and (form := join_siblings(left[0].form, right[0].form)):
             value = self._ledger.join(left[0].value, right[0].value, left[0].form.nbytes)
             self._settle(above, (Partial(above, value, form),))
         elif len(left) == len(right) == 1:
