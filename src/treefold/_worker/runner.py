@@ -136,7 +136,7 @@ class Runner:
         encoded = encode(value, folder.rule if self._may_stripe and not is_awaited else None, job, span)
         if not is_awaited:
             form, last = encoded.form, self._last_form
-            if form.signature and form.signature == last.signature:  # so its keys are the same too
+            if form.signature and form.signature == last.signature and not form.side_bytes:  # the same leaves
                 facts = last.joinable
             else:
                 facts = joinable(folder.gathering, value, form.nbytes, operand_bytes)
