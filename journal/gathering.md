@@ -30,13 +30,13 @@ undone merges to do. At 1/32 they take 3.5 to 3.8 s. A wrong estimate costs time
 
 ## Figures
 
-Seconds for the whole call on two local nodes of four workers, one to three runs each on a machine with other load:
+Seconds for the whole call on two local nodes of four workers, one run before and two to five after, on a machine with other load:
 
 | Partials | Result | Before | After | Serial |
 |---|---|---|---|---|
-| 5,000 lists of one array | 2 GB | 19.3 | 1.9-3.9 | 1.1-1.4 |
-| 5,000 dicts of one array, `treefold.add` | 2 GB | 20.6 | 2.1-2.5 | 1.2-1.4 |
-| 5,000 dicts of 1,000 floats | 70 MB | 8.0 | 2.5-2.6 | 1.8-3.0 |
-| 2,000 rows, `np.concatenate` | 800 MB | 7.8 | 0.5-4.7 | 2.1-7.0 |
+| 5,000 lists of one array | 2 GB | 19.3 | 1.1-4.1 | 1.1-1.4 |
+| 5,000 dicts of one array, `treefold.add` | 2 GB | 20.6 | 0.9-2.5 | 1.2-1.5 |
+| 5,000 dicts of 1,000 floats | 70 MB | 8.0 | 2.4-2.6 | 1.8-3.0 |
+| 2,000 rows, `np.concatenate` | 800 MB | 7.8 | 0.6-2.3 | 1.7-7.2 |
 
 These are first calls on a virtual machine, and most of their time is the host's, in providing new pages. In warm memory, 2 GB take 0.3 to 0.7 s.

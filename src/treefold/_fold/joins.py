@@ -37,7 +37,7 @@ def load(stored: Iterable[memoryview], span: Span, codec: Codec, op: Op) -> Any:
         if kinds == {list} and gathering_of(op) == "in order":
             return functools.reduce(operator.iadd, values.values())
         if kinds == {np.ndarray} and (stack := stacker_of(op)) and _are_alike(arrays := list(values.values())):
-            with contextlib.suppress(ValueError):  # the tree says where the shapes differ
+            with contextlib.suppress(ValueError, RuntimeError):  # the tree names the fault, and needs no thread
                 return stack(arrays)
         with default_float_state():
             return (_merge_dicts if kinds == {dict} else _merge)(values, span, op)

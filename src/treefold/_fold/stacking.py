@@ -1,13 +1,16 @@
 """Recognises an `op` that only puts two arrays end to end, such as `lambda a, b: np.concatenate([a, b])`."""
 
 import functools
+import itertools
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from types import CodeType, FunctionType
 from typing import Any, NoReturn
 
 import numpy as np
 
 _FUNCTIONS = {name: getattr(np, name) for name in ("concatenate", "vstack", "hstack")}
+_THREAD_BYTES, _MOST_THREADS = 32 << 20, 8
 
 
 class _Operand:
@@ -40,7 +43,26 @@ def stacker_of(op: object) -> Callable[[list[Any]], Any] | None:
     is_plain = set(options) <= {"axis"} and len(axis) <= 1
     if not (is_plain and first is left and second is right and result is returned):
         return None
-    return functools.partial(function, **options, **dict(zip(["axis"], axis, strict=False)))
+    return functools.partial(_stack, function, axis[0] if axis else options.get("axis", 0))
+
+
+def _stack(function: Any, axis: int | None, arrays: list[Any]) -> Any:
+    """On several threads, since most of the time goes into getting new pages. `ValueError` if the shapes differ."""
+    if function is np.hstack:
+        axis = int(arrays[0].ndim > 1)
+    elif function is np.vstack:
+        arrays = [np.atleast_2d(array) for array in arrays]
+    if axis is None or any(not -array.ndim <= axis < array.ndim for array in arrays):
+        raise ValueError
+    stops = list(itertools.accumulate(array.shape[axis] for array in arrays))
+    shape = list(arrays[0].shape)
+    shape[axis] = stops[-1]
+    parts = np.split(out := np.empty(shape, arrays[0].dtype), stops[:-1], axis)
+    if any(part.shape != array.shape for part, array in zip(parts, arrays, strict=True)):
+        raise ValueError
+    with ThreadPoolExecutor(min(out.nbytes // _THREAD_BYTES + 1, _MOST_THREADS)) as threads:
+        list(threads.map(np.copyto, parts, arrays))
+    return out
 
 
 def _can_only_stack(op: FunctionType) -> bool:
