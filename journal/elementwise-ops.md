@@ -5,10 +5,25 @@ so both are allowed only where the bits are the same.
 
 ## Recognising an operator
 
-Trying `op` on samples proves nothing: `lambda a, b: a + b if a.size < 100 else a` would pass. So there is a list, matched
-by identity: `operator.add`, `operator.iadd`, `np.add`, `np.maximum`, `np.minimum` and `treefold.add`. Two function bodies
-are matched by bytecode, `return a + b` and `a += b; return a`. They use no constant or global, so the bytecode is all
-that they do. It is compared with our own functions', which needs no table for each Python version. `b + a` is not matched.
+Trying `op` on samples proves nothing: `lambda a, b: a + b if a.size < 100 else a` would pass. At first there was only a list, matched by identity, and two function
+bodies matched by bytecode. `np.add(a, b, out=a); return a` then took 2.9 times a loop by hand, and `(misfit, gradient)` with a lambda was never striped.
+
+| Option | Why not |
+|---|---|
+| More bodies in the list | Each key, field and order is another body. |
+| Read the source | A notebook, `exec` and a pickled function may have none. |
+| Interpret the bytecode | Not built. Five Pythons use 82 instructions for a short sample function, and each would need its meaning. |
+| Call `op` itself on stand-ins | It could print, count its calls, or ask `isinstance(a, np.ndarray)` and take another path. |
+
+We run a *twin* of `op`: the same code object, with globals, closures and classes that are twins too or else missing. Instructions are only checked by name
+against a list, so an unknown one loses speed and never gives a wrong proof. Stand-ins raise at any look at their data, so the one path that was
+followed is the path for every value of that structure. Whatever fails, `op` is called as before, and the serial call always calls it.
+
+Two traps: Python 3.11 ignores an exception from looking up `__eq__`, so a missing special method must be a function that raises. And a list that
+a value holds twice is changed twice by an in-place `op`, so such values are not proved.
+
+Seventeen ufuncs keep their bits when cut as below, in place or not, on numpy 1.26, 2.4 and 2.6. Complex `multiply` passed too, but is left out: a vector
+loop and a scalar one may round it differently, and then more than a NaN's payload would be at stake.
 
 ## Where two NaNs meet
 
