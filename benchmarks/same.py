@@ -8,9 +8,9 @@ import scipy.sparse
 
 
 def same(a, b) -> bool:
-    if dataclasses.is_dataclass(a):
+    if dataclasses.is_dataclass(a) or (type(a).__eq__ is object.__eq__ and hasattr(a, "__dict__")):
         return same(vars(a), vars(b))
-    if type(a) is dict:
+    if isinstance(a, dict):
         return a.keys() == b.keys() and all(same(a[key], b[key]) for key in a)
     if type(a) in (list, tuple):
         return len(a) == len(b) and all(map(same, a, b))

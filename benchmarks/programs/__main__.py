@@ -23,6 +23,7 @@ from testbed import Unavailable
 from testbed.driver import kept
 
 PROGRAMS = ["vocabulary", "minimizers", "stiffness", "showers", "sessions", "duplicates", "sky", "pulses"]
+PROGRAMS += ["visitors", "centrality", "orbits"]
 LIMIT_SECONDS = 120
 
 
