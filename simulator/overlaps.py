@@ -83,6 +83,12 @@ class Overlaps:
                     self._world.clock.after(0, self._check, {worker: (node, task), other: theirs})
             self._running[worker], self._by_job[task.job][worker] = (node, task), None
 
+    def shortened(self, worker: "Worker", task: Task) -> None:
+        if worker in self._running:
+            node, _ = self._running[worker]
+            self.ended(worker)
+            self.began(node, worker, task)
+
     def ended(self, worker: "Worker") -> None:
         if attempt := self._running.pop(worker, None):
             del self._by_job[attempt[1].job][worker]

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from .node import Node
 
 LOAD_S, STORE_S, EXIT_S = 0.005, 0.004, 0.003
+CUT_S = 0.05
 MAY_PASS = b"an OSError"
 
 
@@ -86,6 +87,13 @@ class Workers:
             elapsed_s = spec.elapsed_s[start] + (self._node.clock.now - began) / slowdown
             if (reached := max(bisect_right(spec.elapsed_s, elapsed_s), start + 1)) < end:
                 self._map_until(worker, spec, began, slowdown, reached)
+                self._node.after(CUT_S, self._cut, worker, worker.mapping)
+
+    def _cut(self, worker: Worker, mapping: tuple[JobSpec, float, float, int]) -> None:
+        if mapping is worker.mapping and not worker.killed:
+            worker.task = self._scheduler.task_stopped(worker.id, mapping[3])
+            self._node.world.overlaps.shortened(worker, worker.task)
+            self._node.decide_soon()
 
     def kill(self, worker_id: WorkerId) -> None:
         if (worker := self.processes.get(worker_id)) and not worker.killed:

@@ -1,5 +1,6 @@
 """Chosen scenarios in the simulator, for costs that the promises do not bound and for cases that seeds seldom draw."""
 
+import itertools
 from dataclasses import replace
 
 import pytest
@@ -165,3 +166,10 @@ def test_ballast_is_echoed_no_more_often_than_it_is_sent(monkeypatch):
     scenario = replace(healthy_job(3, 1, 300, 0.1, "even"), latency_s=0.4)
     play(scenario, Fault("pause", "map", 1.0, 3.0, (1,), 0), partial_bytes=8)
     assert 0 < sum(map(bool, echoed)) <= sum(sent)
+
+
+def test_long_items_that_were_in_one_span_run_side_by_side():
+    costs = itertools.accumulate((5 if 1024 <= item < 1032 else 0.001 for item in range(4096)), initial=0)
+    world, coordinator = play(healthy_job(1, 8, 4096, 0.001, "even"), elapsed_s=[*costs], partial_bytes=8)
+    assert mapped(coordinator) == [4096]
+    assert world.clock.now < 7

@@ -66,3 +66,16 @@ def test_overlapping_slices_of_a_frame_in_one_page_copy_on_write(remotely, rows,
 
     table = kind(np.zeros(65 * rows))
     assert remotely(fn, operator.add, [table.iloc[i * rows : (i + 2) * rows] for i in range(64)]) == 128 * rows
+
+
+@pytest.mark.parametrize("value", [float, str])
+def test_an_item_does_not_wait_for_a_long_one_in_its_span(cluster, tmp_path, value):
+    def fn(i):
+        if i in (4500, 4501):
+            (tmp_path / str(i)).touch(exist_ok=False)
+            while len(os.listdir(tmp_path)) < 2:
+                time.sleep(0.01)
+        return value(i)
+
+    expected = treefold.serial_map_reduce(value, operator.add, range(20_000))
+    assert cluster.map_reduce(fn, operator.add, range(20_000), timeout=25) == expected

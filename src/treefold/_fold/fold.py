@@ -80,6 +80,14 @@ class Folder:
 
         If `hold` takes the first leaf, it gives the leaves unmerged, and goes on only while there is room.
         """
+        self.position[2] = True
+        values = self._fold_until_stopped(items, start, observers, hold)
+        self.position[2] = False
+        return values
+
+    def _fold_until_stopped(
+        self, items: Sequence[Any], start: int, observers: Observers | None, hold: Hold
+    ) -> dict[Span, Any]:
         rest, stack, index = iter(items), list[Any](), start
         leaves: dict[Span, Any] = {}
         while self._map(itertools.islice(rest, 1), stack, index, 0, observers, _NEVER_STOPPED):
@@ -276,6 +284,8 @@ class Folder:
         while not (told[1] or (self._check_op and start + done < trial_stop(start + done))):
             values: list[Any] = []
             for position[0], item in enumerate(itertools.islice(items, _BLOCK_ITEMS), start + done + 1):
+                if told[1]:  # after the position has moved, or the node could count on a stop that this has missed
+                    break
                 try:
                     value = fn(item)
                     if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
@@ -284,8 +294,6 @@ class Folder:
                         value = widen(value)
                     if type(value) in numbers or (type(value) is tuple and numbers.issuperset(map(type, value))):
                         values.append(value)
-                        if told[1]:
-                            break
                         continue
                     last = [value]
                     del value

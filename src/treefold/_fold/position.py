@@ -1,7 +1,10 @@
-"""Two words that a worker shares with its node, and that outlive it: which item `fn` is on, and whether to stop."""
+"""Three words that a worker shares with its node, and that outlive it.
+
+They say which item `fn` is on, whether the worker is to stop, and whether it would: a test of `fn` does not.
+"""
 
 WORD_BYTES = 8
-POSITION_BYTES = 2 * WORD_BYTES
+POSITION_BYTES = 3 * WORD_BYTES
 NO_ITEM = 0
 """Otherwise the first word is the item's index plus one."""
 

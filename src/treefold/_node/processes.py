@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import math
 import os
 import signal
 import socket
@@ -39,6 +40,7 @@ from .._worker.protocol import (
     Kill,
     Need,
     NotForked,
+    Raised,
     Stopped,
     Unloaded,
     framed,
@@ -54,6 +56,7 @@ IDLE_MEASURE_S = 0.5
 TRIVIAL_S, SHORT_S = 0.002, 0.25
 STEADY_MESSAGES = 4
 EXIT_S = 1.0  # from a dying worker's end of the socket closing until the zygote has said so
+SEEN_S = 0.02  # long after every core can see what the node has written
 RECORDS_A_READ = 512  # more than the socket holds
 _RECORD_FIELDS: dict[str, Any] = {"name": str, "levelno": int, "msg": str, "exc_text": str | None}
 _DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
@@ -82,7 +85,9 @@ class WorkerProcess:
         self.unloading: set[JobId] = set()
         self._needs: Task | None = None
         self._offence = ""
-        self._is_to_stop = False
+        self._stopped_at = math.inf
+        self._is_cut = False
+        """Its task has been shortened, and it has yet to confirm that it stopped in time."""
         self._loop = asyncio.get_running_loop()
         with contextlib.ExitStack() as undo:
 
@@ -133,9 +138,19 @@ class WorkerProcess:
 
     def set_stop(self, is_to_stop: bool) -> None:
         """Not a message, since it is to be seen between any two items at almost no cost."""
-        if is_to_stop != self._is_to_stop:
-            self._is_to_stop = is_to_stop
+        if is_to_stop or self._stopped_at < math.inf:
             os.pwrite(self._position, bytes([is_to_stop]), WORD_BYTES)
+            self._stopped_at, self._is_cut = time.monotonic() if is_to_stop else math.inf, False
+
+    def cut(self) -> int | None:
+        """If it is to stop and is still on a long item: the next one, which need not wait for that."""
+        if not self.task or time.monotonic() < self._stopped_at + SEEN_S or (item := self.item()) is None:
+            return None
+        would_stop = any(os.pread(self._position, WORD_BYTES, 2 * WORD_BYTES))
+        if not (would_stop and self.task.span[0] <= item < self.task.span[1] - 1):
+            return None
+        self._is_cut = True
+        return item + 1
 
     def send(self, message: Message) -> None:
         waiting = bool(self._unsent)
@@ -218,7 +233,10 @@ class WorkerProcess:
         if self.task is None or self.storing or self.task is self._needs:
             return False
         if isinstance(message, Stopped):
-            return self._is_to_stop and self.task.span[0] < message.reached < self.task.span[1]
+            most, self._is_cut = self.task.span[1] - (not self._is_cut), False
+            return self._stopped_at < math.inf and self.task.span[0] < message.reached <= most
+        if self._is_cut and not isinstance(message, Raised):
+            return False
         if isinstance(message, Need):
             self._needs = self.task
             return message.nbytes > INLINE_BYTES

@@ -234,6 +234,8 @@ class Runtime:
         self._timer = self._loop.call_later(self._tick_s(), self._tick)
         for process in self._nursery.processes.values():
             self.scheduler.measured(process.id, process.private_bytes())
+            if reached := process.cut():
+                process.task = self.scheduler.task_stopped(process.id, reached)
         if self._loop.time() >= self._sample_at:
             self._sample_at = self._loop.time() + SAMPLE_S
             for process in self._nursery.processes.values():
