@@ -44,8 +44,6 @@ functions and classes were sent by name, which workers could not find.
 
 These are single runs at a load of about 16.
 
-- **A run of costly items among cheap ones lands in one task.** 300 such items among 100,000 took 1.2 to 2.0 s against
-  2.05 s serially. A span is sized by the items before it, and a worker cannot hand back the rest of one.
 - **The caller pickles the items on one core,** at 2 to 3 µs for a tiny array or a dataclass. A cheaper `fn` cannot win.
 - **The fold costs about 0.2 µs an item for numbers and 1.5 to 3 µs for small lists and sets,** mostly for the checks of
   floating-point state and ownership.

@@ -394,7 +394,7 @@ class Folding:
         seconds = min(max(left_s / self._slots, sqrt(left_s * NODE_S)), task_s)
         if self._admit.page_items >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page unpickles all of it
             seconds = max(seconds, LEAST_LONG_PAGE_TASK_S)
-        return seconds / self.item_s
+        return min(seconds / self.item_s, self._count / (2 * self._slots))  # a few items tell little of the others
 
     def _most_held_bytes(self) -> int:
         share = self._spare_bytes // self._slots
