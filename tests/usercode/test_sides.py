@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.values.samples import assert_same, store
+from tests.values.samples import assert_same, fold, store
 from treefold import Collect, Window, add, elementwise
 from treefold._fold import joins
 from treefold._ship.identity import Originals
@@ -119,3 +119,20 @@ def test_sides_that_op_shrinks_do_not_pile_up(cluster):
 
     assert cluster.map_reduce(fn, add, range(64))["words"]["word 7"] == 64
     assert cluster.last_report.result_bytes < image(0).nbytes + (2 << 20)
+
+
+def weighted(a, b):
+    if a.size:
+        a *= 3
+        a += b
+    return a
+
+
+@pytest.mark.parametrize("op", [weighted, elementwise(weighted)])
+def test_large_partials_under_an_op_in_place_are_merged_several_at_once(op):
+    def fn(i):
+        return np.full(17 << 20, i, np.uint32)
+
+    with treefold.Cluster.local(nodes=1, workers=2, memory="4GB") as cluster:
+        total = cluster.map_reduce(fn, op, range(27), check_op=False)
+    assert (total == fold(lambda a, b: 3 * a + b, range(27))).all()

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from treefold._core.node.folding import TRIED_PAIR_STOP
-from treefold._core.tree import Span, cover
+from treefold._core.tree import Span, children, cover
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, trial_stop
 from treefold._fold.gathering import gathering_of, only_gathers
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
@@ -63,7 +63,9 @@ class Folder:
             self._op_in_place = lambda left, right: carry_out(plan(op.op, left, right), owned=True)
         self._leafwise = self.op_name == LEAFWISE_ADD
         self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
-        self._promote, self._keeps_left = None, False
+        self._promote = None
+        self.is_in_place = type(op) is elementwise
+        """Whether `op` leaves its result in a large left operand, as far as is known."""
         is_a_sum = self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add
         if initial is not NO_INITIAL and (is_a_sum or any(op is each for each in _PRODUCTS)):
             self._promote = functools.partial(promote, initial, leafwise=self._leafwise)
@@ -158,24 +160,40 @@ class Folder:
             boundary = first
         return stack.pop()
 
-    def merge_stored(self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand]) -> None:
-        """As `merge_last_two`, for copy-on-write operands, which `again` gives once more.
+    def merge_stored(self, operands: dict[Span, Operand], span: Span, *, is_last: bool = True) -> Any:
+        """The value of a span from those that it consists of, which are copy-on-write.
 
         A write to those costs several times a copy, so once `op` has kept its left operand it gets a copy.
         """
+        if span in operands:
+            return operands[span]()
+        halves = children(span)
+        stack = [self.merge_stored(operands, half, is_last=False) for half in halves]
+        bounds = (span[0], *halves[1])
+        reset_float_state()
         if self._check_op and (self.first_values or bounds[2] <= TRIAL_ITEMS):
+            again = [operands[half] for half in halves] if all(half in operands for half in halves) else None
             self._try_op_if_due(stack, bounds, again)
-        if self._keeps_left:
-            self.ownership.make_private(stack, -2, _WIDEST_RECHECKED)
+        if type(self.op) is not elementwise:
+            if self.is_in_place:
+                self.ownership.make_private(stack, -2, _WIDEST_RECHECKED)
+            self._merge(stack, bounds, self._watched_op)
+        elif is_last:
+            self._merge(stack, bounds, self.op)
+        else:  # the last merge takes each chunk through all of them
+            try:
+                return plan(self.op.op, *stack)
+            except BaseException as error:
+                note_place(error, _merge_place(*bounds))
+                raise
+        return stack.pop()
 
-        def watched_op(left: Any, right: Any) -> Any:
-            image = weakref.ref(array) if (array := first_large_array(left)) is not None else None
-            value = self._op_in_place(left, right)
-            del left, right, array
-            self._keeps_left = bool(image and image() is not None)
-            return value
-
-        self._merge(stack, bounds, self.op if type(self.op) is elementwise else watched_op)
+    def _watched_op(self, left: Any, right: Any) -> Any:
+        image = weakref.ref(array) if (array := first_large_array(left)) is not None else None
+        value = self._op_in_place(left, right)
+        del left, right, array
+        self.is_in_place = bool(image and image() is not None)
+        return value
 
     def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
         """`bounds` are the left operand's start, the right one's start, and its stop."""

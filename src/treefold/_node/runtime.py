@@ -328,7 +328,7 @@ class Runtime:
         process.set_stop(False)
         operands = [parts_of(operand, self._values) for operand in task.operands]
         places = [[part.extent or bytearray(part.view) for part in parts] for parts in operands]
-        process.send(Compute(task.job, task.span, places, task.most_held_bytes))
+        process.send(Compute(task.job, task.span, places, task.most_held_bytes, task.spans))
 
     def _worker_said(self, process: WorkerProcess, message: FromWorker) -> None:
         if process.may_have_changed_size():

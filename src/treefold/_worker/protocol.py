@@ -37,13 +37,14 @@ class Load(Message):
 
 
 class Compute(Message):
-    """Merge two operands, or else map the span, whose page of items is then the one operand if it has one."""
+    """Merge the operands that have `spans`, or else map the span, whose page of items is then the operand if any."""
 
     job: JobId
     span: Span
     operands: list[list[bytearray | Extent]]
     """The parts of each. Only a joined partial has several."""
     most_held_bytes: int = 0
+    spans: tuple[Span, ...] = ()
 
 
 class Store(Message):

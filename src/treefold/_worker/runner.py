@@ -13,13 +13,13 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from treefold._core.form import Form
-from treefold._core.tree import Span, children
+from treefold._core.node.folding import LARGE_BYTES
+from treefold._core.tree import Span
 from treefold._errors import EnvironmentMismatch
 from treefold._fold import joins
 from treefold._fold.associativity import TRIAL_ITEMS, trial_stop
 from treefold._fold.compare import digest
 from treefold._fold.gathering import joinable
-from treefold._fold.numerics import reset_float_state
 from treefold._fold.position import new_position
 from treefold._ship import libraries
 from treefold._ship.exceptions import capture
@@ -36,6 +36,9 @@ from treefold._worker.replays import Replayer
 
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
+Operands = dict[Span, Callable[[], list[memoryview]]]
+"""Each gives copy-on-write views of a stored partial."""
+
 
 class _WithFirstValues(NamedTuple):
     """A partial of some of the items on which `op` is tried carries their values too, to where all of them meet."""
@@ -49,9 +52,9 @@ def _likeness(holder: Any) -> tuple[int, ...]:
     return id(holder), id(type(holder)), *map(id, gc.get_referents(holder))
 
 
-def _merge(operands: list[Callable[[], list[memoryview]]], span: Span, job: LoadedJob) -> Any:
-    def load(side: int) -> Any:
-        partial = joins.load(operands[side](), children(span)[side], job, job.folder.op)
+def _merge(operands: Operands, span: Span, job: LoadedJob) -> Any:
+    def load(each: Span) -> Any:
+        partial = joins.load(operands[each](), each, job, job.folder.op)
         if type(partial) is not _WithFirstValues:
             return partial
         job.folder.first_values |= partial.first_values
@@ -59,10 +62,7 @@ def _merge(operands: list[Callable[[], list[memoryview]]], span: Span, job: Load
 
     job.local = {}
     job.folder.ownership.loans.clear()
-    stack = [load(0), load(1)]
-    reset_float_state()
-    job.folder.merge_stored(stack, (span[0], *children(span)[1]), [lambda: load(0), lambda: load(1)])
-    return stack.pop()
+    return job.folder.merge_stored({each: functools.partial(load, each) for each in operands}, span)
 
 
 def _ending_task(encoded: dict[Span, Encoded], job: LoadedJob) -> dict[Span, Encoded]:
@@ -103,11 +103,11 @@ class Runner:
         values = guard.fold(span, page, observers, leaves.hold)
         return _ending_task(leaves.encode(values, span[1], guard.job.folder), guard.job)
 
-    def merge(self, operands: list[Callable[[], list[memoryview]]], span: Span) -> Encoded:
-        """`op` of the encoded partials of the span's children. Each operand gives copy-on-write views of one."""
+    def merge(self, operands: Operands, span: Span) -> Encoded:
+        """The value of a span from the encoded partials that it consists of."""
         guard = self.load()
         value = guard.merge(functools.partial(_merge, operands, span))
-        operand_bytes = sum(len(part) for read in operands for part in read())
+        operand_bytes = sum(len(part) for read in operands.values() for part in read())
         return _ending_task({span: self._encode(value, span, guard.job, operand_bytes)}, guard.job)[span]
 
     def capture(self, error: BaseException) -> bytes:
@@ -140,7 +140,8 @@ class Runner:
                 facts = last.joinable
             else:
                 facts = joinable(folder.gathering, value, form.nbytes, operand_bytes)
-            encoded.form = self._last_form = replace(form, joinable=facts)
+            is_in_place = folder.is_in_place and not (form.signature or facts) and form.nbytes > LARGE_BYTES
+            encoded.form = self._last_form = replace(form, joinable=facts, in_place=is_in_place)
         return encoded
 
     def _verify(self, index: int, value: Any) -> None:

@@ -111,8 +111,8 @@ class Worker:
             runner.load()
             began = time.perf_counter()
             operands = [functools.partial(self._read_parts, operand) for operand in task.operands]
-            if len(operands) == 2:
-                results = {task.span: runner.merge([*operands], task.span)}
+            if task.spans:
+                results = {task.span: runner.merge(dict(zip(task.spans, operands, strict=True)), task.span)}
             else:
                 results = runner.fold(task.span, operands[0]()[0] if operands else None, task.most_held_bytes)
         except BaseException as error:

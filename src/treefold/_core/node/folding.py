@@ -24,10 +24,12 @@ OVERRUN = 3  # a map that takes so many times as long as foreseen hands back the
 LONG_PAGE_ITEMS = 4096
 LEAST_LONG_PAGE_TASK_S = 0.125  # several times what it takes to unpickle such a page
 PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
+LARGE_BYTES = PRIVATE_PARTIAL_BYTES // 4  # no span of larger partials fits in that
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
 TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`, which holds one more partial
 FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
+WORKERS_FAN_IN = 4  # a worker merges so many at once if `op` works in place, and stores only one result
 MOST_HELD_LEAVES = 64
 COSTLY_RATE = 250e6  # bytes a second; storing leaves that come faster takes a tenth of a worker's time or more
 HELD_COSTLY_LEAVES = 8
@@ -64,6 +66,10 @@ class Step:
         return len(self.operands) + (self.into is None)
 
 
+def _step_for(span: Span, partials: tuple[Partial, ...]) -> Step:
+    return Step("add" if partials[0].form.signature else "merge", span, partials)
+
+
 def _side_bytes(partials: tuple[Partial, ...]) -> int:
     return sum(partial.form.side_bytes for partial in partials)
 
@@ -89,7 +95,7 @@ class Folding:
         self._mapped_bytes = self._leaf_bytes = 0
         self._longest_span = 0
         self._most_side_bytes = SIDE_BYTES
-        self._holds_two = False
+        self._holds_two = self._is_in_place = self._has_failed = False
         self._probe: Span | None = None
 
     # Events
@@ -137,6 +143,7 @@ class Folding:
                 self.running[sequel.id] = Step("map", rest, is_sequel=True)
             self.work.items += length(step.span)
         self.work.merges += step.kind == "merge"
+        self._is_in_place |= form.in_place
         if step.kind == "merge" and 4 * form.side_bytes > 3 * _side_bytes(step.operands):  # `op` only gathers them
             self._most_side_bytes = max(self._most_side_bytes, 8 * form.side_bytes)
         if step.is_probe:
@@ -177,6 +184,7 @@ class Folding:
         if step.is_probe or step.kind != "map":
             work = "probe" if step.is_probe else "merge"
         self.work.crashes += kind == "crashed"
+        self._has_failed = True  # from now on workers merge pairs, so that blame falls on one merge
         self.interrupted(task, FailedAttempt(self._ledger.new_id(), task.id, span, work, kind, text, exception))
 
     # What to do next
@@ -194,10 +202,12 @@ class Folding:
         span = max(self._lonely, key=lambda span: len(self._lonely[span]), default=None)
         if span is None or len(self._lonely[span]) == 1:
             return
-        is_adding = any(step.kind == "add" for step in (*self.running.values(), *self._merges))
+        step = _step_for(span, self._lonely[span])
+        is_adding = any(other.kind == step.kind for other in (*self.running.values(), *self._merges))
         is_ending = not self.backlog.queue and 2 * len(self.running) <= self._slots
         if is_short_of_memory or (not is_adding and (is_ending or not self.running or self._is_full())):
-            self._merges.append(Step("add", span, self._lonely.pop(span)))
+            del self._lonely[span]
+            self._merges.append(step)
 
     def next_map(self, task_s: float) -> Step | None:
         if not self.backlog.queue or (self.running and self._is_full()):
@@ -305,11 +315,12 @@ class Folding:
 
     def _settle(self, span: Span, partials: tuple[Partial, ...]) -> None:
         above = parent(span, self._count)
-        if above is None or not ranges.contains(self._mergeable, above) or len(partials) >= FAN_IN:
+        fan_in = FAN_IN if partials[0].form.signature else WORKERS_FAN_IN
+        if above is None or not ranges.contains(self._mergeable, above) or len(partials) >= fan_in:
             if len(partials) == 1:
                 self._publish(partials[0])
             else:
-                self._merges.append(Step("add", span, partials))
+                self._merges.append(_step_for(span, partials))
             return
         self._lonely[span] = partials
         if not all(child in self._lonely for child in children(above)):
@@ -322,6 +333,8 @@ class Folding:
         elif len(left) == len(right) == 1 and not are_alike and (form := join_siblings(left[0].form, right[0].form)):
             value = self._ledger.join(left[0].value, right[0].value, left[0].form.nbytes)
             self._settle(above, (Partial(above, value, form),))
+        elif self._may_merge_at_once(left + right):
+            self._settle(above, left + right)
         elif len(left) == len(right) == 1:
             self._merges.append(Step("merge", above, left + right))
         else:
@@ -329,7 +342,13 @@ class Folding:
                 if len(side) == 1:
                     self._lonely[child] = side
                 else:
-                    self._merges.append(Step("add", child, side))
+                    self._merges.append(_step_for(child, side))
+
+    def _may_merge_at_once(self, partials: tuple[Partial, ...]) -> bool:
+        sizes = {partial.form.nbytes for partial in partials}
+        has_room = self._spare_bytes // self._slots >= max(sizes) >= LARGE_BYTES and 8 * min(sizes) > 7 * max(sizes)
+        is_for_workers = not any(partial.form.signature or partial.form.joinable for partial in partials)
+        return self._is_in_place and is_for_workers and has_room and not self._has_failed
 
     def _publish(self, partial: Partial) -> None:
         span = partial.span
@@ -373,7 +392,8 @@ class Folding:
         self.item_s += weight * (item_s - self.item_s)
         self._longest_span = max(self._longest_span, length(span))
         self._mapped_bytes = max(form.nbytes, self._mapped_bytes // 2)
-        self._leaf_bytes = form.leaf_bytes and max(form.leaf_bytes, self._leaf_bytes // 2)
+        leaf_bytes = form.leaf_bytes or form.nbytes * (self._is_in_place and form.nbytes > LARGE_BYTES)
+        self._leaf_bytes = leaf_bytes and max(leaf_bytes, self._leaf_bytes // 2)
         self.work.longest_item_s = max(self.work.longest_item_s, item_s)
 
     def _span_limit(self, task_s: float) -> int:
@@ -403,7 +423,7 @@ class Folding:
 
     def _is_full(self) -> bool:
         """A map needs a place for its result, and must leave one for a worker's merge."""
-        return self._partials() + (1 if self._leaf_bytes else 3) > self._most_partials()
+        return self._partials() + (1 if self._leaf_bytes and not self._is_in_place else 3) > self._most_partials()
 
     def _partials(self) -> int:
         """How many take up memory. Each worker keeps room for one or two, even while it is idle."""
