@@ -129,10 +129,9 @@ def weighted(a, b):
 
 
 @pytest.mark.parametrize("op", [weighted, elementwise(weighted)])
-def test_large_partials_under_an_op_in_place_are_merged_several_at_once(op):
+def test_large_partials_under_an_unproved_op_in_place(cluster, op):
     def fn(i):
-        return np.full(17 << 20, i, np.uint32)
+        return np.full(1 << 21, i, np.uint32)
 
-    with treefold.Cluster.local(nodes=1, workers=2, memory="4GB") as cluster:
-        total = cluster.map_reduce(fn, op, range(27), check_op=False)
+    total = cluster.map_reduce(fn, op, range(27), check_op=False)
     assert (total == fold(lambda a, b: 3 * a + b, range(27))).all()

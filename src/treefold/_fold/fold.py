@@ -63,9 +63,7 @@ class Folder:
             self._op_in_place = lambda left, right: carry_out(plan(op.op, left, right), owned=True)
         self._leafwise = self.op_name == LEAFWISE_ADD
         self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
-        self._promote = None
-        self.is_in_place = type(op) is elementwise
-        """Whether `op` leaves its result in a large left operand, as far as is known."""
+        self._promote, self._keeps_left = None, False
         is_a_sum = self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add
         if initial is not NO_INITIAL and (is_a_sum or any(op is each for each in _PRODUCTS)):
             self._promote = functools.partial(promote, initial, leafwise=self._leafwise)
@@ -175,7 +173,7 @@ class Folder:
             again = [operands[half] for half in halves] if all(half in operands for half in halves) else None
             self._try_op_if_due(stack, bounds, again)
         if type(self.op) is not elementwise:
-            if self.is_in_place:
+            if self._keeps_left:
                 self.ownership.make_private(stack, -2, _WIDEST_RECHECKED)
             self._merge(stack, bounds, self._watched_op)
         elif is_last:
@@ -192,7 +190,7 @@ class Folder:
         image = weakref.ref(array) if (array := first_large_array(left)) is not None else None
         value = self._op_in_place(left, right)
         del left, right, array
-        self.is_in_place = bool(image and image() is not None)
+        self._keeps_left = bool(image and image() is not None)
         return value
 
     def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:

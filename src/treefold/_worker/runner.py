@@ -13,7 +13,6 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from treefold._core.form import Form
-from treefold._core.node.folding import LARGE_BYTES
 from treefold._core.tree import Span
 from treefold._errors import EnvironmentMismatch
 from treefold._fold import joins
@@ -26,10 +25,11 @@ from treefold._ship.exceptions import capture
 from treefold._ship.identity import Originals
 from treefold._ship.job import Manifest
 from treefold._ship.settings import arithmetic_can_raise, close_cached_files
+from treefold._values.chunked import elementwise
 from treefold._values.encoding import Encoded, encode
 from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
-from treefold._worker.leaves import HeldLeaves
+from treefold._worker.leaves import HeldLeaves, is_worth_holding
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.purity import Guard
 from treefold._worker.replays import Replayer
@@ -140,8 +140,8 @@ class Runner:
                 facts = last.joinable
             else:
                 facts = joinable(folder.gathering, value, form.nbytes, operand_bytes)
-            is_in_place = folder.is_in_place and not (form.signature or facts) and form.nbytes > LARGE_BYTES
-            encoded.form = self._last_form = replace(form, joinable=facts, in_place=is_in_place)
+            in_chunks = type(folder.op) is elementwise and not form.signature and is_worth_holding(value)
+            encoded.form = self._last_form = replace(form, joinable=facts, in_chunks=in_chunks)
         return encoded
 
     def _verify(self, index: int, value: Any) -> None:

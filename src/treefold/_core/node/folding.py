@@ -24,12 +24,11 @@ OVERRUN = 3  # a map that takes so many times as long as foreseen hands back the
 LONG_PAGE_ITEMS = 4096
 LEAST_LONG_PAGE_TASK_S = 0.125  # several times what it takes to unpickle such a page
 PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
-LARGE_BYTES = PRIVATE_PARTIAL_BYTES // 4  # no span of larger partials fits in that
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
 TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`, which holds one more partial
 FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
-WORKERS_FAN_IN = 4  # a worker merges so many at once if `op` works in place, and stores only one result
+WORKERS_FAN_IN = 4  # likewise for a worker's merge in chunks
 MOST_HELD_LEAVES = 64
 COSTLY_RATE = 250e6  # bytes a second; storing leaves that come faster takes a tenth of a worker's time or more
 HELD_COSTLY_LEAVES = 8
@@ -95,7 +94,7 @@ class Folding:
         self._mapped_bytes = self._leaf_bytes = 0
         self._longest_span = 0
         self._most_side_bytes = SIDE_BYTES
-        self._holds_two = self._is_in_place = self._has_failed = False
+        self._holds_two = self._has_failed = False
         self._probe: Span | None = None
 
     # Events
@@ -143,7 +142,6 @@ class Folding:
                 self.running[sequel.id] = Step("map", rest, is_sequel=True)
             self.work.items += length(step.span)
         self.work.merges += step.kind == "merge"
-        self._is_in_place |= form.in_place
         if step.kind == "merge" and 4 * form.side_bytes > 3 * _side_bytes(step.operands):  # `op` only gathers them
             self._most_side_bytes = max(self._most_side_bytes, 8 * form.side_bytes)
         if step.is_probe:
@@ -345,10 +343,8 @@ class Folding:
                     self._merges.append(_step_for(child, side))
 
     def _may_merge_at_once(self, partials: tuple[Partial, ...]) -> bool:
-        sizes = {partial.form.nbytes for partial in partials}
-        has_room = self._spare_bytes // self._slots >= max(sizes) >= LARGE_BYTES and 8 * min(sizes) > 7 * max(sizes)
-        is_for_workers = not any(partial.form.signature or partial.form.joinable for partial in partials)
-        return self._is_in_place and is_for_workers and has_room and not self._has_failed
+        has_room = all(partial.form.nbytes <= self._spare_bytes // self._slots for partial in partials)
+        return has_room and not self._has_failed and all(partial.form.in_chunks for partial in partials)
 
     def _publish(self, partial: Partial) -> None:
         span = partial.span
@@ -392,8 +388,7 @@ class Folding:
         self.item_s += weight * (item_s - self.item_s)
         self._longest_span = max(self._longest_span, length(span))
         self._mapped_bytes = max(form.nbytes, self._mapped_bytes // 2)
-        leaf_bytes = form.leaf_bytes or form.nbytes * (self._is_in_place and form.nbytes > LARGE_BYTES)
-        self._leaf_bytes = leaf_bytes and max(leaf_bytes, self._leaf_bytes // 2)
+        self._leaf_bytes = form.leaf_bytes and max(form.leaf_bytes, self._leaf_bytes // 2)
         self.work.longest_item_s = max(self.work.longest_item_s, item_s)
 
     def _span_limit(self, task_s: float) -> int:
@@ -423,7 +418,7 @@ class Folding:
 
     def _is_full(self) -> bool:
         """A map needs a place for its result, and must leave one for a worker's merge."""
-        return self._partials() + (1 if self._leaf_bytes and not self._is_in_place else 3) > self._most_partials()
+        return self._partials() + (1 if self._leaf_bytes else 3) > self._most_partials()
 
     def _partials(self) -> int:
         """How many take up memory. Each worker keeps room for one or two, even while it is idle."""
