@@ -12,7 +12,7 @@ bodies matched by bytecode. `np.add(a, b, out=a); return a` then took 2.9 times 
 |---|---|
 | More bodies in the list | Each key, field and order is another body. |
 | Read the source | A notebook, `exec` and a pickled function may have none. |
-| Interpret the bytecode | Not built. Five Pythons use 82 instructions for a short sample function, and each would need its meaning. |
+| Interpret the bytecode | Not built. Five Pythons use 79 instructions for a short sample function, and each would need its meaning. |
 | Call `op` itself on stand-ins | It could print, count its calls, or ask `isinstance(a, np.ndarray)` and take another path. |
 
 We run a *twin* of `op`: the same code object, with globals, closures and classes that are twins too or else missing. Instructions are only checked by name
@@ -24,6 +24,22 @@ a value holds twice is changed twice by an in-place `op`, so such values are not
 
 Seventeen ufuncs keep their bits when cut as below, in place or not, on numpy 1.26, 2.4 and 2.6. Complex `multiply` passed too, but is left out: a vector
 loop and a scalar one may round it differently, and then more than a NaN's payload would be at stake.
+
+## Ops that cannot be proved
+
+250 partials of 400 MB on 32 workers, where the warm loop by hand takes 2.5 s and a recognised lambda 2.6 s. One or two runs each, on a machine with other load.
+
+| How workers merge | In place, s | Under `elementwise`, s |
+|---|---|---|
+| Pairs, from a copy of the left operand or of its chunks | 6.1 | 5.3 to 6.0 |
+| Two leaves folded privately, then four at once (f8f2645) | 8.9, in 142 partials of memory | 5.4 to 6.2 |
+| Four at once | not tried | 4.2 to 4.5 |
+| Eight at once | not tried | 5.7 to 6.5 |
+
+- The copy replaced copy-on-write faults, and a second copy of the result. On 8 workers it took 128 partials from 17.3 s to 6.2 s. A worker learns from its first merge whether `op` keeps its left operand.
+- Private pairs move fewer bytes, but take two of each worker's three places in the memory bound. Only about 10 of the 32 workers could then map.
+- So `elementwise` merges four at once, and other ops merge pairs. Both miss the loop by hand. The last four merges run one at a time and take 0.8 s, and each
+  result is made privately and then stored. Sharing a merge among workers, and writing it straight to its place, are not built.
 
 ## Where two NaNs meet
 

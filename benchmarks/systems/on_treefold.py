@@ -22,8 +22,12 @@ def start_nodes(setup: Setup, memory: str | None) -> BedCluster:
     share = int(0.75 * psutil.virtual_memory().total / setup.nodes)
     memory = memory or f"{min(ample, share) // MB}MB"
     nodes = BedCluster(site.bed, site.scratch, workers=setup.workers, memory=memory, env=site.env)
-    nodes.run(connect, add if setup.variant == "user-op" else operator.add)
+    nodes.run(connect, unproved_add if setup.variant == "user-op" else operator.add)
     return nodes
+
+
+def unproved_add(left, right):
+    return add(left, right) if left.size else right  # treefold proves nothing of a function that reads `size`
 
 
 def connect(cluster, op):

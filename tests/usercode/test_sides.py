@@ -59,7 +59,8 @@ STRIPED = {
 @pytest.mark.parametrize("name", STRIPED)
 def test_the_arrays_are_striped_and_all_is_as_in_the_serial_call(nodes, name):
     fn, op = STRIPED[name]
-    assert_same(nodes.map_reduce(fn, op, range(43)), treefold.serial_map_reduce(fn, op, range(43)))
+    # The two leaves that op is tried on are stored whole, and a slow start can leave them on different nodes.
+    assert_same(nodes.map_reduce(fn, op, range(43), check_op=False), treefold.serial_map_reduce(fn, op, range(43)))
     assert nodes.last_report.reduction == "striped", nodes.last_report.reduction_reason
 
 
@@ -76,6 +77,11 @@ def test_one_node_and_initial(remotely, count):
 def test_an_error_in_the_side_is_raised(nodes):
     with pytest.raises(TypeError, match="unsupported operand"):
         nodes.map_reduce(lambda i: {"image": image(i), "name": i if i < 8 else "text"}, add, range(12))
+
+
+def test_op_is_still_tried_on_the_side(anywhere):
+    with pytest.raises(treefold.NotAssociative):
+        anywhere(lambda i: (image(i), i + 1.0), lambda a, b: (a[0] + b[0], a[1] + b[1] * b[1]), range(12))
 
 
 def loops_over_the_side(a, b):
