@@ -3,11 +3,15 @@
 import dataclasses
 import operator
 import os
+import subprocess
+import sys
 
 import numpy as np
 import pytest
 
 import treefold
+from tests.samples import chain, label
+from treefold._fold.fold import Folder
 
 SHAPE = (300, 100, 300)  # 36 MB of float32, whose zeros are lazy
 
@@ -61,7 +65,7 @@ def plane(image):
 def test_the_trees_bits(cluster, fn, op):
     values = (fn(i) for i in range(75))
     expected = tree(op, [plane(value) if np.shape(value) else value for value in values])
-    assert plane(cluster.map_reduce(fn, op, range(75))).tobytes() == expected.tobytes()
+    assert plane(cluster.map_reduce(fn, op, range(75), retries=0)).tobytes() == expected.tobytes()
 
 
 def test_zeros_are_zeros_in_memory_that_was_used_before(one_worker):
@@ -80,6 +84,65 @@ def test_untouched_zeros_take_no_memory(one_worker):
             return int(statm.read().split()[1]) * os.sysconf("SC_PAGESIZE")
 
     assert one_worker.map_reduce(fn, max, range(5)) < 600e6
+
+
+def test_untouched_zeros_fit_under_ulimit_v():
+    program = """
+import resource, numpy as np, treefold
+
+def fn(i):
+    grid = np.zeros(400_000_000, "b")
+    grid[i] = 1
+    return grid
+
+resource.setrlimit(resource.RLIMIT_AS, (6 << 30, 6 << 30))
+with treefold.Cluster.local(workers=1) as cluster:
+    assert np.count_nonzero(cluster.map_reduce(fn, np.add, range(128), retries=0)) == 128
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"})
+
+
+def test_a_worker_stops_when_it_has_no_room_for_another_leaf():
+    def fn(i):
+        return treefold.Window(np.ones(20_000 if i < 64 else 4_000_000), 0, 4_000_000)
+
+    with treefold.Cluster.local(workers=1) as cluster:
+        assert cluster.map_reduce(fn, np.add, range(128), retries=0)[[0, -1]].tolist() == [128, 64]
+
+
+@pytest.mark.parametrize("unlike", range(16, 27))
+def test_a_span_goes_on_after_a_leaf_that_cannot_wait(unlike):
+    folder = Folder(label, chain)
+    values = folder.fold_until_stopped(range(16, 27), 16, None, lambda _, span: span[0] < unlike or None)
+    assert values == {(16, 27): tree(chain, [*map(label, range(16, 27))])}
+
+
+class Label:
+    pass
+
+
+def test_fn_may_reuse_an_object_beside_its_arrays(one_worker):
+    shared = Label()
+
+    def fn(i):
+        shared.number = i
+        return np.ones(600_000, "f" if i % 8 == 7 else "d"), treefold.Collect(shared)
+
+    _, labels = one_worker.map_reduce(fn, treefold.add, range(64), scratch=[shared])
+    assert [each.number for each in labels] == list(range(64))
+
+
+def test_setup_may_make_an_overflow_raise(cluster):
+    with pytest.raises(FloatingPointError):
+        cluster.map_reduce(lambda i: np.full(600_000, 1e308), np.add, range(8), setup=lambda: np.seterr(all="raise"))
+
+
+def test_verify_takes_a_value_that_holds_one_window_twice(cluster):
+    def fn(i):
+        return (treefold.Window([1, 2], i, 9),) * 2
+
+    first, second = cluster.map_reduce(fn, treefold.add, range(3), verify=2)
+    assert first.tolist() == second.tolist() == [1, 3, 3, 2, 0, 0, 0, 0, 0]
 
 
 @pytest.mark.parametrize("block", [1, 10, 16, 100])

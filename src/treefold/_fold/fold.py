@@ -40,7 +40,7 @@ _SMALL_ARRAY_BYTES = 4096
 Observers = Mapping[int, Callable[[Any], object]]
 """What to call with the values of some items, by index. They may not keep or change them."""
 Hold = Callable[[Any, Span], bool | None]
-"""Is shown a leaf. None if that should be merged at once, and otherwise whether there is room for another."""
+"""Is shown a leaf. None if no leaf should wait after all, and otherwise whether there is room for another."""
 
 
 class Folder:
@@ -78,7 +78,7 @@ class Folder:
     ) -> dict[Span, Any]:
         """The span's value, or if the node says to stop, those of the subtrees that are finished by then, in order.
 
-        If `hold` takes the first leaf, it gives the leaves unmerged, and goes on only while there is room.
+        If `hold` takes every leaf, it gives the leaves unmerged, and goes on only while there is room.
         """
         self.position[2] = True
         values = self._fold_until_stopped(items, start, observers, hold)
@@ -88,17 +88,17 @@ class Folder:
     def _fold_until_stopped(
         self, items: Sequence[Any], start: int, observers: Observers | None, hold: Hold
     ) -> dict[Span, Any]:
-        rest, stack, index = iter(items), list[Any](), start
-        leaves: dict[Span, Any] = {}
-        while self._map(itertools.islice(rest, 1), stack, index, 0, observers, _NEVER_STOPPED):
-            if (has_room := hold(stack[0], (index, index + 1))) is None and not leaves:
+        rest, stack, leaves = iter(items), list[Any](), list[Any]()
+        while self._map(itertools.islice(rest, 1), leaves, index := start + len(leaves), 0, observers, _NEVER_STOPPED):
+            if (has_room := hold(leaves[-1], (index, index + 1))) is None:
                 break
-            leaves[index, index + 1], index = stack.pop(), index + 1
-            if self.position[1] or not has_room:
-                break
-        if leaves:
-            return leaves
-        done = 1 if self.position[1] else self._map(rest, stack, start, 1, observers, self.position)
+            if self.position[1] or not has_room or len(leaves) == len(items):
+                return {(index, index + 1): leaf for index, leaf in enumerate(leaves, start)}
+        for done in range(1, len(leaves) + 1):
+            stack.append(leaves.pop(0))
+            self._merge_finished(stack, start, done, 1)
+        if not self.position[1]:
+            done = self._map(rest, stack, start, done, observers, self.position)
         if done == len(items):
             return {(start, start + done): self._join(stack, done, start)}
         return dict(zip(cover(start, start + done, start + len(items)), stack, strict=True))

@@ -232,9 +232,9 @@ class WorkerProcess:
             return message.inline is None and message.form.nbytes == len(self.storing[1].view)
         if self.task is None or self.storing or self.task is self._needs:
             return False
-        if isinstance(message, Stopped):
+        if isinstance(message, Stopped):  # also unasked, if it has no room for another leaf
             most, self._is_cut = self.task.span[1] - (not self._is_cut), False
-            return self._stopped_at < math.inf and self.task.span[0] < message.reached <= most
+            return self.task.span[0] < message.reached <= most
         if self._is_cut and not isinstance(message, Raised):
             return False
         if isinstance(message, Need):

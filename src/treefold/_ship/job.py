@@ -182,11 +182,13 @@ class PackedJob:
             self._map_here()
 
     def _map_here(self) -> None:
+        def expect(value: Any) -> None:  # as a worker sees it, before shared parts are copied
+            self._expected[index] = digest(value), reprlib.repr(value)
+
         with default_float_state(), one_thread():
             for index in self._manifest.verified:
                 folder = Folder(self._fn, self._op, self._initial)
-                value = folder.fold([Ownership().copy(self.items[index])], index)
-                self._expected[index] = digest(value), reprlib.repr(value)
+                folder.fold([Ownership().copy(self.items[index])], index, {index: expect})
 
     def page(self, number: int) -> list[memoryview]:
         return self._pages.page(number)

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 import cloudpickle
+import numpy as np
 
 from treefold._cores import BINDING_VARIABLES
 from treefold._environment import VARIABLES_AT_START
@@ -214,16 +215,11 @@ def close_cached_files() -> None:
             manager.FILE_CACHE.popitem()[1].close()
 
 
-def arithmetic_can_raise(settings: Settings) -> bool:
-    """Whether an overflow or an invalid operation does more than print a warning."""
-    return _can_raise(settings["numpy"], settings["warnings"])
-
-
-@functools.lru_cache(maxsize=1)
-def _can_raise(numpy_state: bytes, filters: bytes) -> bool:
-    modes = set(pickle.loads(numpy_state)[0].values())
-    for action, text, kind, module, line in pickle.loads(filters) if "warn" in modes else ():
-        if kind in (("builtins", "RuntimeWarning"), ("builtins", "Warning"), ("builtins", "Exception")):
+def arithmetic_can_raise() -> bool:
+    """Whether an overflow or an invalid operation now does more than print a warning. `setup` may have said so."""
+    modes = set(np.geterr().values())
+    for action, text, kind, module, line in warnings.filters if "warn" in modes else ():
+        if kind in (RuntimeWarning, Warning, Exception):
             if action == "error":
                 return True
             if not (text or module or line):

@@ -40,11 +40,6 @@ def single(low: Index, high: Index, data: Array) -> Boxes:
     return boxes_of({(): (low, high, data)} if data.size else {}, ())
 
 
-def index_boxes(boxes: list[Box], cell: Index) -> Boxes:
-    """Rebuild `Boxes` from its values."""
-    return boxes_of({tuple(map(floordiv, box[0], cell)): box for box in boxes}, cell)
-
-
 def region(low: Index, high: Index, origin: Index) -> tuple[slice, ...]:
     """The index of a box inside an array whose first element is at `origin`."""
     return tuple(map(slice, map(sub, low, origin), map(sub, high, origin)))

@@ -1,14 +1,17 @@
 """Large leaves wait in their worker until a span of them is stored, so that each is read once and never copied."""
 
 import itertools
+import os
+import resource
+import sys
 from collections.abc import Callable
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from treefold._core.tree import Span, children, cover
-from treefold._fold.fold import Folder
+from treefold._core.tree import Span, cover
+from treefold._machine import limit
 from treefold._values.containers import container_kind, take_apart
 from treefold._values.encoding import Encoded
 from treefold._values.flat import FlatValue
@@ -19,6 +22,7 @@ LEAST_ARRAY_BYTES = 4 << 20
 """Smaller arrays are added while they are still in the cache."""
 LEAST_WINDOW_BYTES = 128 << 10
 _DEEPEST, _WIDEST = 3, 16
+_MACHINE_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 
 class HeldLeaves:
@@ -26,38 +30,34 @@ class HeldLeaves:
         self._encode, self._most_bytes, self._held_bytes = encode, most_bytes, 0
         self._leaves: dict[Span, FlatValue] = {}
         self._signature = b""
+        # Zeros that were never written to take no memory, but count against `ulimit -v`, and when fn forks.
+        self._free_addresses = most_bytes if limit(resource.RLIMIT_AS) < sys.maxsize else _MACHINE_BYTES // 2
 
     def hold(self, value: Any, span: Span) -> bool | None:
         """Whether another leaf could wait beside this one, or None if it cannot wait. Those that do are all alike."""
         leaf = self._encode(value, span) if self._leaves or is_worth_holding(value) else None
         if not isinstance(leaf, FlatValue) or leaf.form.signature != (self._signature or leaf.form.signature):
+            self._leaves.clear()
             return None
         self._leaves[span], self._signature = leaf, leaf.form.signature
         self._held_bytes += leaf.held_bytes
-        return self._held_bytes + leaf.held_bytes <= self._most_bytes
+        addresses = sum([runs.elements.nbytes for runs in leaf.flat.arrays])
+        self._free_addresses -= addresses
+        return self._held_bytes + leaf.held_bytes <= self._most_bytes and addresses <= self._free_addresses
 
-    def encode(self, values: dict[Span, Any], stop: int, folder: Folder) -> dict[Span, Encoded]:
+    def encode(self, values: dict[Span, Any], stop: int) -> dict[Span, Encoded]:
         """The fewest spans that cover `values`, which it consumes. The task's span ends at `stop`."""
-        return {span: self._encode_span(values, span, folder) for span in cover(min(values)[0], max(values)[1], stop)}
+        return {span: self._encode_span(values, span) for span in cover(min(values)[0], max(values)[1], stop)}
 
-    def _encode_span(self, values: dict[Span, Any], span: Span, folder: Folder) -> Encoded:
+    def _encode_span(self, values: dict[Span, Any], span: Span) -> Encoded:
+        if not self._leaves:
+            return self._encode(values.pop(span), span)
         spans = [each for each in values if span[0] <= each[0] < span[1]]
-        if not all(each in self._leaves for each in spans):
-            return self._encode(_merged(values, span, folder), span)
         leaves = [self._leaves[each] for each in spans]
         fused = leaves[0] if len(leaves) == 1 else FusedValue([leaf.flat for leaf in leaves], spans, self._signature)
         leaf_bytes = max(leaf.held_bytes for leaf in leaves)
         fused.form = msgspec.structs.replace(fused.form, leaf_bytes=leaf_bytes, joinable=leaves[0].form.joinable)
         return fused
-
-
-def _merged(values: dict[Span, Any], span: Span, folder: Folder) -> Any:
-    if span in values:
-        return values.pop(span)
-    left, right = children(span)
-    stack = [_merged(values, left, folder), _merged(values, right, folder)]
-    folder.merge_last_two(stack, (left[0], *right))
-    return stack.pop()
 
 
 def is_worth_holding(value: Any, depth: int = 0) -> bool:

@@ -81,8 +81,6 @@ class Runner:
         self._mappings: list[Mapping] = []
         self._holders: set[tuple[int, ...]] = set()
         """These two are what closed copies of the job have left in use."""
-        # Adding outside a worker would hide the exception that the caller has asked for.
-        self._may_stripe = not arithmetic_can_raise(self._manifest.settings)
 
     def load(self) -> Guard:
         self._guard = self._guard or Guard(Replayer(self._load, self._discard), self._ask)
@@ -101,7 +99,7 @@ class Runner:
         guard = self.load()
         leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
         values = guard.fold(span, page, observers, leaves.hold)
-        return _ending_task(leaves.encode(values, span[1], guard.job.folder), guard.job)
+        return _ending_task(leaves.encode(values, span[1]), guard.job)
 
     def merge(self, operands: Operands, span: Span) -> Encoded:
         """The value of a span from the encoded partials that it consists of."""
@@ -133,7 +131,8 @@ class Runner:
         if first_values and span[1] <= trial_stop(span[0]):
             return encode(_WithFirstValues(value, first_values), None, job)
         is_awaited = folder.awaits_its_trial(value, span)
-        encoded = encode(value, folder.rule if self._may_stripe and not is_awaited else None, job, span)
+        # Adding outside a worker would hide the exception that the caller has asked for.
+        encoded = encode(value, None if is_awaited or arithmetic_can_raise() else folder.rule, job, span)
         if not is_awaited:
             form, last = encoded.form, self._last_form
             if form.signature and form.signature == last.signature and not form.side_bytes:  # the same leaves
