@@ -6,6 +6,7 @@ which keeps growing partials cheap and gives the serial call's bits.
 
 from __future__ import annotations
 
+import copy
 import multiprocessing
 import os
 
@@ -95,9 +96,17 @@ def with_dask(workers):
     return map_reduce
 
 
+def _merge_read_only(functions, left, right):
+    """Ray's arrays are read-only, so an `op` that works in place needs copies."""
+    try:
+        return merge(functions, left, right)
+    except ValueError:
+        return merge(functions, *copy.deepcopy((left, right)))
+
+
 def with_ray(workers):
     ray = on_ray.join_cluster(os.environ["RAY_ADDRESS"])
-    remote_fold, remote_merge = ray.remote(fold_block), ray.remote(merge)
+    remote_fold, remote_merge = ray.remote(fold_block), ray.remote(_merge_read_only)
 
     def map_reduce(fn, op, items):
         functions = ray.put((fn, op))
