@@ -1,5 +1,6 @@
 """Caches and compiled kernels outlive a job, whatever else it captures."""
 
+import dataclasses
 import functools
 import operator
 import secrets
@@ -9,8 +10,9 @@ import pytest
 
 
 @pytest.mark.parametrize("size", [4, 200_000])
-def test_a_cache_that_holds_a_captured_array_outlives_a_job_with_a_large_model(one_worker, size):
+def test_a_cache_that_holds_a_read_only_array_outlives_a_job_with_a_large_model(one_worker, size):
     weights, model = np.zeros(size), [np.ones(1000) for _ in range(100)]
+    weights.flags.writeable = False
     view = weights[1:]
 
     @functools.cache
@@ -23,8 +25,51 @@ def test_a_cache_that_holds_a_captured_array_outlives_a_job_with_a_large_model(o
     first = one_worker.map_reduce(fn, max, range(1))
     model[0] += 1
     assert one_worker.map_reduce(fn, max, range(1)) == (first[0], 2, True)
-    weights += 1
+    weights = weights + 1
     assert one_worker.map_reduce(fn, max, range(1))[1] == 3
+
+
+@dataclasses.dataclass
+class Work:
+    x: float = 0.0
+
+    def __setitem__(self, place, x):
+        self.x = x
+
+    def __getitem__(self, place):
+        return self.x
+
+
+@pytest.mark.parametrize("make", [lambda: np.zeros(4), lambda: [0.0], lambda: {0: 0.0}, Work])
+def test_a_cache_that_holds_a_work_buffer_sees_each_jobs_writes(one_worker, make):
+    work = make()
+
+    @functools.cache
+    def plan():
+        return functools.partial(operator.getitem, work[:2] if type(work) is np.ndarray else work, 0)
+
+    def fn(item):
+        work[0] = item
+        value, work[0] = plan()(), 0.0
+        return value
+
+    assert [one_worker.map_reduce(fn, operator.add, range(5), scratch=[work]) for _ in range(2)] == [10, 10]
+    jobs = [one_worker.submit(fn, operator.add, range(5), scratch=[work]) for _ in range(4)]
+    assert [job.result() for job in jobs] == [10] * 4
+
+
+def test_a_cache_that_has_only_read_what_can_change_is_kept(one_worker):
+    @dataclasses.dataclass(frozen=True)
+    class Options:
+        order: int
+
+    options, weights, names = Options(4), np.ones(4), ["a"]
+
+    @functools.cache
+    def built(options):
+        return secrets.token_hex(8), options, 2 * weights, [*names]
+
+    assert len({one_worker.map_reduce(lambda item: built(options)[0], max, range(1)) for _ in range(3)}) == 1
 
 
 def test_numbas_stencils_callbacks_and_classes_travel_and_are_kept(one_worker):

@@ -69,3 +69,36 @@ def test_a_set_that_fn_keeps_is_not_added_into(anywhere):
     shared = {-1}
     assert anywhere(lambda i: {i} if i % 2 else shared, operator.ior, range(4)) == {-1, 1, 3}
     assert shared == {-1}
+
+
+@pytest.mark.parametrize("length", [1, 100, 5000])
+@pytest.mark.parametrize(
+    ("entry", "edit"),
+    [
+        (lambda: 0.0, lambda held: -held[0]),
+        (lambda: [0], lambda held: held[-1]),
+        (lambda: np.arange(4.0).reshape(2, 2), lambda held: held[0].T),
+    ],
+)
+def test_a_change_that_leaves_values_equal_or_memory_as_it_was_is_seen(length, entry, edit):
+    held = [entry() for _ in range(length + 1)]
+    before = take_marks([("held", held)])
+    held[0] = edit(held)
+    assert list(changes(before, take_marks([("held", held)]))) == ["held"]
+
+
+@pytest.mark.parametrize("size", [4, 4000])
+def test_an_iterator_may_reshape_its_buffer_or_yield_it_twice(one_worker, size):
+    def items(pack, step):
+        buffer = np.zeros(size)
+        for k in range(4):
+            buffer.resize((k % 2 + 1, size // (k % 2 + 1)))
+            buffer += step
+            yield pack(buffer)
+
+    for pack, step in ((lambda buffer: (buffer, 0), 0), (lambda buffer: (buffer, buffer), 1)):
+
+        def fn(item):
+            return [(item[0].shape, item[0].sum(), item[0] is item[1])]
+
+        assert one_worker.map_reduce(fn, operator.add, items(pack, step)) == [fn(each)[0] for each in items(pack, step)]

@@ -114,3 +114,9 @@ def test_a_model_with_cycles_does_not_stay_in_a_worker(one_worker, parts, nbytes
         return sum(each() is not None for each in earlier) - 1
 
     assert max(one_worker.map_reduce(others_alive, max, range(1)) for _ in range(6)) <= 2
+
+
+def test_a_table_that_fn_has_locked_is_writable_in_the_next_job(one_worker):
+    names = MAKERS["object array"]()
+    one_worker.map_reduce(lambda item: names.setflags(write=False), max, range(1))
+    assert one_worker.map_reduce(lambda item: names.flags.writeable, max, range(1))

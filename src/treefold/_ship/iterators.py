@@ -156,7 +156,8 @@ class _Arrays:
         self._parts, self._is_tuple = (item, True) if type(item) is tuple else ((item,), False)
 
     def digest(self, of_array: Callable[[Array], bytes]) -> bytes:
-        return b"".join([of_array(part) for part in self._parts if type(part) is np.ndarray])
+        arrays = (part for part in self._parts if type(part) is np.ndarray)
+        return b"".join([b"%a%b" % (each.shape, of_array(each)) for each in arrays])
 
     def save(self, store: Callable[[Array], Callable[[], Array]]) -> Callable[[], Any]:
         stored = [(store(part), True) if type(part) is np.ndarray else (part, False) for part in self._parts]
@@ -166,6 +167,14 @@ class _Arrays:
 
 def _is_tiny_array(part: Any) -> bool:
     return type(part) is np.ndarray and part.nbytes <= _TINY_BYTES and part.dtype.kind in "biufc"
+
+
+def _holds_each_once(item: Any) -> bool:
+    """Whether it is a tuple whose arrays can be copied one by one, and still be what they were to each other."""
+    if type(item) is not tuple:
+        return False
+    arrays = [id(part) for part in item if type(part) is np.ndarray]
+    return len({*arrays}) == len(arrays)
 
 
 def _weight(snapshot: Any) -> int:
@@ -240,7 +249,7 @@ class _Drawing:
         index, item = len(items) - 1, items[-1]
         if _is_tiny_array(item):
             return self._tiny.append((index, None, item.copy("K")))
-        if type(item) is tuple and all(type(part) in ATOMS or _is_tiny_array(part) for part in item):
+        if _holds_each_once(item) and all(type(part) in ATOMS or _is_tiny_array(part) for part in item):
             return self._tiny.extend(
                 (index, k, part.copy("K")) for k, part in enumerate(item) if type(part) not in ATOMS
             )
@@ -260,7 +269,7 @@ class _Drawing:
         return None
 
     def _snapshot(self, item: Any, trusted: Sequence[Any]) -> Any:
-        parts = item if type(item) is tuple else (item,)
+        parts = item if _holds_each_once(item) else (item,)
         is_usual = all(
             part.dtype.kind in "biufc" if type(part) is np.ndarray else self._is_constant(part) for part in parts
         )

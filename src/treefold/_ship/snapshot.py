@@ -78,7 +78,7 @@ class Snapshot(Pickler):
 
     def reduce_array(self, array: Array) -> Any:
         self.arrays.append((array, ()))
-        return _same, (STAND_IN, array.shape, array.dtype.str)
+        return _same, (STAND_IN, array.shape, array.strides, array.dtype.str)
 
     def _itself(self, obj: Any) -> Any:
         self.arrays.append((obj, _ITSELF))

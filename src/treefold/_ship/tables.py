@@ -46,7 +46,7 @@ class Table:
         outline: list[Any] = [*map(len, self.containers)]
         for kind, group in self._by_kind.items():
             if kind is np.ndarray:
-                outline += [(each.shape, each.strides) for each in group]
+                outline += [(each.shape, each.strides, each.flags.writeable) for each in group]
             elif kind is collections.defaultdict:
                 outline += [each.default_factory for each in group]
             elif kind in _WITH_ATTRIBUTES:

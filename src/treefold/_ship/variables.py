@@ -4,11 +4,13 @@ import collections
 import contextlib
 import functools
 import itertools
+import pickle
 import random
 import sys
 import threading
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from operator import is_not
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -140,7 +142,7 @@ def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes])
     if kind is np.ufunc or (kind is types.BuiltinFunctionType and type(value.__self__) is types.ModuleType):
         return Mark(value.__name__, 1)
     if kind is np.ndarray and not value.dtype.hasobject:
-        return Mark((value.shape, value.dtype, of_array(value)), value.nbytes, True)
+        return Mark((value.shape, value.strides, value.dtype, of_array(value)), value.nbytes, True)
     if kind in (list, tuple, dict) and len(value) > _MOST_PARTS and (parts := _array_parts(value, exempt, of_array)):
         return Mark(parts, len(value), True)
     if kind in _PLAIN and len(value) > _LONG and not exempt and (parts := _plain_parts(value)):
@@ -158,7 +160,7 @@ def _array_parts(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], 
     kinds = [each.dtype for each in arrays]
     if any(each.hasobject for each in set(kinds)) or (exempt and set(map(id, exempt)) & set(map(id, arrays))):
         return None
-    return [keys, kinds, [each.shape for each in arrays], [*map(of_array, arrays)]]
+    return [keys, kinds, [(each.shape, each.strides) for each in arrays], [*map(of_array, arrays)]]
 
 
 def _plain_parts(value: Any) -> list[Any] | None:
@@ -168,11 +170,23 @@ def _plain_parts(value: Any) -> list[Any] | None:
         if not _PLAIN.issuperset(map(type, level)) or sum(sizes := [*map(len, level)]) > _MOST_PLAIN_PARTS:
             break
         held = [*itertools.chain(*level), *itertools.chain(*(each.values() for each in level if type(each) is dict))]
-        parts += [sizes, held, kinds := [*map(type, held)]]
+        lists = {id(each) for each in level if type(each) is not tuple}  # fewer once two entries are one
+        parts += [sizes, len(lists), kinds := [*map(type, held)], _Atoms(held)]
         if ATOMS.issuperset(kinds):
             return parts
         level = [each for each in held if type(each) not in ATOMS]
     return None
+
+
+class _Atoms:
+    """Unlike a list, it tells -0.0 from 0.0, and it ignores what is not an atom."""
+
+    def __init__(self, held: list[Any]) -> None:
+        self._held = held
+
+    def __eq__(self, other: Any) -> bool:
+        pairs = itertools.compress(zip(self._held, other._held, strict=False), map(is_not, self._held, other._held))
+        return all(type(a) not in ATOMS or pickle.dumps(a) == pickle.dumps(b) for a, b in pairs)
 
 
 class _Watched(Snapshot):

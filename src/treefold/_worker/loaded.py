@@ -21,7 +21,6 @@ from treefold._fold.initial import NO_INITIAL
 from treefold._fold.notes import note_place
 from treefold._machine import THREAD_VARIABLES
 from treefold._ship.arrays import buffers_at
-from treefold._ship.caches import ONE_JOB_ONLY
 from treefold._ship.identity import Originals, Space, globals_of
 from treefold._ship.job import Manifest
 from treefold._ship.left_behind import Unavailable, resemblance, steps_in
@@ -33,6 +32,7 @@ from treefold._ship.tables import KeptTables, Table
 from treefold._ship.variables import Variables
 from treefold._values.arrays import Array
 from treefold._worker import namespaces
+from treefold._worker.caches import KeptCaches, State
 from treefold._worker.importer import finder
 from treefold._worker.inputs import Extent, Inputs
 from treefold._worker.namespaces import ABSENT, Namespaces
@@ -42,18 +42,8 @@ Ask = Callable[..., tuple[Any, list[memoryview]]]
 
 SHARED_MEMORY = "memory that several items share"
 _FORKED = "No code names it, and only the worker can fetch it, so use it once before the fork."
-_MOST_KEPT_CACHES = 1024
 
-
-class _KeptCaches(dict[str, tuple[str, Any]]):
-    """The cached functions and kernels that outlive their jobs, by token, with their stamps."""
-
-    def clear_one(self, token: str) -> None:
-        if token in self:
-            self.pop(token)[1].cache_clear()
-
-
-kept_caches, _kept_tables = _KeptCaches(), KeptTables()
+kept_caches, _kept_tables = KeptCaches(), KeptTables()
 
 
 class LoadedJob(Originals):
@@ -77,6 +67,7 @@ class LoadedJob(Originals):
         self.tables: list[tuple[bytes, Table]] = []
         self._variables = dict(manifest.variables)
         self._regions: list[memoryview] = []
+        self._state = State(regions=self._regions)
         self._parts = 0
         self._asked: set[object] = set()
         self._pid, self._names = os.getpid(), dict[Space, list[str]]()
@@ -131,10 +122,9 @@ class LoadedJob(Originals):
 
     def close(self) -> tuple[Inputs, list[Any]]:
         """Its inputs, and the cells and namespaces through which a function that something has kept could hold them."""
+        kept_caches.give_back(self._state)  # while its classes have their members
         self.namespaces.leave()
         finder.fetch, finder.before_fork = lambda name: None, lambda: None
-        for token in [token for token, (stamp, _) in kept_caches.items() if stamp.startswith(ONE_JOB_ONLY)]:
-            del kept_caches[token]
         _kept_tables.give_back(self.tables)
         left = self.inputs, [*self.cells, *self.spaces.values()]
         vars(self.namespaces).clear()
@@ -202,6 +192,8 @@ class LoadedJob(Originals):
             self.assign(settings)
         self._undo_the_callers_lazy_opens(entry[1])
         self.files += _arrays_at(packet.files, regions)
+        if self._state.caches:
+            self._state.values += [roots, *(value for _, value in self.namespaces.variables())]
         return roots
 
     def _loader(
@@ -287,11 +279,7 @@ class LoadedJob(Originals):
         return self.assign([(kind, name, value) for name, value in members.items()])
 
     def cache(self, _: None, token: str, stamp: str, build: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
-        kept = kept_caches.pop(token, None)
-        kept_caches[token] = kept if kept and kept[0] == stamp else (stamp, build(*arguments))
-        if len(kept_caches) > _MOST_KEPT_CACHES:
-            del kept_caches[next(iter(kept_caches))]
-        return kept_caches[token][1]
+        return kept_caches.take(token, stamp, lambda: build(*arguments), self._state)
 
     def table(self, name: bytes, data: memoryview) -> list[Any]:
         self.tables.append((name, table := _kept_tables.take(len(self.tables), name, data)))
