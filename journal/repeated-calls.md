@@ -53,6 +53,14 @@ pages 20. Now they are joined a block at a time, while it is hashed. Hashing is 
 A kernel keeps the arrays that it was compiled with. If one lay in the job's mapping, the worker had to drop its caches or end, and numba
 took 3 s on every call. Such arrays now travel as copies. numba compiles in only the address of an array over 1 MB, so that kernel lasts for one job.
 
+## Caches that hold the job's objects
+
+A cached plan that held a view of a captured buffer was kept. In the next job `fn` filled that job's buffer and the plan read the old one: 30 where the loop gave 60.
+
+1. **Drop the cache if the job changed the buffer.** Not built. It misses a job that writes the same values, or restores them, and `scratch=` is not watched.
+2. **Drop it if its entries hold anything of the job's that can change.** Chosen. They are searched only after new misses. The cost is that a
+   plan around a captured array is built in each job, unless the array is read-only.
+
 ## Garbage
 
 Collecting once loading had taken longer than the last collection failed: a collection's time includes freeing the garbage, so the interval
