@@ -1,5 +1,6 @@
 """Caches and compiled kernels outlive a job, whatever else it captures."""
 
+import array
 import dataclasses
 import functools
 import operator
@@ -40,7 +41,9 @@ class Work:
         return self.x
 
 
-@pytest.mark.parametrize("make", [lambda: np.zeros(4), lambda: [0.0], lambda: {0: 0.0}, Work])
+@pytest.mark.parametrize(
+    "make", [lambda: np.zeros(4), lambda: [0.0], lambda: {0: 0.0}, lambda: array.array("d", [0]), Work]
+)
 def test_a_cache_that_holds_a_work_buffer_sees_each_jobs_writes(one_worker, make):
     work = make()
 

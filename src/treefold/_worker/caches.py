@@ -8,6 +8,7 @@ import collections
 import enum
 import functools
 import gc
+import re
 import types
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -15,7 +16,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._fold.objects import ATOMS, attributes
+from treefold._fold.objects import ATOMS, CONSTANTS, attributes
 from treefold._ship.arrays import extent_of
 from treefold._ship.caches import ONE_JOB_ONLY
 from treefold._ship.packages import is_library_module, top_of
@@ -26,6 +27,7 @@ _MOST_SEARCHED = 200_000
 _CONTAINERS = (list, dict, set, bytearray, collections.deque, types.SimpleNamespace)
 _HOLDERS = (tuple, types.CellType, types.MethodType, functools.partial)
 _ENDS = (type, enum.Enum, types.ModuleType, types.CodeType, types.FrameType)
+_FIXED = {("devito", "Grid"), ("devito", "Dimension"), ("logging", "Logger")}
 _COMPILERS = ("numba", "jax", "jaxlib")  # a kernel has the values that it was compiled with, in the caller too
 
 
@@ -47,8 +49,10 @@ class State:
         extents = (extent_of(np.frombuffer(each, np.uint8)) for each in self.regions if arrays)
         if any(((low <= starts) & (starts < high)).any() for low, high, _ in extents):
             return True
-        changing = {key for key, each in held.items() if _can_change(each)}  # one is the cache's own dict
-        return len(changing) > 1 and not changing.isdisjoint(map(id, _within(self.values, _users_parts)))
+        kinds = {kind for kind in {*map(type, held.values())} if not (_is_fixed(kind) or issubclass(kind, np.ndarray))}
+        changing = {*map(id, arrays), *(key for key, each in held.items() if type(each) in kinds)}
+        is_own_dict_only = len(changing) == 1
+        return not (is_own_dict_only or changing.isdisjoint(map(id, _within(self.values, _users_parts))))
 
 
 @dataclass
@@ -114,14 +118,16 @@ def _within(level: list[Any], parts_of: Callable[[Any], Iterable[Any]]) -> Itera
                 level += parts_of(each)
 
 
-def _can_change(obj: Any) -> bool:
-    kind = type(obj)
-    is_frozen = issubclass(kind, tuple) or getattr(getattr(kind, "__dataclass_params__", None), "frozen", False)
-    return issubclass(kind, _CONTAINERS) or not (is_frozen or is_library_module(kind.__module__))
+def _is_fixed(kind: Any) -> bool:
+    if issubclass(kind, (*CONSTANTS, *_HOLDERS, frozenset, types.BuiltinFunctionType, re.Pattern, _CACHE)):
+        return True
+    names = ((top_of(str(each.__module__)), each.__name__) for each in kind.__mro__)
+    is_frozen = getattr(getattr(kind, "__dataclass_params__", None), "frozen", False)
+    return is_frozen or any(name[0] in _COMPILERS or name in _FIXED for name in names)
 
 
 def _users_parts(obj: Any) -> Iterable[Any]:
-    """Not those of a library's object, such as a grid."""
+    """A library's object counts as a whole."""
     if issubclass(type(obj), (*_CONTAINERS, *_HOLDERS)):
         return gc.get_referents(obj)
     return () if is_library_module(type(obj).__module__) else attributes(obj).values()
