@@ -18,4 +18,5 @@
 PyObject *fold(PyObject *, PyObject *);
 PyObject *find_nonzero(PyObject *, PyObject *);
 PyObject *keep_zeros_lazy(PyObject *, PyObject *);
+PyObject *is_normal(PyObject *, PyObject *);
 PyObject *normalize(PyObject *, PyObject *);

@@ -29,6 +29,9 @@ def find_nonzero(array: NDArray[Any], pagemap: int, /) -> tuple[bytes, int]:
     The runs are int64s: each one's start and stop, in bytes.
     """
 
+def is_normal(array: NDArray[Any], /) -> bool:
+    """Whether it holds neither -0.0 nor a NaN."""
+
 def normalize(out: NDArray[Any], source: NDArray[Any], /) -> bool:
     """Copy floats as adding +0.0 would leave them, and say whether there is a NaN. `out` may be `source`."""
 

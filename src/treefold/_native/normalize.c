@@ -6,7 +6,8 @@
 
 #define BLOCK 2048
 
-/* The first loop has no branch, so it runs at the speed of memory. Few blocks need the second. */
+/* The first loop has no branch, so it runs at the speed of memory. Few blocks need the second.
+   It says whether there is a NaN, or with no `out`, whether there is a NaN or a -0.0. */
 #define NORMALIZE(name, Bits, mantissa_bits)                                                                           \
     static bool name(Bits *out, const Bits *source, npy_intp size) {                                                   \
         const Bits sign = (Bits)1 << (8 * sizeof(Bits) - 1), quiet = (Bits)1 << (mantissa_bits - 1);                   \
@@ -15,16 +16,18 @@
         for (npy_intp start = 0; start < size; start += BLOCK) {                                                       \
             npy_intp stop = LESSER(start + BLOCK, size);                                                               \
             Bits odd = 0;                                                                                              \
-            if (out != source)                                                                                         \
-                memcpy(out + start, source + start, (stop - start) * sizeof(Bits));                                    \
             for (npy_intp i = start; i < stop; i++)                                                                    \
-                odd |= (Bits)(out[i] & -out[i]) | (Bits)(infinity - (out[i] & (sign - 1)));                            \
-            if (odd & sign)                                                                                            \
+                odd |= (Bits)(source[i] & -source[i]) | (Bits)(infinity - (source[i] & (sign - 1)));                   \
+            if (odd & sign) {                                                                                          \
+                if (!out)                                                                                              \
+                    return true;                                                                                       \
                 for (npy_intp i = start; i < stop; i++) {                                                              \
-                    bool is_nan = (out[i] & (sign - 1)) > infinity;                                                    \
+                    bool is_nan = (source[i] & (sign - 1)) > infinity;                                                 \
                     has_nan |= is_nan;                                                                                 \
-                    out[i] = out[i] == sign ? 0 : out[i] | (is_nan ? quiet : 0);                                       \
+                    out[i] = source[i] == sign ? 0 : source[i] | (is_nan ? quiet : 0);                                 \
                 }                                                                                                      \
+            } else if (out && out != source)                                                                           \
+                memcpy(out + start, source + start, (stop - start) * sizeof(Bits));                                    \
         }                                                                                                              \
         return has_nan;                                                                                                \
     }
@@ -33,24 +36,36 @@ NORMALIZE(normalize_half, uint16_t, 10)
 NORMALIZE(normalize_single, uint32_t, 23)
 NORMALIZE(normalize_double, uint64_t, 52)
 
+static bool normalize_any(void *out, PyArrayObject *source) {
+    int type = PyArray_TYPE(source);
+    npy_intp nbytes = PyArray_NBYTES(source);
+    void *from = PyArray_DATA(source);
+    if (type == NPY_HALF)
+        return normalize_half(out, from, nbytes / 2);
+    if (type == NPY_FLOAT || type == NPY_CFLOAT)
+        return normalize_single(out, from, nbytes / 4);
+    if (type == NPY_DOUBLE || type == NPY_CDOUBLE)
+        return normalize_double(out, from, nbytes / 8);
+    if (out && out != from)
+        memcpy(out, from, nbytes);
+    return false;
+}
+
+PyObject *is_normal(PyObject *module, PyObject *arguments) {
+    PyArrayObject *array;
+    if (!PyArg_ParseTuple(arguments, "O!", &PyArray_Type, &array))
+        return NULL;
+    if (!PyArray_ISCARRAY_RO(array))
+        return PyErr_Format(PyExc_ValueError, "the array is not contiguous");
+    return PyBool_FromLong(!normalize_any(NULL, array));
+}
+
 PyObject *normalize(PyObject *module, PyObject *arguments) {
     PyArrayObject *out, *source;
     if (!PyArg_ParseTuple(arguments, "O!O!", &PyArray_Type, &out, &PyArray_Type, &source))
         return NULL;
-    int type = PyArray_TYPE(out);
-    npy_intp nbytes = PyArray_NBYTES(out);
     if (!PyArray_ISCARRAY(out) || !PyArray_ISCARRAY_RO(source) || !PyArray_ISNUMBER(out) ||
-        PyArray_TYPE(source) != type || PyArray_NBYTES(source) != nbytes)
+        PyArray_TYPE(source) != PyArray_TYPE(out) || PyArray_SIZE(source) != PyArray_SIZE(out))
         return PyErr_Format(PyExc_ValueError, "normalize needs two contiguous arrays of numbers that are alike");
-    void *to = PyArray_DATA(out), *from = PyArray_DATA(source);
-    bool has_nan = false;
-    if (type == NPY_HALF)
-        has_nan = normalize_half(to, from, nbytes / 2);
-    else if (type == NPY_FLOAT || type == NPY_CFLOAT)
-        has_nan = normalize_single(to, from, nbytes / 4);
-    else if (type == NPY_DOUBLE || type == NPY_CDOUBLE)
-        has_nan = normalize_double(to, from, nbytes / 8);
-    else if (to != from)
-        memcpy(to, from, nbytes);
-    return PyBool_FromLong(has_nan);
+    return PyBool_FromLong(normalize_any(PyArray_DATA(out), source));
 }

@@ -30,7 +30,7 @@ SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a proces
 LARGEST_FILE_BYTES = 1 << 43
 SPARE_ADDRESS_BYTES = 128 << 20  # for the node's own heap and threads
 POOL_S = 30.0
-MOST_OVERSIZE = 8  # results differ in size, and making new pages takes several times as long as filling old ones
+MOST_OVERSIZE = 64  # results differ in size, and making new pages takes several times as long as filling old ones
 _serials = itertools.count(1)
 
 
@@ -227,10 +227,14 @@ class Arena:
 
     def _reuse(self, nbytes: int) -> _Range | None:
         with self._lock:
-            pooled = self._pooled_bytes()
+            self._pooled_bytes()
             fitting = (each for each in reversed(self._pool) if nbytes <= each[0].nbytes <= MOST_OVERSIZE * nbytes)
             if (best := min(fitting, key=lambda each: each[0].nbytes, default=None)) is None:
-                self._trim(pooled - nbytes)  # so that pooling never raises the peak
+                # So that pooling never raises the peak. The smallest go, and in time the rest fit any result.
+                while self._pool and nbytes > 0:
+                    self._pool.remove(smallest := min(self._pool, key=lambda each: each[0].nbytes))
+                    self._give_back(smallest[0])
+                    nbytes -= smallest[0].nbytes
                 return None
             self._pool.remove(best)
             if best[0].nbytes > nbytes:

@@ -3,16 +3,21 @@
 import copy
 import operator
 from collections.abc import Sequence
+from sys import getrefcount
 from typing import Any, ClassVar, Self, SupportsIndex
 
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import ArrayLike, DTypeLike
 
-from treefold._native.kernels import normalize
+from treefold._native.kernels import is_normal, normalize
 from treefold._values.arrays import PLAIN_CODES, Array, Index
 from treefold._values.boxes import Boxes, add_boxes, boxes_of, overlaps, paint, single
 from treefold._values.containers import replace_leaves
+from treefold._values.last_use import is_last_use
+
+_KEPT_BYTES = 128 << 10
+"""Less is quicker to copy than to prove that it need not be."""
 
 
 class Window(NDArrayOperatorsMixin):
@@ -44,6 +49,7 @@ class Window(NDArrayOperatorsMixin):
         offset: Sequence[SupportsIndex] | SupportsIndex,
         shape: Sequence[SupportsIndex] | SupportsIndex,
     ) -> None:
+        references = getrefcount(data)
         values = _numbers(data)
         low, self.shape = _indices("offset", offset), _indices("shape", shape)
         if not 0 < values.ndim == len(low) == len(self.shape):
@@ -55,8 +61,11 @@ class Window(NDArrayOperatorsMixin):
         if min(low) < 0 or any(map(operator.gt, high, self.shape)):
             raise ValueError(f"data of shape {values.shape} at offset {low} does not fit in shape {self.shape}")
         self.dtype = values.dtype
-        own = np.empty_like(values)
-        self._has_nan = normalize(own, values)
+        may_keep = values.nbytes >= _KEPT_BYTES and values is data and values.flags.owndata and values.flags.writeable
+        if may_keep and is_last_use(data, references) and is_normal(values):
+            own, self._has_nan = values, False
+        else:
+            self._has_nan = normalize(own := np.empty_like(values), values)
         self._boxes = single(low, high, own)
 
     @property

@@ -1,0 +1,49 @@
+"""Recognises `return Window(patch, ...)` as the last act of `fn`, where nothing else has the patch.
+
+A copy of the patch would then protect it from nobody, and costs as much as adding it. The fold still proves the
+Window private once `fn` has returned, and copies it if it is not.
+"""
+
+import dis
+import sys
+from functools import lru_cache
+from types import CodeType
+from typing import Any, Self
+
+FOLDS: set[CodeType] = set()
+"""The functions that make whatever their callee returns private before anything else runs."""
+_ONLY_PACKING = ("LOAD_FAST", "LOAD_CONST", "LOAD_SMALL_INT", "BUILD_TUPLE", "BUILD_MAP", "BUILD_CONST_KEY_MAP", "NOP")
+
+
+def is_last_use(data: Any, references: int) -> bool:
+    """For a constructor of three arguments, which has counted the references to `data` on entry."""
+    caller = sys._getframe(2)
+    if not (caller.f_back and caller.f_back.f_code in FOLDS):
+        return False
+    unnamed, named = _most_references(caller.f_code, caller.f_lasti)
+    return references <= unnamed or (references <= named and any(each is data for each in caller.f_locals.values()))
+
+
+@lru_cache(maxsize=64)
+def _most_references(code: CodeType, offset: int) -> tuple[int, int]:
+    """To an argument of this call that nothing else holds, and to one that a local variable does.
+
+    They differ between Pythons, so they are tried out. Both are 0 unless the function returns straight after.
+    """
+    steps = list(dis.get_instructions(code))
+    at = max(number for number, step in enumerate(steps) if step.offset <= offset)
+    after = next((step.opname for step in steps[at + 1 :] if not step.opname.startswith(_ONLY_PACKING)), "")
+    if steps[at].opname not in ("CALL", "CALL_KW") or steps[at].arg != 3 or after != "RETURN_VALUE":
+        return 0, 0
+    named = object()
+    if steps[at].opname == "CALL_KW" or any(step.opname == "KW_NAMES" for step in steps[at - 2 : at]):
+        return _Probe(object(), other=0).references, _Probe(named, other=0).references
+    return _Probe(object(), 0).references, _Probe(named, 0).references
+
+
+class _Probe:
+    def __new__(cls, *_: Any, **__: Any) -> Self:  # as Window has, which changes how Python makes the call
+        return object.__new__(cls)
+
+    def __init__(self, data: object, other: object) -> None:
+        self.references = sys.getrefcount(data)
