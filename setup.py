@@ -8,7 +8,7 @@ from setuptools import Extension, setup
 kernels = Extension(
     "treefold._native.kernels",
     sources=sorted(glob("src/treefold/_native/*.c")),
-    depends=["src/treefold/_native/kernels.h"],
+    depends=sorted(glob("src/treefold/_native/*.h")),
     include_dirs=[numpy.get_include()],
     extra_compile_args=["-O3", "-fvisibility=hidden"],
 )

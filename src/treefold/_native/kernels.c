@@ -7,6 +7,7 @@ static PyMethodDef functions[] = {
     {"fold", fold, METH_VARARGS, NULL},
     {"find_nonzero", find_nonzero, METH_VARARGS, NULL},
     {"keep_zeros_lazy", keep_zeros_lazy, METH_NOARGS, NULL},
+    {"release_zeros", release_zeros, METH_O, NULL},
     {"is_normal", is_normal, METH_VARARGS, NULL},
     {"normalize", normalize, METH_VARARGS, NULL},
     {NULL},

@@ -18,5 +18,6 @@
 PyObject *fold(PyObject *, PyObject *);
 PyObject *find_nonzero(PyObject *, PyObject *);
 PyObject *keep_zeros_lazy(PyObject *, PyObject *);
+PyObject *release_zeros(PyObject *, PyObject *);
 PyObject *is_normal(PyObject *, PyObject *);
 PyObject *normalize(PyObject *, PyObject *);

@@ -23,8 +23,8 @@ def fold(
     The operands are pushed in turn, and after each come so many `merges` of the last two values.
     """
 
-def find_nonzero(array: NDArray[Any], pagemap: int, /) -> tuple[bytes, int]:
-    """Runs outside which a contiguous array has only zero bits, and how many of its bytes take up no memory.
+def find_nonzero(array: NDArray[Any], /) -> tuple[bytes, int]:
+    """Runs outside which a contiguous array has only zero bits, and how many of its bytes take up memory.
 
     The runs are int64s: each one's start and stop, in bytes.
     """
@@ -35,5 +35,11 @@ def is_normal(array: NDArray[Any], /) -> bool:
 def normalize(out: NDArray[Any], source: NDArray[Any], /) -> bool:
     """Copy floats as adding +0.0 would leave them, and say whether there is a NaN. `out` may be `source`."""
 
-def keep_zeros_lazy() -> None:
-    """From now on, in this context, a large `np.zeros` has no pages until it is written to."""
+def keep_zeros_lazy() -> int:
+    """From now on, in this context, a large `np.zeros` costs only what is written to it.
+
+    Gives a descriptor that must stay open, or -1.
+    """
+
+def release_zeros(everything: bool, /) -> None:
+    """Call after each task. It gives back the memory that is kept for zeros, if the last few have not used it."""

@@ -1,69 +1,91 @@
-/* Zeros that cost nothing: pages of np.zeros stay absent until they are written to, and absent pages are not read. */
+/* Large zeros that cost only what is written to them.
+
+   New pages cost the kernel far more than the few that a shot writes to, so a block that np.zeros has used is kept, and
+   cleared where it was written. Finding those places is what decides how: see `give_back`. */
 
 #include "kernels.h"
-#include <stdbool.h>
+#include "pages.h"
+#include <stdatomic.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
-#define LAZY_BYTES (32 << 20) /* from here on, malloc would give an ordinary program fresh pages too */
-#define ENTRIES_A_READ 512
-#define PRESENT_OR_SWAPPED (3ull << 62)
+#define LEAST_BYTES (32 << 20) /* from here on, malloc would give an ordinary program fresh pages too */
+#define HUGE_PAGE_BYTES (2 << 20)
+#define MOST_BLOCKS 64
+#define MOST_KEPT 2         /* of one size, for a pair of leaves */
+#define MOST_IDLE_TASKS 3
+#define LEAST_KEPT_SHARE 64 /* a block of which less than one part in so many is used is not worth its memory */
+#define MOST_WATCHED_SHARE 5
 #define SKIPPED_SHARE 16 /* inside a long run, so small a share of its length is taken on trust */
+#define POPULATE_WRITE 23
 
+enum { EMPTY, KEPT, TAKEN };
+typedef struct {
+    atomic_int state;
+    char *start;
+    size_t nbytes;
+    bool is_watched;
+    int idle_tasks;
+} Block;
+
+static Block blocks[MOST_BLOCKS];
 static PyDataMemAllocator usual;
 static PyDataMem_Handler handler = {"treefold", 1};
 
-/* A worker's heap keeps its pages, so calloc would write every zero. */
-static void *lazy_calloc(void *context, size_t count, size_t itemsize) {
-    size_t nbytes, page = getpagesize();
-    if (__builtin_mul_overflow(count, itemsize, &nbytes) || nbytes < LAZY_BYTES)
+static bool take(Block *block, int state) { return atomic_compare_exchange_strong(&block->state, &state, TAKEN); }
+
+static void unmap(Block *block) {
+    char *start = block->start;
+    block->start = NULL;
+    munmap(start, block->nbytes);
+    block->state = EMPTY;
+}
+
+static Block *block_at(void *start) {
+    for (Block *block = blocks; start && !((uintptr_t)start % HUGE_PAGE_BYTES) && block < blocks + MOST_BLOCKS; block++)
+        if (block->start == start)
+            return block;
+    return NULL;
+}
+
+static char *map_huge_pages(size_t nbytes) {
+    char *region = mmap(NULL, nbytes + HUGE_PAGE_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (region == MAP_FAILED)
+        return NULL;
+    size_t skipped = -(uintptr_t)region % HUGE_PAGE_BYTES;
+    munmap(region, skipped);
+    munmap(region + skipped + nbytes, HUGE_PAGE_BYTES - skipped);
+    madvise(region + skipped, nbytes, MADV_HUGEPAGE);
+    return region + skipped;
+}
+
+static void *new_zeros(void *context, size_t count, size_t itemsize) {
+    size_t nbytes;
+    if (__builtin_mul_overflow(count, itemsize, &nbytes) || nbytes < LEAST_BYTES || nbytes > PTRDIFF_MAX)
         return usual.calloc(context, count, itemsize);
-    char *block = usual.malloc(context, nbytes);
-    if (!block)
-        return NULL;
-    size_t head = -(uintptr_t)block % page, body = (nbytes - head) / page * page;
-    memset(block, 0, head);
-    memset(block + head + body, 0, nbytes - head - body);
-    if (madvise(block + head, body, MADV_DONTNEED)) /* the pages are locked */
-        memset(block + head, 0, body);
-    return block;
-}
-
-PyObject *keep_zeros_lazy(PyObject *module, PyObject *nothing) {
-    usual = ((PyDataMem_Handler *)PyCapsule_GetPointer(PyDataMem_DefaultHandler, "mem_handler"))->allocator;
-    handler.allocator = usual;
-    handler.allocator.calloc = lazy_calloc;
-    PyObject *capsule = PyCapsule_New(&handler, "mem_handler", NULL);
-    PyObject *before = capsule ? PyDataMem_SetHandler(capsule) : NULL;
-    Py_XDECREF(capsule);
-    if (!before)
-        return NULL;
-    Py_DECREF(before);
-    Py_RETURN_NONE;
-}
-
-/* Only there does an absent page read as zeros. One of a file has the file's bytes. */
-static bool is_on_the_heap(PyArrayObject *array) {
-    while (PyArray_BASE(array) && PyArray_Check(PyArray_BASE(array)))
-        array = (PyArrayObject *)PyArray_BASE(array);
-    PyObject *capsule = PyArray_HANDLER(array);
-    return PyArray_CHKFLAGS(array, NPY_ARRAY_OWNDATA) && capsule &&
-           (capsule == PyDataMem_DefaultHandler || PyCapsule_GetPointer(capsule, "mem_handler") == &handler);
-}
-
-typedef struct {
-    int fd; /* negative if every page has to be read */
-    uintptr_t first, stop;
-    uint64_t entries[ENTRIES_A_READ];
-} Pagemap;
-
-static bool is_absent(Pagemap *map, uintptr_t page) {
-    if (map->fd >= 0 && page >= map->stop) {
-        ssize_t nbytes = pread(map->fd, map->entries, sizeof map->entries, page * sizeof(uint64_t));
-        map->first = page;
-        map->stop = page + GREATER(nbytes, 0) / sizeof(uint64_t);
+    nbytes += -nbytes % HUGE_PAGE_BYTES;
+    Block *oldest = NULL;
+    for (Block *block = blocks; block < blocks + MOST_BLOCKS; block++)
+        if (block->state == KEPT && block->nbytes == nbytes && (!oldest || block->idle_tasks > oldest->idle_tasks))
+            oldest = block;
+    if (oldest && take(oldest, KEPT)) {
+        if (oldest->nbytes == nbytes)
+            return oldest->start;
+        unmap(oldest);
     }
-    return page < map->stop && !(map->entries[page - map->first] & PRESENT_OR_SWAPPED);
+    for (Block *block = blocks; block < blocks + MOST_BLOCKS; block++)
+        if (take(block, KEPT)) /* so that keeping blocks never raises the peak */
+            unmap(block);
+    for (Block *block = blocks; block < blocks + MOST_BLOCKS; block++)
+        if (take(block, EMPTY)) {
+            block->nbytes = nbytes;
+            block->is_watched = false;
+            if ((block->start = map_huge_pages(nbytes)))
+                return block->start;
+            block->state = EMPTY;
+            break;
+        }
+    return usual.calloc(context, count, itemsize);
 }
 
 static bool is_zero(const char *bytes, size_t nbytes) {
@@ -74,36 +96,130 @@ static bool is_zero(const char *bytes, size_t nbytes) {
     return true;
 }
 
+/* Says how many bytes were in pages that it had to clear. */
+static size_t clear(Block *block) {
+    char *stop = block->start + block->nbytes;
+    size_t page = getpagesize(), used = 0;
+    Walk walk;
+    begin_walk(&walk, stop, true, block->is_watched);
+    for (char *at = block->start; (at = skip_zeros(&walk, at)) < stop;) {
+        char *start = at;
+        do {
+            if (!is_zero(at, page)) {
+                memset(at, 0, page);
+                used += page;
+            }
+            at += page;
+        } while (at < stop && skip_zeros(&walk, at) == at);
+        if (block->is_watched)
+            watch(start, at - start, false); /* if that fails, the pages are only read again */
+    }
+    end_walk(&walk);
+    return used;
+}
+
+/* Watching costs a fault for each page that is written to. With much in use, reading all the pages costs less. */
+static void give_back(Block *block) {
+    int kept = 0;
+    for (Block *other = blocks; other < blocks + MOST_BLOCKS; other++)
+        kept += other->state == KEPT && other->nbytes == block->nbytes;
+    size_t used = kept < MOST_KEPT ? clear(block) : 0;
+    bool is_thin = used < block->nbytes / MOST_WATCHED_SHARE;
+    bool is_kept = used >= block->nbytes / LEAST_KEPT_SHARE;
+    if (block->is_watched)
+        is_kept = kept < MOST_KEPT && used < block->nbytes / 2;
+    else if (is_kept && is_thin)
+        is_kept = block->is_watched =
+            can_watch() && !madvise(block->start, block->nbytes, POPULATE_WRITE) && watch(block->start, block->nbytes, true);
+    block->idle_tasks = 0;
+    if (is_kept)
+        block->state = KEPT;
+    else
+        unmap(block);
+}
+
+static void free_any(void *context, void *start, size_t nbytes) {
+    Block *block = block_at(start);
+    if (block)
+        give_back(block);
+    else
+        usual.free(context, start, nbytes);
+}
+
+static void *resize_any(void *context, void *start, size_t nbytes) {
+    Block *block = block_at(start);
+    if (!block)
+        return usual.realloc(context, start, nbytes);
+    void *moved = usual.malloc(context, nbytes);
+    if (moved) {
+        memcpy(moved, start, LESSER(nbytes, block->nbytes));
+        unmap(block);
+    }
+    return moved;
+}
+
+PyObject *keep_zeros_lazy(PyObject *module, PyObject *nothing) {
+    usual = ((PyDataMem_Handler *)PyCapsule_GetPointer(PyDataMem_DefaultHandler, "mem_handler"))->allocator;
+    handler.allocator = (PyDataMemAllocator){usual.ctx, usual.malloc, new_zeros, resize_any, free_any};
+    PyObject *capsule = PyCapsule_New(&handler, "mem_handler", NULL);
+    PyObject *before = capsule ? PyDataMem_SetHandler(capsule) : NULL;
+    Py_XDECREF(capsule);
+    if (!before)
+        return NULL;
+    Py_DECREF(before);
+    return PyLong_FromLong(begin_watching());
+}
+
+PyObject *release_zeros(PyObject *module, PyObject *all) {
+    for (Block *block = blocks; block < blocks + MOST_BLOCKS; block++)
+        if (block->state == KEPT && (++block->idle_tasks > MOST_IDLE_TASKS || all == Py_True) && take(block, KEPT))
+            unmap(block);
+    Py_RETURN_NONE;
+}
+
+static PyArrayObject *owner_of(PyArrayObject *array) {
+    while (PyArray_BASE(array) && PyArray_Check(PyArray_BASE(array)))
+        array = (PyArrayObject *)PyArray_BASE(array);
+    return array;
+}
+
+/* Only there does an absent page read as zeros. One of a file has the file's bytes. */
+static bool is_private(PyArrayObject *owner) {
+    PyObject *capsule = PyArray_HANDLER(owner);
+    return PyArray_CHKFLAGS(owner, NPY_ARRAY_OWNDATA) && capsule &&
+           (capsule == PyDataMem_DefaultHandler || PyCapsule_GetPointer(capsule, "mem_handler") == &handler);
+}
+
 PyObject *find_nonzero(PyObject *module, PyObject *arguments) {
     PyArrayObject *array;
-    Pagemap map = {0};
-    if (!PyArg_ParseTuple(arguments, "O!i", &PyArray_Type, &array, &map.fd))
+    if (!PyArg_ParseTuple(arguments, "O!", &PyArray_Type, &array))
         return NULL;
     if (!PyArray_IS_C_CONTIGUOUS(array))
         return PyErr_Format(PyExc_ValueError, "the array is not contiguous");
-    if (!is_on_the_heap(array))
-        map.fd = -1;
-    uintptr_t base = (uintptr_t)PyArray_DATA(array), page = getpagesize();
-    int64_t nbytes = PyArray_NBYTES(array), count = 0, absent_bytes = 0;
+    Block *block = block_at(PyArray_DATA(owner_of(array)));
+    char *base = PyArray_DATA(array);
+    int64_t page = getpagesize(), nbytes = PyArray_NBYTES(array), count = 0, seen_bytes = 0;
     int64_t *bounds = malloc((nbytes / page + 4) * sizeof(int64_t));
     if (!bounds)
         return PyErr_NoMemory();
+    Walk walk;
+    begin_walk(&walk, base + nbytes, is_private(owner_of(array)), block && block->is_watched);
     Py_BEGIN_ALLOW_THREADS
-    for (int64_t start = 0, stop; start < nbytes; start = stop) {
-        stop = LESSER((int64_t)(start + page - (base + start) % page), nbytes);
-        bool is_missing = is_absent(&map, (base + start) / page);
-        absent_bytes += is_missing * (stop - start);
-        if (is_missing || is_zero((char *)base + start, stop - start))
+    for (int64_t start, stop = 0; (start = skip_zeros(&walk, base + stop) - base) < nbytes; seen_bytes += stop - start) {
+        stop = LESSER(start + page - (int64_t)((uintptr_t)(base + start) % page), nbytes);
+        if (is_zero(base + start, stop - start))
             continue;
         if (!count || bounds[count - 1] != start) {
             bounds[count] = start;
             count += 2;
         }
-        stop = LESSER(stop + (int64_t)((stop - bounds[count - 2]) / SKIPPED_SHARE / page * page), nbytes);
+        stop = LESSER(stop + (stop - bounds[count - 2]) / SKIPPED_SHARE / page * page, nbytes);
         bounds[count - 1] = stop;
     }
     Py_END_ALLOW_THREADS
-    PyObject *result = Py_BuildValue("y#L", bounds, count * sizeof(int64_t), (long long)absent_bytes);
+    end_walk(&walk);
+    long long held_bytes = walk.is_watched ? nbytes : seen_bytes;
+    PyObject *result = Py_BuildValue("y#L", bounds, count * sizeof(int64_t), held_bytes);
     free(bounds);
     return result;
 }

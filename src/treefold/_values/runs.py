@@ -57,11 +57,10 @@ def runs_of_array(array: Array, order: Index) -> tuple[Runs, int]:
     elements = (array.transpose(order) if order else array).ravel()
     if array.nbytes < _SEARCHED_BYTES:
         return Runs(one_run(0, array.size), elements), array.nbytes
-    with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
-        found, absent_bytes = find_nonzero(elements, pagemap.fileno())
+    found, held_bytes = find_nonzero(elements)
     starts, stops = np.frombuffer(found, np.int64).reshape(-1, 2).T
     table = np.stack([starts // array.itemsize, -(-stops // array.itemsize), starts // array.itemsize])
-    return Runs(table, elements), array.nbytes - absent_bytes
+    return Runs(table, elements), held_bytes
 
 
 def runs_of_window(window: Window) -> Runs:
