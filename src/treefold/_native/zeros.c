@@ -29,6 +29,7 @@ typedef struct {
 } Block;
 
 static Block blocks[MOST_BLOCKS];
+static atomic_long wasted, to_skip; /* where sizes do not recur, ever fewer blocks are kept in vain */
 static PyDataMemAllocator usual;
 static PyDataMem_Handler handler = {"treefold", 1};
 
@@ -69,13 +70,16 @@ static void *new_zeros(void *context, size_t count, size_t itemsize) {
         if (block->state == KEPT && block->nbytes == nbytes && (!oldest || block->idle_tasks > oldest->idle_tasks))
             oldest = block;
     if (oldest && take(oldest, KEPT)) {
+        wasted = 0;
         if (oldest->nbytes == nbytes)
             return oldest->start;
         unmap(oldest);
     }
     for (Block *block = blocks; block < blocks + MOST_BLOCKS; block++)
-        if (take(block, KEPT)) /* so that keeping blocks never raises the peak */
+        if (take(block, KEPT)) { /* so that keeping blocks never raises the peak */
             unmap(block);
+            to_skip = wasted = 2 * wasted + 1;
+        }
     for (Block *block = blocks; block < blocks + MOST_BLOCKS; block++)
         if (take(block, EMPTY)) {
             block->nbytes = nbytes;
@@ -102,15 +106,15 @@ static size_t clear(Block *block) {
     size_t page = getpagesize(), used = 0;
     Walk walk;
     begin_walk(&walk, stop, true, block->is_watched);
-    for (char *at = block->start; (at = skip_zeros(&walk, at)) < stop;) {
-        char *start = at;
+    for (char *next = skip_zeros(&walk, block->start); next < stop;) {
+        char *start = next, *at = next;
         do {
             if (!is_zero(at, page)) {
                 memset(at, 0, page);
                 used += page;
             }
             at += page;
-        } while (at < stop && skip_zeros(&walk, at) == at);
+        } while ((next = skip_zeros(&walk, at)) == at && at < stop);
         if (block->is_watched)
             watch(start, at - start, false); /* if that fails, the pages are only read again */
     }
@@ -123,19 +127,18 @@ static void give_back(Block *block) {
     int kept = 0;
     for (Block *other = blocks; other < blocks + MOST_BLOCKS; other++)
         kept += other->state == KEPT && other->nbytes == block->nbytes;
-    size_t used = kept < MOST_KEPT ? clear(block) : 0;
-    bool is_thin = used < block->nbytes / MOST_WATCHED_SHARE;
-    bool is_kept = used >= block->nbytes / LEAST_KEPT_SHARE;
-    if (block->is_watched)
-        is_kept = kept < MOST_KEPT && used < block->nbytes / 2;
-    else if (is_kept && is_thin)
-        is_kept = block->is_watched =
-            can_watch() && !madvise(block->start, block->nbytes, POPULATE_WRITE) && watch(block->start, block->nbytes, true);
+    if (kept >= MOST_KEPT || (to_skip > 0 && to_skip--))
+        return unmap(block);
+    size_t nbytes = block->nbytes, used = clear(block);
+    bool is_kept = block->is_watched ? used < nbytes / 2 : used >= nbytes / LEAST_KEPT_SHARE;
+    if (is_kept && !block->is_watched && used < nbytes / MOST_WATCHED_SHARE) {
+        is_kept = can_watch() && !madvise(block->start, nbytes, POPULATE_WRITE) && watch(block->start, nbytes, true);
+        block->is_watched = true;
+    }
+    if (!is_kept)
+        return unmap(block);
     block->idle_tasks = 0;
-    if (is_kept)
-        block->state = KEPT;
-    else
-        unmap(block);
+    block->state = KEPT;
 }
 
 static void free_any(void *context, void *start, size_t nbytes) {
