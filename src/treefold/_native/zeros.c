@@ -7,6 +7,7 @@
 #include "pages.h"
 #include <stdatomic.h>
 #include <sys/mman.h>
+#include <time.h>
 #include <unistd.h>
 
 #define LEAST_BYTES (32 << 20) /* from here on, malloc would give an ordinary program fresh pages too */
@@ -17,6 +18,7 @@
 #define LEAST_KEPT_SHARE 64 /* a block of which less than one part in so many is used is not worth its memory */
 #define MOST_WATCHED_SHARE 5
 #define SKIPPED_SHARE 16 /* inside a long run, so small a share of its length is taken on trust */
+#define COSTLY_RATE 4e8 /* bytes a second that the kernel clears in vain, which is a tenth of a busy core */
 #define POPULATE_WRITE 23
 
 enum { EMPTY, KEPT, TAKEN };
@@ -100,8 +102,8 @@ static bool is_zero(const char *bytes, size_t nbytes) {
     return true;
 }
 
-/* Says how many bytes were in pages that it had to clear. */
-static size_t clear(Block *block) {
+/* Says how many bytes were in pages that it had to clear, and in those that it only had to read. */
+static size_t clear(Block *block, size_t *unused) {
     char *stop = block->start + block->nbytes;
     size_t page = getpagesize(), used = 0;
     Walk walk;
@@ -112,7 +114,8 @@ static size_t clear(Block *block) {
             if (!is_zero(at, page)) {
                 memset(at, 0, page);
                 used += page;
-            }
+            } else
+                *unused += page;
             at += page;
         } while ((next = skip_zeros(&walk, at)) == at && at < stop);
         if (block->is_watched)
@@ -122,6 +125,21 @@ static size_t clear(Block *block) {
     return used;
 }
 
+/* A watched block has all its pages. That is worth it only where new ones take much of the time. */
+static bool is_waste_costly(size_t unused, size_t nbytes) {
+    static double since, total;
+    static bool is_costly;
+    struct timespec clock;
+    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &clock);
+    double now = clock.tv_sec + clock.tv_nsec / 1e9;
+    if ((total += unused) >= nbytes) {
+        is_costly = total > COSTLY_RATE * (now - since);
+        since = now;
+        total = 0;
+    }
+    return is_costly;
+}
+
 /* Watching costs a fault for each page that is written to. With much in use, reading all the pages costs less. */
 static void give_back(Block *block) {
     int kept = 0;
@@ -129,10 +147,11 @@ static void give_back(Block *block) {
         kept += other->state == KEPT && other->nbytes == block->nbytes;
     if (kept >= MOST_KEPT || (to_skip > 0 && to_skip--))
         return unmap(block);
-    size_t nbytes = block->nbytes, used = clear(block);
+    size_t nbytes = block->nbytes, unused = 0, used = clear(block, &unused);
     bool is_kept = block->is_watched ? used < nbytes / 2 : used >= nbytes / LEAST_KEPT_SHARE;
     if (is_kept && !block->is_watched && used < nbytes / MOST_WATCHED_SHARE) {
-        is_kept = can_watch() && !madvise(block->start, nbytes, POPULATE_WRITE) && watch(block->start, nbytes, true);
+        is_kept = can_watch() && is_waste_costly(unused, nbytes) &&
+                  !madvise(block->start, nbytes, POPULATE_WRITE) && watch(block->start, nbytes, true);
         block->is_watched = true;
     }
     if (!is_kept)
