@@ -22,7 +22,7 @@ All figures are from one 32-core virtual machine that had other load.
 | Read `pagemap` | 11 | 1 |
 
 The machine's host takes back free huge pages, and then the first touch costs as much as with small ones. So a changed model arrived in
-0.26 to 0.5 s, against 0.4 to 0.5 s. Collapsing a whole run in one call was no faster than a page at a time.
+0.26 to 0.5 s, against 0.4 to 0.5 s. Collapsing a whole run in one call was no faster than a page at a time on an idle machine. Beside 16 busy cores, 4 GB took 1.2 s against 2.7, since each call waits for every core.
 
 ## Loading Python objects
 

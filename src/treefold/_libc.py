@@ -1,7 +1,6 @@
 """The few C library calls that Python lacks, or makes without releasing the GIL."""
 
 import ctypes
-import errno
 import mmap
 import os
 import signal
@@ -54,10 +53,11 @@ def prefault(*views: memoryview) -> None:
     for start, nbytes in ((np.asarray(view).ctypes.data, whole_pages(len(view))) for view in views):
         runs.append([runs.pop()[0] if runs and runs[-1][1] == start else start, start + nbytes])
     for start, stop in runs:
-        for huge in range(start + -start % HUGE_PAGE_BYTES, stop - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES):
+        huge_pages = range(start + -start % HUGE_PAGE_BYTES, stop - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
+        for huge in huge_pages:
             _advise(huge, mmap.PAGESIZE, _MADV_POPULATE_WRITE)
-            if not _advise(huge, HUGE_PAGE_BYTES, _MADV_COLLAPSE) and ctypes.get_errno() != errno.EAGAIN:
-                break
+        if huge_pages:  # in one call, since each waits for every core
+            _advise(huge_pages.start, len(huge_pages) * HUGE_PAGE_BYTES, _MADV_COLLAPSE)
         _advise(start, stop - start, _MADV_POPULATE_WRITE)
 
 

@@ -1,3 +1,4 @@
+import dataclasses
 import os
 import subprocess
 import sys
@@ -73,9 +74,11 @@ def plant_a_double_count(patch):
 def plant_a_dropped_span(patch):
     settle = Folding._settle
 
-    def forget_a_shorter_sibling(self, span, partial):
+    def forget_a_shorter_sibling(self, span, partials):
         above = parent(span, self._count)
-        settle(self, above if above and span[0] == above[0] and length(above) < 2 * length(span) else span, partial)
+        if len(partials) == 1 and above and span[0] == above[0] and length(above) < 2 * length(span):
+            span, partials = above, (dataclasses.replace(partials[0], span=above),)
+        settle(self, span, partials)
 
     patch(Folding, "_settle", forget_a_shorter_sibling)
 
