@@ -33,7 +33,7 @@ def beside_a_fork(part, number):
 @pytest.mark.parametrize("write", [np.ndarray.fill, by_the_kernel, beside_a_fork])
 def test_zeros_that_are_used_again_show_every_write(one_worker, write):
     def fn(i):
-        return scattered(i, [0.04, 0.04, 0.3, 0.04, 0.9, 0.001, 0.04][i // 9], write)
+        return scattered(i, [0.04, 0.04, 0.3, 0.001, 0.9, 0.04, 0.04][i // 9], write)
 
     expected = sum(fn(i) for i in range(63))
     assert np.array_equal(one_worker.map_reduce(fn, np.add, range(63)), expected)

@@ -1,7 +1,7 @@
 /* Large zeros that cost only what is written to them.
 
-   New pages cost the kernel far more than the few that a shot writes to, so a block that np.zeros has used is kept, and
-   cleared where it was written. Finding those places is what decides how: see `give_back`. */
+   A block has new pages, and those that stay absent are never read. But the kernel clears a whole huge page for each
+   that is touched. Where that takes much of the time, blocks are kept and watched, and cleared only where written. */
 
 #include "kernels.h"
 #include "pages.h"
@@ -16,21 +16,21 @@
 #define MOST_KEPT 2         /* of one size, for a pair of leaves */
 #define MOST_IDLE_TASKS 3
 #define LEAST_KEPT_SHARE 64 /* a block of which less than one part in so many is used is not worth its memory */
-#define MOST_WATCHED_SHARE 5
 #define SKIPPED_SHARE 16 /* inside a long run, so small a share of its length is taken on trust */
-#define COSTLY_RATE 4e8 /* bytes a second that the kernel clears in vain, which is a tenth of a busy core */
+#define COSTLY_RATE 1e8  /* bytes a second that are cleared in vain, which takes about 5% of a core on a full node */
 #define POPULATE_WRITE 23
 
 enum { EMPTY, KEPT, TAKEN };
 typedef struct {
     atomic_int state;
     char *start;
-    size_t nbytes;
+    size_t nbytes, used, unused; /* the last two say what a search for zeros found in its pages, if there was one */
     bool is_watched;
     int idle_tasks;
 } Block;
 
 static Block blocks[MOST_BLOCKS];
+static bool is_clearing_costly;
 static atomic_long wasted, to_skip; /* where sizes do not recur, ever fewer blocks are kept in vain */
 static PyDataMemAllocator usual;
 static PyDataMem_Handler handler = {"treefold", 1};
@@ -85,7 +85,7 @@ static void *new_zeros(void *context, size_t count, size_t itemsize) {
     for (Block *block = blocks; block < blocks + MOST_BLOCKS; block++)
         if (take(block, EMPTY)) {
             block->nbytes = nbytes;
-            block->is_watched = false;
+            block->used = block->unused = block->is_watched = 0;
             if ((block->start = map_huge_pages(nbytes)))
                 return block->start;
             block->state = EMPTY;
@@ -102,59 +102,54 @@ static bool is_zero(const char *bytes, size_t nbytes) {
     return true;
 }
 
-/* Says how many bytes were in pages that it had to clear, and in those that it only had to read. */
-static size_t clear(Block *block, size_t *unused) {
+/* Says how many bytes had been written to. */
+static size_t clear(Block *block) {
     char *stop = block->start + block->nbytes;
-    size_t page = getpagesize(), used = 0;
+    size_t page = getpagesize(), written = 0;
     Walk walk;
-    begin_walk(&walk, stop, true, block->is_watched);
+    begin_walk(&walk, stop, true, true);
     for (char *next = skip_zeros(&walk, block->start); next < stop;) {
         char *start = next, *at = next;
-        do {
-            if (!is_zero(at, page)) {
-                memset(at, 0, page);
-                used += page;
-            } else
-                *unused += page;
+        do
             at += page;
-        } while ((next = skip_zeros(&walk, at)) == at && at < stop);
-        if (block->is_watched)
-            watch(start, at - start, false); /* if that fails, the pages are only read again */
+        while ((next = skip_zeros(&walk, at)) == at && at < stop);
+        memset(start, 0, at - start);
+        watch(start, at - start, false); /* if that fails, the pages only count as written again */
+        written += at - start;
     }
     end_walk(&walk);
-    return used;
+    return written;
 }
 
-/* A watched block has all its pages. That is worth it only where new ones take much of the time. */
-static bool is_waste_costly(size_t unused, size_t nbytes) {
+/* Judged once as much has been cleared in vain as it takes to give a block all its pages. */
+static void note_unused(Block *block) {
     static double since, total;
-    static bool is_costly;
     struct timespec clock;
-    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &clock);
-    double now = clock.tv_sec + clock.tv_nsec / 1e9;
-    if ((total += unused) >= nbytes) {
-        is_costly = total > COSTLY_RATE * (now - since);
+    if ((total += block->unused) >= block->nbytes && !clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &clock)) {
+        double now = clock.tv_sec + clock.tv_nsec / 1e9;
+        is_clearing_costly |= total > COSTLY_RATE * (now - since);
         since = now;
         total = 0;
     }
-    return is_costly;
 }
 
-/* Watching costs a fault for each page that is written to. With much in use, reading all the pages costs less. */
+/* Watching costs a fault for each page that is written to, so a block that is mostly used is not kept. */
+static bool make_ready_again(Block *block) {
+    size_t nbytes = block->nbytes, most_used = nbytes / 4 * 3;
+    if (block->is_watched)
+        return clear(block) < most_used;
+    note_unused(block);
+    if (!is_clearing_costly || !can_watch() || block->used < nbytes / LEAST_KEPT_SHARE || block->used >= most_used)
+        return false;
+    return block->is_watched = !madvise(block->start, nbytes, MADV_DONTNEED) &&
+                               !madvise(block->start, nbytes, POPULATE_WRITE) && watch(block->start, nbytes, true);
+}
+
 static void give_back(Block *block) {
     int kept = 0;
     for (Block *other = blocks; other < blocks + MOST_BLOCKS; other++)
         kept += other->state == KEPT && other->nbytes == block->nbytes;
-    if (kept >= MOST_KEPT || (to_skip > 0 && to_skip--))
-        return unmap(block);
-    size_t nbytes = block->nbytes, unused = 0, used = clear(block, &unused);
-    bool is_kept = block->is_watched ? used < nbytes / 2 : used >= nbytes / LEAST_KEPT_SHARE;
-    if (is_kept && !block->is_watched && used < nbytes / MOST_WATCHED_SHARE) {
-        is_kept = can_watch() && is_waste_costly(unused, nbytes) &&
-                  !madvise(block->start, nbytes, POPULATE_WRITE) && watch(block->start, nbytes, true);
-        block->is_watched = true;
-    }
-    if (!is_kept)
+    if (kept >= MOST_KEPT || (to_skip > 0 && to_skip--) || !make_ready_again(block))
         return unmap(block);
     block->idle_tasks = 0;
     block->state = KEPT;
@@ -193,6 +188,7 @@ PyObject *keep_zeros_lazy(PyObject *module, PyObject *nothing) {
 }
 
 PyObject *release_zeros(PyObject *module, PyObject *all) {
+    is_clearing_costly &= all != Py_True;
     for (Block *block = blocks; block < blocks + MOST_BLOCKS; block++)
         if (block->state == KEPT && (++block->idle_tasks > MOST_IDLE_TASKS || all == Py_True) && take(block, KEPT))
             unmap(block);
@@ -240,6 +236,12 @@ PyObject *find_nonzero(PyObject *module, PyObject *arguments) {
     }
     Py_END_ALLOW_THREADS
     end_walk(&walk);
+    if (block) {
+        block->used = 0;
+        for (int64_t i = 0; i < count; i += 2)
+            block->used += bounds[i + 1] - bounds[i];
+        block->unused = seen_bytes - block->used;
+    }
     long long held_bytes = walk.is_watched ? nbytes : seen_bytes;
     PyObject *result = Py_BuildValue("y#L", bounds, count * sizeof(int64_t), held_bytes);
     free(bounds);
