@@ -25,6 +25,7 @@ from treefold._libc import return_freed_memory
 from treefold._values.chunked import carry_out, elementwise, plan, sample
 from treefold._values.collect import with_lists
 from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned
+from treefold._values.last_use import FOLDS
 from treefold._values.window import Window, densify
 
 _WIDEST_RECHECKED = 64
@@ -346,6 +347,9 @@ class Folder:
             reset_float_state()
             return None
         return values[0] if count == len(values) == 1 and _is_numbers(values[0]) else None
+
+
+FOLDS.add(Folder._map.__code__)
 
 
 def _is_numbers(value: Any) -> bool:

@@ -24,7 +24,7 @@ from .._fold.notes import take_place
 from .._fold.position import NO_ITEM, POSITION_BYTES
 from .._libc import keep_freed_memory, map_file, populate, prefault, return_freed_memory
 from .._machine import limit
-from .._native.kernels import keep_zeros_lazy
+from .._native.kernels import keep_zeros_lazy, release_zeros
 from .._report.output import apply_logging_levels, forward_logging
 from .._ship.packet import split
 from .._values.encoding import Encoded
@@ -84,7 +84,8 @@ class Worker:
         os.register_at_fork(after_in_child=self._let_go)
         faulthandler.enable(all_threads=False)
         keep_freed_memory()
-        keep_zeros_lazy()
+        if (watcher := keep_zeros_lazy()) >= 0:
+            self._identities[watcher] = os.fstat(watcher)
         forward_logging(self._log)
         for part in (files, generators, importer):
             part.install()
@@ -93,6 +94,7 @@ class Worker:
                 self._loads[message.job] = message
             elif isinstance(message, Compute):
                 self._compute(message)
+                release_zeros(False)
             elif isinstance(message, ClearCache):
                 kept_caches.clear_one(message.token)
                 gc.collect()  # so that files are closed, even those in cycles
@@ -101,6 +103,7 @@ class Worker:
                 runner = self._runners.pop(message.job, None)
                 self._send(Unloaded(message.job, runner is not None and runner.close()))
                 if not (self._loads or self._backlog or self._node.poll(KEEP_HEAP_S)):
+                    release_zeros(True)
                     return_freed_memory()
 
     def _compute(self, task: Compute) -> None:

@@ -15,7 +15,7 @@ from ..ranges import Ranges
 from ..tree import Span, children, first_span, floor_power_of_two, length, parent
 from .backlog import Backlog
 from .commands import Command, FetchPage, FetchPiece, Publish, SetRound, Task, ValueId
-from .ledger import Ledger, least_bytes
+from .ledger import WORKER_BYTES, Ledger, least_bytes
 
 TASK_S = 0.25  # long enough to hide the cost of a task and of its merge, short enough to move work
 TURN_S = 0.05  # instead, while others wait for a core or for items
@@ -58,11 +58,6 @@ class Step:
     def into(self) -> ValueId | None:
         dense = (operand.value for operand in self.operands if not (operand.form.sparse or operand.form.side_bytes))
         return next(dense, None) if self.kind == "add" else None
-
-    @property
-    def partials(self) -> int:
-        """Its operands and its result, in shared memory."""
-        return len(self.operands) + (self.into is None)
 
 
 def _step_for(span: Span, partials: tuple[Partial, ...]) -> Step:
@@ -413,20 +408,29 @@ class Folding:
 
     def _most_held_bytes(self) -> int:
         share = self._spare_bytes // self._slots
-        has_room_for_two = self._leaf_bytes <= share and self._leaf_bytes > COSTLY_RATE * self.item_s
-        return max(min(PRIVATE_PARTIAL_BYTES, share), 2 * self._leaf_bytes * has_room_for_two)
+        if self._leaf_bytes <= COSTLY_RATE * self.item_s:
+            return min(PRIVATE_PARTIAL_BYTES, share)
+        costly = min(HELD_COSTLY_LEAVES * self._leaf_bytes, 2 * self.work.dense_bytes)
+        return min(max(PRIVATE_PARTIAL_BYTES, costly), 2 * share)
 
     def _is_full(self) -> bool:
         """A map needs a place for its result, and must leave one for a worker's merge."""
         return self._partials() + (1 if self._leaf_bytes else 3) > self._most_partials()
 
-    def _partials(self) -> int:
-        """How many take up memory. Each worker keeps room for one or two, even while it is idle."""
-        waiting = sum(map(len, self._lonely.values())) + sum(len(step.operands) for step in self._merges)
-        running = sum(step.partials for step in self.running.values())
+    def _partials(self) -> float:
+        """How many take up memory, in full-size ones. Each worker keeps room for one or two, even while it is idle."""
+        operands = chain(*self._lonely.values(), *(step.operands for step in (*self._merges, *self.running.values())))
+        stored = sum(each.form.nbytes / each.form.dense_bytes if each.form.sparse else 1 for each in operands)
+        in_workers = self._slots * (2 + WORKER_BYTES / self.work.dense_bytes if self._holds_two else 1)
+        results = sum(self._share_of_a_partial(step) for step in self.running.values())
         spans = (*self._lonely, *(step.span for step in (*self.running.values(), *self._merges)))
         for_the_trial = any(stop <= TRIED_PAIR_STOP for _, stop in spans)
-        return (1 + self._holds_two) * self._slots + waiting + running + for_the_trial
+        return in_workers + stored + results + for_the_trial
+
+    def _share_of_a_partial(self, step: Step) -> float:
+        if step.kind == "merge" or not self.work.dense_bytes:
+            return 1
+        return min(self.output_bytes(step) / self.work.dense_bytes, 1)
 
     def _most_partials(self) -> int:
         if_small = min(self._spare_bytes, PRIVATE_PARTIAL_BYTES) // max(self._mapped_bytes, 1)
