@@ -219,6 +219,8 @@ class Runtime:
         ledger = self.scheduler.ledger
         # Workers may grow into the other half before they are next measured.
         spare = min(self.scheduler.room.free_bytes(), ledger.most_bytes // 2 - ledger.used_bytes) // 2
+        if tenants := self.scheduler.tenants.values():
+            spare = int(min(spare, sum(tenant.folding.most_pooled_bytes() for tenant in tenants)))
         for client in self.clients.values():
             spare -= client.trim(spare)
         if self._timer.when() > (due := self._loop.time() + self._tick_s()):

@@ -15,7 +15,7 @@ from ..ranges import Ranges
 from ..tree import Span, children, first_span, floor_power_of_two, length, parent
 from .backlog import Backlog
 from .commands import Command, FetchPage, FetchPiece, Publish, SetRound, Task, ValueId
-from .ledger import WORKER_BYTES, Ledger, least_bytes
+from .ledger import DAEMON_BYTES, WORKER_BYTES, Ledger, least_bytes
 
 TASK_S = 0.25  # long enough to hide the cost of a task and of its merge, short enough to move work
 TURN_S = 0.05  # instead, while others wait for a core or for items
@@ -24,6 +24,7 @@ OVERRUN = 3  # a map that takes so many times as long as foreseen hands back the
 LONG_PAGE_ITEMS = 4096
 LEAST_LONG_PAGE_TASK_S = 0.125  # several times what it takes to unpickle such a page
 PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
+SMALL_PARTIAL_BYTES = 64_000_000  # for larger ones it gets no memory beyond their count
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
 TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`, which holds one more partial
@@ -237,7 +238,9 @@ class Folding:
         operands = tuple(operand.value for operand in step.operands)
         if step.kind == "map":
             self.backlog.begin(step.span)
-            self._holds_two |= length(step.span) > 1 and self._most_held_bytes() > PRIVATE_PARTIAL_BYTES
+            self._holds_two |= (
+                length(step.span) > 1 and self._has_large_leaves() and self._most_held_bytes() > self.work.dense_bytes
+            )
             if self._admit.page_items:
                 operands = (self._pages[step.span[0] // self._admit.page_items],)
         elif not step.for_round:
@@ -266,6 +269,12 @@ class Folding:
                 self._pages[page] = value = self._ledger.reserve(self._admit.job, self._admit.page_bytes)
                 self._fetching[value] = page
                 self._commands.append(FetchPage(self._admit.job, page, value))
+
+    def most_pooled_bytes(self) -> float:
+        """Once workers hold two partials, the memory of those that waited earlier must not be kept beside that."""
+        if not self._holds_two:
+            return inf
+        return (self._most_partials() - self._partials() + self._results()) * self.work.dense_bytes
 
     def done(self) -> Ranges:
         merges = (step.span for step in (*self.running.values(), *self._merges) if step.kind != "map")
@@ -407,11 +416,16 @@ class Folding:
         return min(seconds / self.item_s, self._count / (2 * self._slots))  # a few items tell little of the others
 
     def _most_held_bytes(self) -> int:
-        share = self._spare_bytes // self._slots
-        if self._leaf_bytes <= COSTLY_RATE * self.item_s:
+        share, dense_bytes = self._spare_bytes // self._slots, self.work.dense_bytes
+        if not self._has_large_leaves():
             return min(PRIVATE_PARTIAL_BYTES, share)
-        costly = min(HELD_COSTLY_LEAVES * self._leaf_bytes, 2 * self.work.dense_bytes)
-        return min(max(PRIVATE_PARTIAL_BYTES, costly), 2 * share)
+        if self._leaf_bytes <= COSTLY_RATE * self.item_s:
+            return min(PRIVATE_PARTIAL_BYTES, share, dense_bytes)
+        return min(max(PRIVATE_PARTIAL_BYTES, HELD_COSTLY_LEAVES * self._leaf_bytes), 2 * share, 2 * dense_bytes)
+
+    def _has_large_leaves(self) -> bool:
+        """Whether a worker may hold only what the count of partials allows."""
+        return bool(self._leaf_bytes) and self.work.dense_bytes >= SMALL_PARTIAL_BYTES
 
     def _is_full(self) -> bool:
         """A map needs a place for its result, and must leave one for a worker's merge."""
@@ -421,16 +435,20 @@ class Folding:
         """How many take up memory, in full-size ones. Each worker keeps room for one or two, even while it is idle."""
         operands = chain(*self._lonely.values(), *(step.operands for step in (*self._merges, *self.running.values())))
         stored = sum(each.form.nbytes / each.form.dense_bytes if each.form.sparse else 1 for each in operands)
-        in_workers = self._slots * (2 + WORKER_BYTES / self.work.dense_bytes if self._holds_two else 1)
-        results = sum(self._share_of_a_partial(step) for step in self.running.values())
+        in_workers: float = self._slots * (1 + self._holds_two)
+        if self._has_large_leaves():
+            in_workers += (DAEMON_BYTES + self._slots * WORKER_BYTES) / self.work.dense_bytes
         spans = (*self._lonely, *(step.span for step in (*self.running.values(), *self._merges)))
         for_the_trial = any(stop <= TRIED_PAIR_STOP for _, stop in spans)
-        return in_workers + stored + results + for_the_trial
+        return in_workers + stored + self._results() + for_the_trial
 
-    def _share_of_a_partial(self, step: Step) -> float:
-        if step.kind == "merge" or not self.work.dense_bytes:
-            return 1
-        return min(self.output_bytes(step) / self.work.dense_bytes, 1)
+    def _results(self) -> float:
+        """Those of the running tasks, in full-size partials."""
+        dense_bytes = self.work.dense_bytes
+        return sum(
+            min(self.output_bytes(step) / dense_bytes, 1) if dense_bytes and step.kind != "merge" else 1
+            for step in self.running.values()
+        )
 
     def _most_partials(self) -> int:
         if_small = min(self._spare_bytes, PRIVATE_PARTIAL_BYTES) // max(self._mapped_bytes, 1)
