@@ -130,6 +130,19 @@ def test_signatures_differ_whenever_stripes_would_be_wrong():
     assert len(set(signatures)) == len(signatures)
 
 
+@pytest.mark.parametrize(
+    ("box", "shape"),
+    [((5,), (10**6,)), ((7, 9), (900, 1100)), ((1, 1), (999, 999)), ((3, 4, 6), (200, 300, 6)), ((9, 2, 3), (99,) * 3)],
+)
+def test_windows_that_are_far_apart_come_back_as_small_as_they_were(box, shape):
+    rng = np.random.default_rng(0)
+    windows = [Window(rng.random(box), rng.integers(0, np.subtract(shape, box) + 1), shape) for _ in range(8)]
+    left, right = (sum(each[1:], each[0]) for each in (windows[:4], windows[4:]))
+    loaded = [load(store(each, "np.add")[1]) for each in (left, right)]
+    assert all(type(each) is Window and each.nbytes < 8 * np.prod(shape) / 20 for each in loaded)
+    assert_same(np.asarray(loaded[0] + loaded[1]), np.asarray(left + right))
+
+
 def test_a_window_shares_the_signature_of_its_dense_array():
     window = Window(np.ones((2, 2)), (5, 5), (100, 100))
     sparse, dense = (

@@ -10,6 +10,7 @@ from collections.abc import Container, Iterator
 from functools import lru_cache
 from math import prod
 from operator import floordiv, lt, sub, truediv
+from typing import Any
 
 import numpy as np
 
@@ -38,6 +39,43 @@ def boxes_of(boxes: dict[Index, Box], cell: Index) -> Boxes:
 
 def single(low: Index, high: Index, data: Array) -> Boxes:
     return boxes_of({(): (low, high, data)} if data.size else {}, ())
+
+
+def boxes_around(starts: Array, stops: Array, shape: Index, dtype: np.dtype[Any]) -> Boxes:
+    """Unfilled boxes that cover these runs of elements in C order, and little else."""
+    if not len(starts):
+        return boxes_of({}, ())
+    # The last axes, as far as every run fills them, count as one element.
+    step = np.gcd.reduce(np.concatenate([starts, stops]))
+    axes = next(axis for axis in range(1, len(shape) + 1) if step % prod(shape[axis:]) == 0)
+    rest, width = shape[axes:], shape[axes - 1]
+    _, starts, stops = _cut_runs(starts // prod(rest), stops // prod(rest), width)
+    typical = int(np.median(stops - starts))
+    cell = _cell_for((*[min(typical, edge) for edge in shape[:axes]], *rest), shape)[:axes]
+    rows = starts // width
+    whose, starts, stops = _cut_runs(starts - rows * width, stops - rows * width, cell[-1])
+    lows = np.array(np.unravel_index(rows[whose] * width + starts, shape[:axes]))
+    highs = np.vstack([lows[:-1] + 1, stops])
+
+    def box(low: list[int], high: list[int]) -> Box:
+        return (*low, *[0] * len(rest)), (*high, *rest), np.empty((*map(sub, high, low), *rest), dtype)
+
+    if prod((high := highs.max(axis=1)) - (low := lows.min(axis=1))) <= 2 * (stops - starts).sum():
+        return single(*box(low.tolist(), high.tolist()))
+    cells = np.ravel_multi_index(tuple(lows // np.array(cell)[:, None]), shape[:axes])
+    order = cells.argsort(kind="stable")
+    firsts = np.flatnonzero(np.diff(cells[order], prepend=-1))
+    lows, highs = np.minimum.reduceat(lows[:, order], firsts, 1), np.maximum.reduceat(highs[:, order], firsts, 1)
+    boxes, cell = map(box, lows.T.tolist(), highs.T.tolist()), (*cell, *rest)
+    return boxes_of({tuple(map(floordiv, each[0], cell)): each for each in boxes}, cell)
+
+
+def _cut_runs(starts: Array, stops: Array, edge: int) -> tuple[Array, Array, Array]:
+    """At each multiple of `edge`. For each part: the run that it is from, its start and its stop."""
+    counts = (stops - 1) // edge - starts // edge + 1
+    whose = np.arange(len(starts)).repeat(counts)
+    lows = ((starts // edge - counts.cumsum() + counts)[whose] + np.arange(len(whose))) * edge
+    return whose, np.maximum(starts[whose], lows), np.minimum(stops[whose], lows + edge)
 
 
 def region(low: Index, high: Index, origin: Index) -> tuple[slice, ...]:

@@ -10,7 +10,7 @@ import numpy as np
 from treefold._native.kernels import find_nonzero, normalize
 from treefold._native.kernels import fold as fold_tiles
 from treefold._values.arrays import Array, Index, array_over, usable_array_over
-from treefold._values.boxes import single
+from treefold._values.boxes import boxes_around
 from treefold._values.layout import ArrayLeaf
 from treefold._values.window import Window, window_of
 
@@ -108,15 +108,10 @@ def read_array(stored: memoryview, leaf: ArrayLeaf) -> Array | Window:
 
 
 def _window(runs: Runs, shape: Index) -> Window:
-    """Of one box around all the runs."""
-    starts, lasts = runs.table[0], runs.table[1] - 1
-    low, high = [0] * len(shape), list(shape) if len(starts) else [0] * len(shape)
-    for axis in range(len(shape) if len(starts) else 0):
-        stride, outer = prod(shape[axis + 1 :]), prod(shape[axis:])
-        if (starts // outer == lasts // outer).all():
-            low[axis], high[axis] = int((starts % outer).min()) // stride, int((lasts % outer).max()) // stride + 1
-    data = np.empty(np.subtract(high, low), runs.elements.dtype)
-    window = window_of(single(tuple(low), tuple(high), data), shape, data.dtype, has_nan=False)
-    fold_tiles(runs_of_window(window), [runs], b"\0", prod(shape), (0, prod(shape)))
-    window._has_nan = normalize(data, data)
+    boxes = boxes_around(runs.table[0], runs.table[1], shape, runs.elements.dtype)
+    window = window_of(boxes, shape, runs.elements.dtype, has_nan=False)
+    fold_tiles(filled := runs_of_window(window), [runs], b"\0", prod(shape), (0, prod(shape)))
+    window._has_nan, offset = normalize(filled.elements, filled.elements), 0
+    for _, _, data in boxes.values():  # numpy skips this for one box, which is the same memory
+        data[...] = filled.elements[offset : (offset := offset + data.size)].reshape(data.shape)
     return window
