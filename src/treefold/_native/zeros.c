@@ -16,6 +16,7 @@
 #define MOST_KEPT 2         /* of one size, for a pair of leaves */
 #define MOST_IDLE_TASKS 3
 #define LEAST_KEPT_SHARE 64 /* a block of which less than one part in so many is used is not worth its memory */
+#define MOST_KEPT_SHARE 4
 #define SKIPPED_SHARE 16 /* inside a long run, so small a share of its length is taken on trust */
 #define COSTLY_RATE 1e8  /* bytes a second that are cleared in vain, which takes about 5% of a core on a full node */
 #define POPULATE_WRITE 23
@@ -133,13 +134,15 @@ static void note_unused(Block *block) {
     }
 }
 
-/* Watching costs a fault for each page that is written to, so a block that is mostly used is not kept. */
+/* Watching costs a fault for each page that is written to, so it pays only if most of what is cleared goes unused. */
 static bool make_ready_again(Block *block) {
-    size_t nbytes = block->nbytes, most_used = nbytes / 4 * 3;
+    size_t nbytes = block->nbytes, most_used = nbytes / MOST_KEPT_SHARE;
     if (block->is_watched)
         return clear(block) < most_used;
+    if (block->used < nbytes / LEAST_KEPT_SHARE || block->used >= most_used || block->unused < 3 * block->used)
+        return false;
     note_unused(block);
-    if (!is_clearing_costly || !can_watch() || block->used < nbytes / LEAST_KEPT_SHARE || block->used >= most_used)
+    if (!is_clearing_costly || !can_watch())
         return false;
     return block->is_watched = !madvise(block->start, nbytes, MADV_DONTNEED) &&
                                !madvise(block->start, nbytes, POPULATE_WRITE) && watch(block->start, nbytes, true);

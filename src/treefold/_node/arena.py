@@ -152,6 +152,8 @@ class Arena:
         self._freed: deque[tuple[_Range, float]] = deque()  # a finalizer may run anywhere, so it takes no lock
         self._unwanted: deque[_Range] = deque()
         self._pool: list[tuple[_Range, float]] = []
+        self.is_budgeted = False
+        """Whether `trim` keeps the pool within the jobs' counts. If not, a new range replaces pooled ones."""
         self._oversized: dict[_Range, int] = {}
         """Ranges of which only so many bytes are in use. The rest counts as pooled."""
 
@@ -230,8 +232,8 @@ class Arena:
             self._pooled_bytes()
             fitting = (each for each in reversed(self._pool) if nbytes <= each[0].nbytes <= MOST_OVERSIZE * nbytes)
             if (best := min(fitting, key=lambda each: each[0].nbytes, default=None)) is None:
-                # So that pooling never raises the peak. The smallest go, and in time the rest fit any result.
-                while self._pool and nbytes > 0:
+                # The smallest go, and in time the rest fit any result.
+                while self._pool and nbytes > 0 and not self.is_budgeted:
                     self._pool.remove(smallest := min(self._pool, key=lambda each: each[0].nbytes))
                     self._give_back(smallest[0])
                     nbytes -= smallest[0].nbytes

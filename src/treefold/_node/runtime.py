@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
+from math import inf
 
 from .._core.form import Form
 from .._core.messages import DriverId, Failure, Goodbye, JobId, NodeId, Ping, ToNode
@@ -219,9 +220,11 @@ class Runtime:
         ledger = self.scheduler.ledger
         # Workers may grow into the other half before they are next measured.
         spare = min(self.scheduler.room.free_bytes(), ledger.most_bytes // 2 - ledger.used_bytes) // 2
-        if tenants := self.scheduler.tenants.values():
-            spare = int(min(spare, sum(tenant.folding.most_pooled_bytes() for tenant in tenants)))
+        tenants = self.scheduler.tenants.values()
+        budget = sum(tenant.folding.most_pooled_bytes() for tenant in tenants) if tenants else inf
+        spare = int(min(spare, budget))
         for client in self.clients.values():
+            client.storage.memory.is_budgeted = budget < inf
             spare -= client.trim(spare)
         if self._timer.when() > (due := self._loop.time() + self._tick_s()):
             self._timer.cancel()

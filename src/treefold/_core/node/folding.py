@@ -271,8 +271,8 @@ class Folding:
                 self._commands.append(FetchPage(self._admit.job, page, value))
 
     def most_pooled_bytes(self) -> float:
-        """Once workers hold two partials, the memory of those that waited earlier must not be kept beside that."""
-        if not self._holds_two:
+        """What the count of partials leaves for the memory that is kept for reuse, if partials are counted exactly."""
+        if not self._has_large_leaves():
             return inf
         return (self._most_partials() - self._partials() + self._results()) * self.work.dense_bytes
 
