@@ -46,7 +46,11 @@ takes up to half as long again. Objects of the user's classes are still loaded f
 
 Their bytes must be hashed on every call, so keeping the arrays would save little. Packing 100 MB into one `bytes` took 100 ms, and into huge
 pages 20. Now they are joined a block at a time, while it is hashed. Hashing is then bound by handing over the GIL: blocks of 256 KiB took
-80 ms a GB on four threads and 170 on eight. Gathering with `pwritev`, or in C without the GIL, gained at most 4 ms of 70, and hashing each array in place was slower.
+80 ms a GB on four threads and 170 on eight. Hashing each array in place was slower.
+
+So a block is joined in C from a table of addresses, with one handover: 100 MB take 12 ms to join and hash, and took 19. Finding the block's pieces
+with `np.searchsorted`, which hands the GIL over again, lost half of that gain, and more threads lost all of it. A long list or dict of arrays is also pickled
+and marked by runs of like arrays, which C finds. The warm calls above went from 0.09 to 0.06 s, and from 0.43 to 0.18 s.
 
 ## Kernels
 

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from treefold._driver.naming import name_blocks
+from treefold._ship.code import ItemPickler
 from treefold._ship.hashers import Hashers
 
 
@@ -39,3 +40,25 @@ def test_a_change_to_it_is_noticed(one_worker, edit):
     model = layers()
     with pytest.warns(UserWarning, match="fn changed `model`"):
         one_worker.map_reduce(lambda item: edit(model) is None, max, range(1))
+
+
+@pytest.mark.parametrize("kind", [list, tuple, lambda arrays: dict(enumerate(arrays))])
+@pytest.mark.parametrize("layer_first", [False, True])
+def test_a_layer_that_is_also_held_elsewhere_stays_one_array(cluster, kind, layer_first):
+    whole = np.arange(600.0).reshape(20, 30)
+    model = kind([*whole, whole.T, whole[::-2, ::3], np.array(5), np.ones(3, ">i2"), np.ones((1, 1), bool)])
+    held = [model[3], model, model] if layer_first else [model, model, model[3]]
+
+    def look(item):
+        layer, model, again = held if layer_first else held[::-1]
+        arrays = [model[k] for k in range(len(model))]
+        facts = [(each.dtype, each.shape, each.flags.forc, each.tolist()) for each in arrays]
+        return [(type(model), layer is model[3], model is again, np.shares_memory(layer, model[20]), facts)]
+
+    assert cluster.map_reduce(look, operator.add, range(1)) == look(0)
+
+
+def test_its_layers_are_not_pickled_one_by_one(packed, monkeypatch):
+    monkeypatch.delattr(ItemPickler, "reduce_array")
+    model = {f"layer {k}": np.ones(k) for k in range(1, 100)}
+    packed(model.get, max, range(1))

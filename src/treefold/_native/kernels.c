@@ -10,6 +10,8 @@ static PyMethodDef functions[] = {
     {"release_zeros", release_zeros, METH_O, NULL},
     {"is_normal", is_normal, METH_VARARGS, NULL},
     {"normalize", normalize, METH_VARARGS, NULL},
+    {"describe", describe, METH_O, NULL},
+    {"join_pieces", join_pieces, METH_VARARGS, NULL},
     {NULL},
 };
 

@@ -21,3 +21,5 @@ PyObject *keep_zeros_lazy(PyObject *, PyObject *);
 PyObject *release_zeros(PyObject *, PyObject *);
 PyObject *is_normal(PyObject *, PyObject *);
 PyObject *normalize(PyObject *, PyObject *);
+PyObject *describe(PyObject *, PyObject *);
+PyObject *join_pieces(PyObject *, PyObject *);

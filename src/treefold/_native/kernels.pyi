@@ -43,3 +43,12 @@ def keep_zeros_lazy() -> int:
 
 def release_zeros(everything: bool, /) -> None:
     """Call after each task. It gives back the memory that is kept for zeros, if the last few have not used it."""
+
+def describe(arrays: list[Any], /) -> NDArray[np.int64]:
+    """A row for each array: its address, bytes and flags, and whether its flags, dtype, shape or strides are new.
+
+    New means that they are not those of the array before.
+    """
+
+def join_pieces(table: memoryview, start: int, stop: int, /) -> bytes:
+    """A stretch of a buffer that has zeros between its pieces. Each has three int64s: start, address and size."""

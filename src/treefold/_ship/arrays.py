@@ -14,6 +14,7 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from treefold._core import ranges
+from treefold._native.kernels import describe
 from treefold._ship.joined import Buffer, joined
 from treefold._values.arrays import Array, Index
 from treefold._values.layout import ALIGNMENT, aligned
@@ -120,19 +121,18 @@ class Layout:
 
     @property
     def places(self) -> list[Place]:
-        hows = [
-            each.nbytes if flat else each.strides for each, flat in zip(self.arrays, self._are_buffers, strict=True)
-        ]
+        hows: list[Index | int] = []
+        for array, count in runs_of(self.arrays) if self.arrays else ():
+            hows += [array.strides] * count
+        for index in itertools.compress(itertools.count(), self._are_buffers):
+            hows[index] = self.arrays[index].nbytes
         for index, strides in self._strides.items():
             hows[index] = strides
         return [*zip(self.rows["number"].tolist(), self.rows["offset"].tolist(), hows, strict=True)]
 
     def read(self) -> list[Buffer]:
-        small: list[Any] = [*self._lone, *(region.read() for region in self._small)]
-        return [
-            joined(small, _column(small, "nbytes")) if small else memoryview(b""),
-            *(region.read() for region in self._large),
-        ]
+        small = [*self._lone, *(np.asarray(region.read()) for region in self._small)]
+        return [joined(small) if small else memoryview(b""), *(region.read() for region in self._large)]
 
     def homes(self, which: Array) -> list[Place]:
         """The memory that some of the arrays travel in, with neighbours joined."""
@@ -144,8 +144,7 @@ class Layout:
     def _lay_out(self, sent: Sequence["Sent"]) -> None:
         """Small contiguous arrays that overlap nothing can be millions, so they are placed all at once."""
         arrays, rows = self.arrays, self.rows
-        firsts = np.array([_word_at(id(each) + _DATA_FIELD).value for each in arrays])
-        flags, sizes = _column(arrays, "flags.num"), _column(arrays, "nbytes")
+        firsts, sizes, flags, _ = describe(arrays).T
         rows["low"], rows["high"], rows["is_writable"] = firsts, firsts + sizes, flags & _WRITABLE
         lows, highs = rows["low"], rows["high"]
         for index in np.flatnonzero(~flags & _C_CONTIGUOUS).tolist():
@@ -239,8 +238,10 @@ def memory_between(start: int, stop: int, array: Array) -> Array:
     return np.asarray(Region(start, stop - start, array).read())
 
 
-def _column(objects: list[Any], attribute: str) -> Array:
-    return np.fromiter(map(attrgetter(attribute), objects), np.int64, len(objects))
+def runs_of(arrays: list[Array]) -> list[tuple[Array, int]]:
+    """The first of each run of arrays that differ only in their addresses, and how many it has."""
+    starts = np.flatnonzero(describe(arrays)[:, 3]).tolist()
+    return [(arrays[start], stop - start) for start, stop in itertools.pairwise([*starts, len(arrays)])]
 
 
 def any_share_memory(arrays: list[Array]) -> bool:
@@ -260,7 +261,8 @@ def buffers_at(places: list[Place], memory: Callable[[int], memoryview]) -> list
     ]
 
 
-def array_at(buffer: tuple[memoryview, int, Index], dtype: Any, shape: Index, writable: bool) -> Array:
+def array_at(buffer: tuple[memoryview, int, Index], form: tuple[Any, Index, bool]) -> Array:
+    dtype, shape, writable = form
     array: Array = np.ndarray(shape, dtype, *buffer)
     if not writable:
         array.flags.writeable = False

@@ -15,6 +15,7 @@ from blake3 import blake3
 from treefold._fold.objects import attributes, compares_by_identity, reachable, shows_all_its_state
 from treefold._ship import caches
 from treefold._ship.arrays import MOST_KEPT_BYTES, Layout, Sent, array_at, extent_of, owner_of
+from treefold._ship.bundles import LEAST_ARRAYS, Bundles
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of, module_space
 from treefold._ship.joined import memory_of
@@ -49,6 +50,8 @@ class ItemPickler(Pickler):
         super().__init__(primed)
         self._ordinary: dict[type, bool] = {}
         """Types whose instances need nothing of ours, and whether they compare by identity."""
+        self._forms: dict[object, object] = {}
+        """Arrays that are alike share one, which is so pickled once."""
         self.reach = reach
         self._needs: dict[types.FunctionType, Any] = {}
         self.noted: dict[int, Any] = {}
@@ -72,13 +75,15 @@ class ItemPickler(Pickler):
         return NotImplemented
 
     def reduce_array(self, array: Array) -> Any:
+        dtype, shape, is_writable = array.dtype, array.shape, array.flags.writeable
+        form = self._forms.setdefault((id(dtype), shape, is_writable), (dtype, shape, is_writable))
         if self.buffer_owners and id(owner := owner_of(array)) in self.buffer_owners:
             offset = extent_of(array)[2] - extent_of(np.frombuffer(owner, np.uint8))[0]
-            return array_at, ((owner, offset, array.strides), array.dtype, array.shape, array.flags.writeable)
-        if not (is_writable := array.flags.writeable) and (in_a_file := self.reach.locate(array)):
-            return array_at, ((*in_a_file, array.strides), array.dtype, array.shape, False)
+            return array_at, ((owner, offset, array.strides), form)
+        if not is_writable and (in_a_file := self.reach.locate(array)):
+            return array_at, ((*in_a_file, array.strides), form)
         self.arrays.append((array, ()))
-        return array_at, (STAND_IN, array.dtype, array.shape, is_writable)
+        return array_at, (STAND_IN, form)
 
     def reduce_function(self, function: Any, with_hints: bool = True) -> Any:
         if is_library_function(function):
@@ -157,12 +162,19 @@ class _PartPickler(ItemPickler):
         self.batch: list[Setting] = []
         """What is being pickled."""
         self.tables = TableFinder(with_data=not shipment.is_stamp)
+        self._bundles = Bundles(self.arrays)
 
     def persistent_id(self, obj: Any) -> Any:
         """Only this sees lists and dicts."""
-        if (kind := type(obj)) in KINDS:
-            return (call := self.tables.reference_to(obj)) and [call]
-        return name_a_nan(self, obj) if kind is float and obj != obj else None
+        if (kind := type(obj)) not in KINDS:
+            return name_a_nan(self, obj) if kind is float and obj != obj else None
+        if kind is np.ndarray and obj.dtype.kind != "O":
+            call = self._bundles.reference_to_array(obj)
+        elif kind is tuple and len(obj) < LEAST_ARRAYS:
+            return None
+        elif not (call := self.tables.reference_to(obj)) and kind is not np.ndarray and len(obj) >= LEAST_ARRAYS:
+            call = None if self.buffer_owners else self._bundles.reference_to(obj)
+        return call and [call]
 
     def write(self, roots: dict[str, Any]) -> None:
         self.batch = [(None, name, value) for name, value in roots.items()]

@@ -113,10 +113,7 @@ class TableFinder:
 
     def reference_to(self, container: Any) -> Call | None:
         """If it is a table or a part of one."""
-        kind, key = type(container), id(container)
-        if (kind is tuple and len(container) < _LEAST_LENGTH) or (kind is np.ndarray and container.dtype.kind != "O"):
-            return None
-        if key not in self._homes:
+        if (key := id(container)) not in self._homes:
             table = _table_of(container) if _looks_large(container) else None
             if table and table.positions.keys().isdisjoint(self._homes.keys()):
                 data = pickle.PickleBuffer(table.data) if self._with_data else None

@@ -16,12 +16,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._fold.objects import ATOMS, CONSTANTS, attributes, shows_all_its_state
+from treefold._ship.bundles import arrays_in
 from treefold._ship.caches import recipe_of
 from treefold._ship.packages import is_library_module
 from treefold._ship.snapshot import Snapshot, digest_of
 from treefold._values.arrays import Array
 
 Variables = Iterable[tuple[str, Any]]
+_Digests = Callable[[list[Array]], list[bytes]]
 
 _DEEPEST = 4
 _MOST_PARTS = 64
@@ -110,8 +112,9 @@ def take_marks(
     exempt: Sequence[Any] = (),
     of_array: Callable[[Array], bytes] = digest_of,
     known: Collection[str] = (),
+    of_arrays: _Digests = lambda arrays: [*map(digest_of, arrays)],
 ) -> dict[str, Mark]:
-    """By name. `exempt` objects and the `known` names are left out."""
+    """By name. `exempt` objects and the `known` names are left out. `of_arrays` is `of_array` for many."""
     marks = collections.defaultdict[str, list[Mark]](list)  # two functions may each have a variable of one name
     by_id: dict[int, tuple[Any, Mark]] = {}
     exempt_ids = set(map(id, exempt))
@@ -119,7 +122,7 @@ def take_marks(
         for name, value in leaves(root, whole, exempt_ids):
             if name not in known and not issubclass(type(value), types.ModuleType):
                 if id(value) not in by_id:
-                    by_id[id(value)] = value, _mark(value, exempt, of_array)
+                    by_id[id(value)] = value, _mark(value, exempt, of_array, of_arrays)
                 marks[name].append(by_id[id(value)][1])
     return {name: same[0] if len(same) == 1 else same[-1]._replace(content=same) for name, same in marks.items()}
 
@@ -135,7 +138,7 @@ def quoted(names: Iterable[str]) -> str:
     return ", ".join(name if " " in name else f"`{name}`" for name in list(names)[:5])
 
 
-def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes]) -> Mark:
+def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes], of_arrays: _Digests) -> Mark:
     kind = type(value)
     if kind in ATOMS or issubclass(kind, CONSTANTS):
         return Mark((kind, value if kind in (str, bytes, int) else str(value)), value is not None)
@@ -143,24 +146,13 @@ def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes])
         return Mark(value.__name__, 1)
     if kind is np.ndarray and not value.dtype.hasobject:
         return Mark((value.shape, value.strides, value.dtype, of_array(value)), value.nbytes, True)
-    if kind in (list, tuple, dict) and len(value) > _MOST_PARTS and (parts := _array_parts(value, exempt, of_array)):
-        return Mark(parts, len(value), True)
+    if (held := arrays_in(value)) and not (exempt and {*map(id, exempt)} & {*map(id, held.values)}):
+        return Mark([held.keys, held.forms, of_arrays(held.values)], len(value), True)
     if kind in _PLAIN and len(value) > _LONG and not exempt and (parts := _plain_parts(value)):
         return Mark(parts, len(value), True)
     snapshot = _Watched(value, exempt)
     size = sum(map(len, snapshot.frames))
     return Mark(snapshot.digest(of_array), size, issubclass(kind, (*_CONTAINERS, Iterator)), snapshot.met_a_generator)
-
-
-def _array_parts(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes]) -> list[Any] | None:
-    """All that a container of arrays holds, such as the layers of a model. It is quicker to read than to pickle."""
-    keys, arrays = (list(value), value.values()) if type(value) is dict else ([], value)
-    if any(type(each) is not np.ndarray for each in arrays) or not {str, int}.issuperset(map(type, keys)):
-        return None
-    kinds = [each.dtype for each in arrays]
-    if any(each.hasobject for each in set(kinds)) or (exempt and set(map(id, exempt)) & set(map(id, arrays))):
-        return None
-    return [keys, kinds, [(each.shape, each.strides) for each in arrays], [*map(of_array, arrays)]]
 
 
 def _plain_parts(value: Any) -> list[Any] | None:

@@ -16,6 +16,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._libc import HUGE_PAGE_BYTES, map_over, reserve, whole_pages
+from treefold._native.kernels import describe
 from treefold._ship.arrays import extent_of
 from treefold._ship.snapshot import digest_of
 from treefold._values.arrays import Array
@@ -173,11 +174,20 @@ class Inputs:
 
     def digest(self, array: Array) -> bytes:
         """A value that changes when the array does. It reads an input only where the last scan found writes."""
-        start, stop, _ = extent_of(array)
+        start, stop, first = extent_of(array)
         for mapping in self.mappings:
             if 0 <= (at := start - mapping.address) < mapping.nbytes:
-                return b"%d" % at + (mapping.digest_of_writes(at, at + stop - start) if len(mapping.written) else b"")
+                writes = mapping.digest_of_writes(at, at + stop - start) if len(mapping.written) else b""
+                return struct.pack("q", first - mapping.address) + writes
         return digest_of(array)
+
+    def digests(self, arrays: list[Array]) -> list[bytes]:
+        """The same for many."""
+        for mapping in self.mappings:
+            places = describe(arrays)[:, 0] - mapping.address
+            if not len(mapping.written) and ((places >= 0) & (places < mapping.nbytes)).all():
+                return [*places.view("V8").tolist()]
+        return [*map(self.digest, arrays)]
 
 
 def _private_pages() -> int:

@@ -74,10 +74,10 @@ class Watch:
         # A table that has changed is marked as anything else is. The others keep their places in the list.
         unchanged = [each.containers[0] if each.is_unchanged() else each for each in self._tables]
         of_array = self._digest if self._scratch_arrays else self._job.inputs.digest
-        return take_marks(variables, self._scratch + unchanged, of_array, self.changed)
+        return take_marks(variables, self._scratch + unchanged, of_array, self.changed, self._digests)
 
     def _digests(self, arrays: list[Array]) -> list[bytes]:
-        return [*map(self._digest, arrays)]
+        return [*map(self._digest, arrays)] if self._scratch_arrays or not arrays else self._job.inputs.digests(arrays)
 
     def _digest(self, array: Array) -> bytes:
         is_scratch = any(_lies_in(array, each) for each in self._scratch_arrays)
