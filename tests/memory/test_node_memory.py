@@ -24,6 +24,22 @@ def test_the_peak_is_the_model_and_three_partials_a_worker(op):
     assert 300 * MB + 4 * 100 * MB < node.peak_bytes <= promised_peak(300 * MB, 100 * MB, 4, 48)
 
 
+@pytest.mark.parametrize("kept", [0, 1])
+def test_an_op_in_place_keeps_to_the_same_peak(kept):
+    def op(*operands):
+        if operands[0].size:  # so that nothing can be proved of it
+            np.add(*operands, out=operands[kept])
+        return operands[kept]
+
+    def fn(item):
+        return np.full(100 * MB // 8, float(item))
+
+    with WatchedNode(workers=4, memory=20_000 * MB) as node, node.watching():
+        for _ in range(2):  # the second job finds full heaps and a full pool
+            assert node.cluster.map_reduce(fn, op, range(48))[-1] == sum(range(48))
+    assert node.peak_bytes <= promised_peak(0, 100 * MB, 4, 48) + 150 * MB  # the interpreters
+
+
 @either_op
 def test_partials_that_wait_for_stragglers_do_not_raise_the_peak(op):
     def fn(item):

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from treefold._core.node.folding import TRIED_PAIR_STOP
+from treefold._core.node.scheduler import MOST_OVERLAP_BYTES
 from treefold._core.tree import Span, children, cover
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, trial_stop
 from treefold._fold.gathering import gathering_of, only_gathers
@@ -22,6 +23,7 @@ from treefold._fold.ownership import Ownership
 from treefold._fold.position import NO_ITEM, new_position
 from treefold._fold.rule import Rule
 from treefold._libc import return_freed_memory
+from treefold._ship.arrays import owner_of
 from treefold._values.chunked import carry_out, elementwise, plan, sample
 from treefold._values.collect import with_lists
 from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned
@@ -64,7 +66,9 @@ class Folder:
             self._op_in_place = lambda left, right: carry_out(plan(op.op, left, right), owned=True)
         self._leafwise = self.op_name == LEAFWISE_ADD
         self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
-        self._promote, self._keeps_left = None, False
+        self._promote = None
+        self._kept: list[int] | None = None
+        """The places on the stack of the operands that `op` kept in the last merge of stored ones, if any."""
         is_a_sum = self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add
         if initial is not NO_INITIAL and (is_a_sum or any(op is each for each in _PRODUCTS)):
             self._promote = functools.partial(promote, initial, leafwise=self._leafwise)
@@ -162,7 +166,7 @@ class Folder:
     def merge_stored(self, operands: dict[Span, Operand], span: Span, *, is_last: bool = True) -> Any:
         """The value of a span from those that it consists of, which are copy-on-write.
 
-        A write to those costs several times a copy, so once `op` has kept its left operand it gets a copy.
+        A write to those costs several times a copy, so once `op` has kept an operand it gets a copy.
         """
         if span in operands:
             return operands[span]()
@@ -174,9 +178,7 @@ class Folder:
             again = [operands[half] for half in halves] if all(half in operands for half in halves) else None
             self._try_op_if_due(stack, bounds, again)
         if type(self.op) is not elementwise:
-            if self._keeps_left:
-                self.ownership.make_private(stack, -2, _WIDEST_RECHECKED)
-            self._merge(stack, bounds, self._watched_op)
+            self._merge_whole(stack, bounds)
         elif is_last:
             self._merge(stack, bounds, self.op)
         else:  # the last merge takes each chunk through all of them
@@ -187,11 +189,24 @@ class Folder:
                 raise
         return stack.pop()
 
+    def _merge_whole(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
+        """It takes one partial of the worker's memory, whether or not `op` works in place."""
+        if self._kept is None and first_large_array(stack) is not None and is_larger(stack[-1], MOST_OVERLAP_BYTES):
+            return_freed_memory()  # copy-on-write pages cannot come from the heap
+            self.ownership.mappings = [owner_of(first_large_array(each)) for each in stack]
+        for place in self._kept or ():
+            self.ownership.make_private(stack, place, _WIDEST_RECHECKED)
+        try:
+            self._merge(stack, bounds, self._watched_op)
+        finally:
+            self.ownership.mappings = []
+
     def _watched_op(self, left: Any, right: Any) -> Any:
-        image = weakref.ref(array) if (array := first_large_array(left)) is not None else None
+        arrays = {-2: first_large_array(left), -1: first_large_array(right)}
+        images = {place: weakref.ref(array) for place, array in arrays.items() if array is not None}
         value = self._op_in_place(left, right)
-        del left, right, array
-        self._keeps_left = bool(image and image() is not None)
+        del left, right, arrays
+        self._kept = [place for place, image in images.items() if image() is not None] if images else self._kept
         return value
 
     def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:

@@ -13,6 +13,7 @@ import copy
 import gc
 import operator
 import weakref
+from collections.abc import Sequence
 from sys import getrefcount
 from typing import Any
 
@@ -30,6 +31,7 @@ from treefold._fold.objects import (
     reachable,
     shows_all_its_state,
 )
+from treefold._ship.arrays import owner_of
 from treefold._values.add import add
 from treefold._values.chunked import elementwise
 from treefold._values.window import Window
@@ -65,6 +67,8 @@ class Ownership:
         self.loan_has_changed = False
         self.origins: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
         """The copies of objects that compare by identity, with those objects."""
+        self.mappings: list[Any] = []
+        """What owns copy-on-write memory that need not be copied again, because the value is about to be stored."""
 
     def make_private(
         self, container: Any, key: Any, widest: int = _ANY_WIDTH, depth: int = 0, memo: _Memo | None = None
@@ -76,7 +80,7 @@ class Ownership:
         kind = type(container[key])
         alone = getrefcount(container[key]) == ONE_HOLDER and not weakref.getweakrefcount(container[key])
         if kind is np.ndarray and not container[key].dtype.hasobject:
-            if not (alone and _owns_its_memory(container[key])):
+            if not (alone and _owns_its_memory(container[key], self.mappings)):
                 container[key] = container[key].copy(order="K")
         elif kind in _COLLECTIONS and depth < _DEEPEST:
             value = container[key]
@@ -92,7 +96,9 @@ class Ownership:
                     if type(value[part]) not in ATOMS:
                         self.make_private(value, part, widest, depth + 1, memo)
                 container[key] = tuple(value) if kind is tuple else value
-        elif not issubclass(kind, CONSTANTS) and not (alone and holds_only_private_parts(container[key], widest)):
+        elif not issubclass(kind, CONSTANTS) and not (
+            alone and holds_only_private_parts(container[key], widest, self.mappings)
+        ):
             container[key] = self.copy(container[key], memo=memo)
 
     def copy(self, value: Any, stand_ins: dict[int, Any] | None = None, memo: _Memo | None = None) -> Any:
@@ -175,13 +181,14 @@ def _set_attributes(value: Any, held: dict[str, Any]) -> Any:
     return value
 
 
-def _owns_its_memory(array: Any) -> bool:
+def _owns_its_memory(array: Any, mappings: Sequence[Any] = ()) -> bool:
     """Whether the array is contiguous, writable, and the only way to reach memory of about its size."""
     flags = array.flags
     if not (flags.forc and flags.writeable):
         return False
     return bool(
         flags.owndata
+        or any(owner_of(array) is each for each in mappings)
         or (
             type(array.base) is np.ndarray
             and getrefcount(array.base) == ONE_HOLDER
@@ -202,7 +209,7 @@ def _is_fresh(window: Window) -> bool:
     )
 
 
-def holds_only_private_parts(value: Any, widest: int = _ANY_WIDTH) -> bool:
+def holds_only_private_parts(value: Any, widest: int = _ANY_WIDTH, mappings: Sequence[Any] = ()) -> bool:
     if type(value) is set and (len(value) > widest or ATOMS.issuperset(map(type, value))):
         return True
     if type(value) is Window and _is_fresh(value):
@@ -211,7 +218,7 @@ def holds_only_private_parts(value: Any, widest: int = _ANY_WIDTH) -> bool:
     while pending:
         value = pending.pop()
         if isinstance(value, np.ndarray):
-            if value.dtype.hasobject or not _owns_its_memory(value):
+            if value.dtype.hasobject or not _owns_its_memory(value, mappings):
                 return False
             parts: list[Any] = [value.__dict__] if hasattr(value, "__dict__") else []
         elif shows_all_its_state(value):
