@@ -14,6 +14,7 @@ from treefold._core.node.folding import TRIED_PAIR_STOP
 from treefold._core.node.scheduler import MOST_OVERLAP_BYTES
 from treefold._core.tree import Span, children, cover
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, trial_stop
+from treefold._fold.deferred import Deferred, can_be_deferred
 from treefold._fold.gathering import gathering_of, only_gathers
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
 from treefold._fold.notes import add_note, note_place
@@ -163,7 +164,9 @@ class Folder:
             boundary = first
         return stack.pop()
 
-    def merge_stored(self, operands: dict[Span, Operand], span: Span, *, is_last: bool = True) -> Any:
+    def merge_stored(
+        self, operands: dict[Span, Operand], span: Span, *, is_last: bool = True, may_defer: bool = False
+    ) -> Any:
         """The value of a span from those that it consists of, which are copy-on-write.
 
         A write to those costs several times a copy, so once `op` has kept an operand it gets a copy.
@@ -180,7 +183,7 @@ class Folder:
         if type(self.op) is not elementwise:
             self._merge_whole(stack, bounds)
         elif is_last:
-            self._merge(stack, bounds, self.op)
+            self._merge(stack, bounds, functools.partial(_deferring, self.op, bounds) if may_defer else self.op)
         else:  # the last merge takes each chunk through all of them
             try:
                 return plan(self.op.op, *stack)
@@ -224,7 +227,7 @@ class Folder:
             if self.op_name is None or type(stack[-1]) not in _MERGED_WITHOUT_USER_CODE:
                 if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
                     reset_float_state()
-                if type(stack[-1]) not in ATOMS:
+                if type(stack[-1]) not in ATOMS and type(stack[-1]) is not Deferred:
                     self._make_last_private(stack, by_op=True)
         except BaseException as error:
             note_place(error, _merge_place(*bounds))
@@ -365,6 +368,11 @@ class Folder:
 
 
 FOLDS.add(Folder._map.__code__)
+
+
+def _deferring(op: elementwise, bounds: tuple[int, int, int], left: Any, right: Any) -> Any:
+    planned = plan(op.op, left, right)
+    return Deferred(planned, _merge_place(*bounds)) if can_be_deferred(planned) else carry_out(planned)
 
 
 def _is_numbers(value: Any) -> bool:

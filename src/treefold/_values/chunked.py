@@ -1,7 +1,8 @@
 """`treefold.elementwise`: an op that is applied to fixed chunks of arrays, and to containers leaf by leaf."""
 
 import copy
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Iterator
 from math import prod
 from sys import getrefcount
 from typing import Any
@@ -38,7 +39,7 @@ class elementwise:
         return carry_out(plan(self.op, left, right))
 
 
-class _Pending:
+class Pending:
     """`op` of two arrays of one shape, or of an array and a number. Either may be pending too."""
 
     __slots__ = ("op", "operands", "order", "shape")
@@ -87,41 +88,64 @@ def sample(value: Any) -> Any:
 
 def _plan_leaves(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
     operands = [np.asarray(each) if type(each) is Window else each for each in (left, right)]
-    arrays: list[Any] = [
-        each for each in operands if type(each) is _Pending or (type(each) is np.ndarray and each.ndim)
-    ]
+    arrays: list[Any] = [each for each in operands if type(each) is Pending or (type(each) is np.ndarray and each.ndim)]
     if len(arrays) + sum(isinstance(each, int | float | complex | np.number) for each in operands) < 2 or not arrays:
         return op(*map(_evaluate, operands))
     if arrays[0].shape != arrays[-1].shape:
         raise ValueError(f"treefold.elementwise cannot combine shapes {arrays[0].shape} and {arrays[-1].shape}")
-    orders = {each.order if type(each) is _Pending else memory_order(each) for each in arrays}
+    orders = {each.order if type(each) is Pending else memory_order(each) for each in arrays}
     if len(orders) > 1:  # each merge has its own chunks
-        return _Pending(op, list(map(_evaluate, operands)), arrays[0].shape, ())
-    return _Pending(op, operands, arrays[0].shape, orders.pop())
+        return Pending(op, list(map(_evaluate, operands)), arrays[0].shape, ())
+    return Pending(op, operands, arrays[0].shape, orders.pop())
 
 
 def _evaluate(leaf: Any, *, owned: bool = False) -> Any:
-    if type(leaf) is not _Pending:
+    if type(leaf) is not Pending:
         return leaf
-    axes = leaf.order or tuple(range(len(leaf.shape)))
     rows: list[Array] = []
-    tree = _in_rows(leaf, axes, rows)
-    total, size = rows[0], len(rows[0])
+    chunks = _chunks(_in_rows(leaf, _axes(leaf), rows), leaf, owned)
+    if (first := next(chunks, None)) is None:
+        return shaped(rows[0], leaf)
+    may_overwrite = owned and rows[0].flags.carray and rows[0].dtype == first.dtype
+    total = rows[0] if may_overwrite else np.empty(len(rows[0]), first.dtype)
+    return shaped(fill(total, itertools.chain([first], chunks)), leaf)
+
+
+def chunks_of(leaf: Pending) -> Iterator[Array]:
+    """In the order of its memory. Each is computed when it is asked for."""
+    return _chunks(_in_rows(leaf, _axes(leaf), []), leaf, False)
+
+
+def _chunks(tree: Any, leaf: Pending, owned: bool) -> Iterator[Array]:
+    size, dtype = prod(leaf.shape), None
     starts = range(0, max(size - SHORTEST_TAIL + 1, 1), CHUNK_ELEMENTS) if size else range(0)
     for start in starts:
-        cut = slice(start, size if start == starts[-1] else start + CHUNK_ELEMENTS)
-        chunk = _chunk_of(tree, cut, leaf.op, owned)
-        if not start and not (owned and total.flags.carray and total.dtype == chunk.dtype):
-            total = np.empty(size, chunk.dtype)
-        if chunk.dtype != total.dtype:
-            raise TypeError(f"an elementwise op gave {total.dtype} for one chunk and {chunk.dtype} for another")
-        total[cut] = chunk  # numpy skips this if they are the same memory
-    return total.reshape([leaf.shape[axis] for axis in axes]).transpose(np.argsort(axes))
+        chunk = _chunk_of(tree, slice(start, size if start == starts[-1] else start + CHUNK_ELEMENTS), leaf.op, owned)
+        if start and chunk.dtype != dtype:
+            raise TypeError(f"an elementwise op gave {dtype} for one chunk and {chunk.dtype} for another")
+        dtype = chunk.dtype
+        yield chunk
+
+
+def fill(row: Array, chunks: Iterator[Array]) -> Array:
+    start = 0
+    for chunk in chunks:
+        row[start : start + len(chunk)] = chunk  # numpy skips this if they are the same memory
+        start += len(chunk)
+    return row
+
+
+def _axes(leaf: Pending) -> Index:
+    return leaf.order or tuple(range(len(leaf.shape)))
+
+
+def shaped(row: Array, leaf: Pending) -> Array:
+    return row.reshape([leaf.shape[axis] for axis in _axes(leaf)]).transpose(np.argsort(_axes(leaf)))
 
 
 def _in_rows(part: Any, axes: Index, rows: list[Array]) -> Any:
     """The tree as nested lists, with its arrays made one-dimensional. They are also added to `rows`."""
-    if type(part) is _Pending:
+    if type(part) is Pending:
         return [_in_rows(each, axes, rows) for each in part.operands]
     if type(part) is np.ndarray:
         rows.append(part := part.transpose(axes).reshape(-1))
@@ -147,4 +171,4 @@ def _apply(op: Callable[[Any, Any], Any], left: Any, right: Any, length: int) ->
 
 
 def _name(value: Any) -> str:
-    return "ndarray" if type(value) is _Pending else type(value).__name__
+    return "ndarray" if type(value) is Pending else type(value).__name__

@@ -18,6 +18,7 @@ from treefold._errors import EnvironmentMismatch
 from treefold._fold import joins
 from treefold._fold.associativity import TRIAL_ITEMS, trial_stop
 from treefold._fold.compare import digest
+from treefold._fold.deferred import Deferred
 from treefold._fold.gathering import joinable
 from treefold._fold.position import new_position
 from treefold._ship import libraries
@@ -52,7 +53,7 @@ def _likeness(holder: Any) -> tuple[int, ...]:
     return id(holder), id(type(holder)), *map(id, gc.get_referents(holder))
 
 
-def _merge(operands: Operands, span: Span, job: LoadedJob) -> Any:
+def _merge(operands: Operands, span: Span, job: LoadedJob, may_defer: bool) -> Any:
     def load(each: Span) -> Any:
         partial = joins.load(operands[each](), each, job, job.folder.op)
         if type(partial) is not _WithFirstValues:
@@ -62,7 +63,9 @@ def _merge(operands: Operands, span: Span, job: LoadedJob) -> Any:
 
     job.local = {}
     job.folder.ownership.loans.clear()
-    return job.folder.merge_stored({each: functools.partial(load, each) for each in operands}, span)
+    return job.folder.merge_stored(
+        {each: functools.partial(load, each) for each in operands}, span, may_defer=may_defer
+    )
 
 
 def _ending_task(encoded: dict[Span, Encoded], job: LoadedJob) -> dict[Span, Encoded]:
@@ -124,6 +127,8 @@ class Runner:
         return False
 
     def _encode(self, value: Any, span: Span, job: LoadedJob, operand_bytes: int = 0) -> Encoded:
+        if type(value) is Deferred:
+            return value.encode(lambda outline: self._encode(outline, span, job, operand_bytes))
         folder = job.folder
         if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
             folder.try_op()
