@@ -37,7 +37,7 @@ def test_an_op_in_place_keeps_to_the_same_peak(kept):
     with WatchedNode(workers=4, memory=20_000 * MB) as node, node.watching():
         for _ in range(2):  # the second job finds full heaps and a full pool
             assert node.cluster.map_reduce(fn, op, range(48))[-1] == sum(range(48))
-    assert node.peak_bytes <= promised_peak(0, 100 * MB, 4, 48) + 150 * MB  # the interpreters
+    assert node.peak_bytes <= promised_peak(0, 100 * MB, 4, 48)
 
 
 @either_op

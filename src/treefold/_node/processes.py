@@ -230,6 +230,8 @@ class WorkerProcess:
             return False
         if isinstance(message, Computed) and self.storing:
             return message.inline is None and message.form.nbytes == len(self.storing[1].view)
+        if isinstance(message, Raised) and self.storing and self.storing[0] is self.task:
+            return self.storing[0].kind == "merge"  # it may call `op` as it stores
         if self.task is None or self.storing or self.task is self._needs:
             return False
         if isinstance(message, Stopped):  # also unasked, if it has no room for another leaf

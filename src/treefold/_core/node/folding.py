@@ -436,8 +436,8 @@ class Folding:
         operands = chain(*self._lonely.values(), *(step.operands for step in (*self._merges, *self.running.values())))
         stored = sum(each.form.nbytes / each.form.dense_bytes if each.form.sparse else 1 for each in operands)
         in_workers: float = self._slots * (1 + self._holds_two)
-        if self._has_large_leaves():
-            in_workers += (DAEMON_BYTES + self._slots * WORKER_BYTES) / self.work.dense_bytes
+        if (full_bytes := self.work.dense_bytes if self._leaf_bytes else self._mapped_bytes) >= SMALL_PARTIAL_BYTES:
+            in_workers += (DAEMON_BYTES + self._slots * WORKER_BYTES) / full_bytes
         spans = (*self._lonely, *(step.span for step in (*self.running.values(), *self._merges)))
         for_the_trial = any(stop <= TRIED_PAIR_STOP for _, stop in spans)
         return in_workers + stored + self._results() + for_the_trial
