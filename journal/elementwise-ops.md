@@ -38,8 +38,24 @@ loop and a scalar one may round it differently, and then more than a NaN's paylo
 
 - The copy replaced copy-on-write faults, and a second copy of the result. On 8 workers it took 128 partials from 17.3 s to 6.2 s. A worker learns from its first merge whether `op` keeps its left operand.
 - Private pairs move fewer bytes, but take two of each worker's three places in the memory bound. Only about 10 of the 32 workers could then map.
-- So `elementwise` merges four at once, and other ops merge pairs. Both miss the loop by hand. The last four merges run one at a time and take 0.8 s, and each
-  result is made privately and then stored. Sharing a merge among workers, and writing it straight to its place, are not built.
+- So `elementwise` merges four at once, and other ops merge pairs. Both miss the loop by hand. The last four merges run one at a time and take 0.5 to 0.8 s.
+
+Then 256 partials of 200 MB on 16 workers, where the loop by hand takes about 1.7 s:
+
+| Under `elementwise` | Seconds | Workers' busy seconds | Kept |
+|---|---|---|---|
+| Each merge is made privately and then stored | 3.6 to 3.8 | 33 | |
+| It is written straight to its place (925958f) | 3.0 to 3.3 | 29 to 30 | Yes |
+| A worker also holds two leaves, and stores only their value | 3.1 to 3.3 | 20 to 21 | No: no faster, and 3 to 6% over the bound |
+| No pairs, and maps leave three more places for merges | 3.4 to 3.5 | not measured | No |
+
+Pairs save a third of the work, but the limit is places and not bandwidth. They leave 24 places, a merge takes five, and on average only 6 or 7 workers were busy.
+A recognised op's merge needs no place for its result, since it cannot fail and so may overwrite an operand.
+At full size `elementwise` now takes 1.6 times the loop by hand, and an op in place 2.7. Sharing a merge among workers is not built, nor are private spans of four on fewer workers.
+
+An op in place once took the node to 120 partials or more, against a bound of 104. Each worker's first merge of a job wrote to copy-on-write pages, which cannot come from the heap
+that the worker had kept, and then copied the result. Now the heap is returned first, and the result is stored from those pages. Knowing beforehand that `op` works in place
+would gain nothing: 4.7 to 4.9 s either way.
 
 ## Where two NaNs meet
 
