@@ -35,8 +35,9 @@ _READERS: set[type] = {type(iter(each)) for each in ([0], (0,), {0}, {0: 0}, {0:
 _READERS |= {itertools.count, itertools.repeat, itertools.product, itertools.combinations}
 _INDEXER = type(iter(np.zeros(1)))
 _PACKING_STEPS = re.compile(
-    "LOAD_(FAST.*|DEREF|GLOBAL|CONST|SMALL_INT)|STORE_FAST.*|BUILD_(TUPLE|LIST|MAP|CONST_KEY_MAP)|UNPACK_SEQUENCE"
-    "|COPY_FREE_VARS|RETURN_.*|RESUME|POP_(TOP|ITER)|YIELD_VALUE|JUMP_BACKWARD|END_FOR|CALL_INTRINSIC_1|RERAISE"
+    "LOAD_(FAST.*|DEREF|GLOBAL|CONST|COMMON_CONSTANT|SMALL_INT)|STORE_FAST.*|BUILD_(TUPLE|LIST|MAP|CONST_KEY_MAP)"
+    "|UNPACK_SEQUENCE|COPY_FREE_VARS|RETURN_.*|RESUME|POP_(TOP|ITER)|YIELD_VALUE|JUMP_BACKWARD|END_FOR"
+    "|CALL_INTRINSIC_1|RERAISE"
 )
 _SPOOLED_IN_MEMORY_BYTES = 32 << 20
 _EXACT_S = 0.5
@@ -75,7 +76,8 @@ def _runs_no_code(iterator: Any) -> bool:
             ["FOR_ITER"],
             ["GET_ITER", "FOR_ITER"],
         )
-        return only_packs and _runs_no_code(iterator.gi_frame.f_locals.get(".0"))
+        source = iterator.gi_frame.f_locals.get(".0")  # an iterator, or from Python 3.15 on the iterable itself
+        return only_packs and (type(source) in _STORED or _runs_no_code(source))
     return type(iterator) in _READERS
 
 
