@@ -1,5 +1,6 @@
 """The promises that are checked when a job ends, and when all have. Bytes and memory are checked as they change."""
 
+import re
 from collections import Counter
 from typing import TYPE_CHECKING
 
@@ -8,6 +9,7 @@ from treefold._core.job.standing import Cause
 
 from .node import Node
 from .run import Cancelled, Run, UserError
+from .scenario import JobSpec
 from .values import Violation, reference
 
 if TYPE_CHECKING:
@@ -96,11 +98,14 @@ def _is_justified(world: "World", run: Run, error: Exception) -> bool:
             is_bad = is_its_own or (bad_item in ("errs", "crashes") and bool(world.mishaps[run.id]))
             is_bad = is_bad and run.coordinator.attempts.fatal.failure.span == (spec.bad_item[1], spec.bad_item[1] + 1)
             return is_bad or _has_run_out_of_tries(world, run)
-        case errors.OutOfMemory() if spec.kind == "gathered" and "the merge of items" in str(error):
-            return True  # a worker's merge of joined values needs room for all that they hold
         case errors.InputTooLarge() | errors.OutOfMemory():
-            left = [
-                world.hosts[member.id] for member in run.coordinator.members.values() if Cause.GONE not in member.causes
-            ]
-            return all(node.spec.memory < spec.enough_memory for node in left)
+            left = [member for member in run.coordinator.members.values() if Cause.GONE not in member.causes]
+            return all(world.hosts[member.id].spec.memory < _enough_memory(spec, member.reason) for member in left)
     return False
+
+
+def _enough_memory(spec: JobSpec, excuse: str) -> int:
+    """The operands of a merge of gathered values may hold a partial for each item, and not just two in all."""
+    merge = re.match(r"the merge of items (\d+) to (\d+)", excuse) if spec.kind == "gathered" else None
+    partials = int(merge[2]) + 1 - int(merge[1]) if merge else 2
+    return spec.enough_memory + (partials - 2) * spec.partial_bytes

@@ -35,7 +35,7 @@ def test_seeds_that_reach_rare_states_keep_every_promise(seed):
     assert try_seed(seed) == ""
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", [*range(60), 1173, 1193])  # those two end with OutOfMemory
 def test_seeds_keep_every_promise_when_results_are_gathered(seed):
     scenario = draw(seed)
     World(replace(scenario, jobs=[replace(job, kind="gathered") for job in scenario.jobs])).play()

@@ -174,7 +174,7 @@ def test_the_driver_does_not_hold_a_copy_of_the_items(packed, wrap, container):
     finally:
         tracemalloc.stop()
     assert len(job.buffers) == 1
-    assert max(sizes) <= job.largest_page_bytes < 10 * PAGE_BYTES
+    assert max(sizes) <= job.largest_page_bytes < 8.5 * PAGE_BYTES  # 8 MiB, and 1/16 for pickling again
     assert peak < 80e6
 
 
