@@ -5,6 +5,7 @@ import operator
 import os
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -203,3 +204,17 @@ def test_mistakes_are_named(cluster):
         treefold.accumulate(kernel, range(5), shape=3, block=0, cluster=cluster)
     with pytest.raises(ValueError, match="negative dimensions"):
         treefold.accumulate(kernel, range(5), shape=-3, cluster=cluster)
+
+
+def test_an_elementwise_op_that_raises_while_its_result_is_stored(one_worker):
+    def fn(i):
+        time.sleep(0.3)
+        return np.append(np.ones(2_300_000, "f"), np.float32(-1))
+
+    def op(a, b):
+        if a[-1] < -3.5:
+            raise ValueError("in the last chunk of the last merge")
+        return a + b
+
+    with pytest.raises(ValueError, match="last chunk"):
+        one_worker.map_reduce(fn, treefold.elementwise(op), range(8), timeout=60, check_op=False)

@@ -129,12 +129,16 @@ class Room:
         assert tenant is not None and hog.task is not None
         had_it_all = not (others or hog.bytes_before_task) and self._leaving_bytes() == hog.private_bytes
         if (had_it_all and hog.promised_bytes >= self._usable) or sum(tenant.admit.buffer_sizes) + grown > self._usable:
-            return tenant, self.explain(tenant, hog.task, grown)
+            return tenant, self.explain(tenant, hog.task, grown + self._shared_bytes(tenant, hog.task))
         if had_it_all:
             tenant.worker_bytes = self._usable  # so that all else is spilled before its last try
         elif all(other.tenant is not tenant for other in others):  # else those will show what it needs
             tenant.worker_bytes = max(tenant.worker_bytes, int(1.5 * grown))
         return None
+
+    def _shared_bytes(self, tenant: Tenant, task: Task) -> int:
+        """What is reserved for its result."""
+        return self._ledger.in_memory(task.id) if task.id in tenant.folding.running else 0
 
     def explain(self, tenant: Tenant, task: Task, nbytes: int) -> str:
         return (

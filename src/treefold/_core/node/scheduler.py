@@ -142,6 +142,8 @@ class Scheduler:
         worker = self.crew.workers[worker_id]
         if worker.task is None or worker.tenant is None or worker.tenant.folding.has_a_sequel(worker.task):
             return False
+        if worker.task.kind == "merge":  # which may call `op` as it stores, and so may yet raise
+            return False
         nbytes = self.ledger.in_memory(worker.task.id)
         if not 0 < nbytes <= MOST_OVERLAP_BYTES or self.room.free_bytes() < 4 * self.cores * nbytes:
             return False
