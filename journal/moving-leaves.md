@@ -1,0 +1,81 @@
+# Moving large leaves inside a node
+
+## Problem
+
+With 32 workers, a 400 MB image and apertures of 4%, 4,096 Windows took 61 s where adding in place by hand takes 1 to 4 s. Each leaf was copied into
+shared memory, and each merge was a pass over memory of its own. Merges of Windows also ran in workers, cell by cell, in Python.
+
+## The ways to move a leaf
+
+A full node is bound by memory bandwidth, so we wrote each way as a bare C loop on 32 processes. Each makes a leaf, moves it, and folds 32 results
+tile by tile. The figures are ms an item, in three runs on an idle 32-core EPYC virtual machine.
+
+| Way | 16 MB leaf | 400 MB leaf |
+|---|---|---|
+| By hand: `total += leaf` | 24-25 | 637-654 |
+| Made in shared memory, which is a bound | 20-21 | 458-481 |
+| Copied | 38-40 | 784-826 |
+| Copied past the cache | 35-36 | 671-701 |
+| Two kept privately, and their sum stored | 28-30 | 597-649 |
+| The same, past the cache | 26-28 | 565-586 |
+| Four kept, past the cache | 22-23 | not run: over the memory bound |
+| Read in place with `process_vm_readv` | 23-24 | 493-511 |
+
+A second machine of the same kind had twice the bandwidth. There the pair stored past the cache took 0.81 of the loop's time, and `process_vm_readv` 0.66.
+
+**We chose to keep several leaves in the worker and store only their sum.** A task still has one result, and a dead worker loses only its task.
+`process_vm_readv` is 13% faster on dense leaves, and was not built. Finished leaves would live in workers, so a crash, a spill or ending an idle
+worker would each have to undo finished work, and the call needs leave to trace. It is the way to the aim of 0.75.
+Making leaves in shared memory needs an allocator whose writes a fork would share.
+
+We had meant a Window's copy to go straight to shared memory. The table shows that to be no better than any copy: 35 against 24. So the copy is dropped
+where nothing can tell: `return Window(patch, ...)` as the last act of `fn`, with no other reference to the patch (`last_use.py`). A reference count alone
+is not enough, since `starmap` and Python 3.14's borrowed references both make a shared array look unshared. Windows in line order went from 2.0 times the loop to 1.3,
+although a leak was mended in the same step, and later to 0.94.
+
+## The fold
+
+One kernel serves the worker's store, the node's add and the stripes. For each tile of 4,096 elements it runs the whole subtree in the cache.
+It calls the ufunc's own inner loop, so it has no arithmetic of its own, and NaN payloads follow numpy on any processor. It is C because the
+node's adds run on threads, where a numpy call for each 16 kB would hold the GIL; we did not time that. Sparse values are stored as runs of elements,
+which suits boxes and touched pages alike. An absent operand is really added once, because `-0.0 + 0.0` is `+0.0`.
+
+A node lets siblings wait until 32 make a subtree. It adds sooner if memory is short, the count of partials is reached, or the job is ending.
+For dense leaves the documented bound decides the speed. Two leaves in each of 32 workers leave about 40 places, so an add has about 8 operands.
+Counting the interpreters' own memory against the bound took the ratio from 0.87-0.89 to 0.92.
+
+## Zeros
+
+Workers keep their heap, so `calloc` wrote all 400 MB. These are ms to get zeros, fill a box of 4% and give them back, on 32 processes:
+
+| Way | Idle machine | The faster machine, with other load |
+|---|---|---|
+| New 4 kB pages | 35-47 | 53-80 |
+| New huge pages, which clear 80 MB | 51-53 | 25-32 |
+| Kept, and all of it searched | 139-143 | 79 |
+| Kept and write-protected with `userfaultfd`, all of it protected again each time | 25 | 30 |
+
+In treefold, with 2,000 items, as times the loop by hand:
+
+| Design | Commit | Ratio |
+|---|---|---|
+| New huge pages, searched through `pagemap` | cad8630, with its leak mended | 3.5-3.9 |
+| Blocks kept and searched again to clear them; watched if that seemed costly | c7db7be | 5.5 |
+| Only watched blocks are kept, judged by the search that is made anyway | 68c9d95 | 2.0-2.7, at 4,000 items |
+
+The second lost because it read every cold block twice, and its rate sat at its own threshold. Watching costs once: a worker gives two blocks all their pages,
+which made one call take 3.9 s between calls of 1 s. For `accumulate` that cost 5 s and gained nothing, so only thin use is watched.
+The price elsewhere is that a large `np.zeros` used as work space has new pages each time, as in a serial program.
+
+## Wrong guesses
+
+- We expected 4 kB pages to win, since they clear a fifth as much. Alone they take 12 to 16 ms, but 32 processes contend in the kernel.
+- A recursive closure kept each task's leaves in a cycle. The node filled 130 GB, and dense sums took 1.5 times the loop's time.
+- Results differ in size, so the pool's exact matches missed, and 4.8 GB of new shared memory cost over a second. It now lends larger ranges.
+- We let 100 MB leaves use the 256 MB that a worker may hold in small ones. The memory tests caught that.
+
+## What is still slow
+
+`accumulate` with shots in random order takes 1.9 times the loop's time. A block of 16 then covers half of the image, which has to be cleared, searched,
+stored and read: by a count of passes, even the best design would take 1.2. Keeping that image warm, or watching it, gained nothing (2.4 to 2.6 at 2,000 items).
+A larger `block` avoids the cost.
