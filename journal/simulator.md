@@ -95,3 +95,12 @@ A wrong guess: these fell to 75.5% and 73.9% on clustered costs, and we suspecte
 the search, a smaller version of the job stayed at 75.5%. The cause was the simulated model: 4 MB is too little to measure a link
 by, so each further partial was priced at the assumed 1 Gbit/s. A real first job with a small model and large partials on a
 fast network pays the same.
+
+## Two seeds that fail
+
+At e991329, 2 of the first 100,000 seeds fail. Both are in the driver's rules for attempts, and neither gives a wrong answer.
+
+- **50425** ends with an `OSError` while a healthy node is left. That node last failed 18 s earlier, still counts as ailing, and gets no last chance.
+  Its failure was probably heard late: `Attempts._give_up` goes by when the driver heard of it.
+- **53601** outlasts the limit. Merges hang on four of six nodes, and one merge goes from one of those to the next while its allowance doubles.
+  Nothing prefers a node that has finished merges.
