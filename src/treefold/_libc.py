@@ -66,8 +66,8 @@ def populate(view: memoryview) -> None:
     _advise(np.asarray(view).ctypes.data, len(view), _MADV_POPULATE_WRITE)
 
 
-def _advise(address: int, nbytes: int, advice: int) -> bool:
-    return not _libc.madvise(ctypes.c_void_p(address), ctypes.c_size_t(nbytes), advice)
+def _advise(address: int, nbytes: int, advice: int) -> None:
+    _libc.madvise(ctypes.c_void_p(address), ctypes.c_size_t(nbytes), advice)
 
 
 def whole_pages(nbytes: int) -> int:

@@ -17,7 +17,7 @@ from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEM
 from treefold._fold.deferred import Deferred, can_be_deferred
 from treefold._fold.gathering import gathering_of, only_gathers
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
-from treefold._fold.notes import add_note, note_place
+from treefold._fold.notes import add_note, merge_place, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
 from treefold._fold.objects import ATOMS, first_large_array, is_larger
 from treefold._fold.ownership import Ownership
@@ -188,7 +188,7 @@ class Folder:
             try:
                 return plan(self.op.op, *stack)
             except BaseException as error:
-                note_place(error, _merge_place(*bounds))
+                note_place(error, merge_place(*bounds))
                 raise
         return stack.pop()
 
@@ -230,7 +230,7 @@ class Folder:
                 if type(stack[-1]) not in ATOMS and type(stack[-1]) is not Deferred:
                     self._make_last_private(stack, by_op=True)
         except BaseException as error:
-            note_place(error, _merge_place(*bounds))
+            note_place(error, merge_place(*bounds))
             if isinstance(error, TypeError | AttributeError) and self._initial is not NO_INITIAL and not self.op_name:
                 add_note(error, f"`initial` is used last, and is not op's left argument here. {REMEDY}")
             raise
@@ -372,14 +372,10 @@ FOLDS.add(Folder._map.__code__)
 
 def _deferring(op: elementwise, bounds: tuple[int, int, int], left: Any, right: Any) -> Any:
     planned = plan(op.op, left, right)
-    return Deferred(planned, _merge_place(*bounds)) if can_be_deferred(planned) else carry_out(planned)
+    return Deferred(planned, merge_place(*bounds)) if can_be_deferred(planned) else carry_out(planned)
 
 
 def _is_numbers(value: Any) -> bool:
     return type(value) in _NUMBERS or (
         type(value) is tuple and len(value) <= 16 and _NUMBERS.issuperset(map(type, value))
     )
-
-
-def _merge_place(start: int, middle: int, stop: int) -> str:
-    return f"op on the values of items [{start}, {middle}) and [{middle}, {stop})"

@@ -16,6 +16,7 @@ from treefold._fold.stacking import stacker_of
 from treefold._values.add import add
 from treefold._values.collect import Collect
 from treefold._values.containers import summed_kind, take_apart
+from treefold._values.elementwise import plus_in_place
 
 Gathering = Literal["in order", "by key", "leaf by leaf", "end to end"]
 _CONTAINERS: dict[Gathering | None, tuple[type, ...]] = {
@@ -26,11 +27,6 @@ _CONTAINERS: dict[Gathering | None, tuple[type, ...]] = {
 }
 _LEAF_BYTES = 8
 _TEXTS = (str, bytes)
-
-
-def _plus_in_place(a: Any, b: Any) -> Any:
-    a += b
-    return a
 
 
 def _extend(a: Any, b: Any) -> Any:
@@ -51,7 +47,7 @@ def _update(a: Any, b: Any) -> Any:
 # On plain lists, tuples, dicts and sets these change no element and call no code of the user's, so they run anywhere.
 _OPS: dict[Gathering, list[Callable[[Any, Any], Any]]] = {
     "in order": [
-        *(operator.add, operator.iadd, operator.concat, operator.iconcat, _plus_in_place, _extend),
+        *(operator.add, operator.iadd, operator.concat, operator.iconcat, plus_in_place, _extend),
         *(lambda a, b: a + b, lambda a, b: [*a, *b]),
     ],
     "by key": [operator.or_, operator.ior, _or_in_place, _update, lambda a, b: a | b, lambda a, b: {**a, **b}],

@@ -12,7 +12,7 @@ import numpy as np
 
 from treefold._core.tree import Span, children
 from treefold._fold.gathering import gathering_of
-from treefold._fold.notes import note_place
+from treefold._fold.notes import merge_place, note_place
 from treefold._fold.numerics import default_float_state
 from treefold._fold.splitting import replaced
 from treefold._fold.stacking import stacker_of
@@ -66,7 +66,7 @@ def _merge(values: dict[Span, Any], span: Span, op: Op) -> Any:
     try:
         return op(*operands)
     except BaseException as error:
-        note_place(error, f"op on the values of items [{left[0]}, {left[1]}) and [{right[0]}, {right[1]})")
+        note_place(error, merge_place(left[0], *right))
         raise
 
 

@@ -3,6 +3,10 @@
 _PLACE = "_treefold_place"
 
 
+def merge_place(start: int, middle: int, stop: int) -> str:
+    return f"op on the values of items [{start}, {middle}) and [{middle}, {stop})"
+
+
 def note_place(error: BaseException, place: str) -> None:
     vars(error)[_PLACE] = place
 

@@ -10,8 +10,8 @@ import numpy as np
 
 from treefold._proof.closed import Unproved
 from treefold._proof.stand_ins import LEFT, RIGHT, Number, Side, is_aside, refuse
-from treefold._proof.twins import STANDARD_CONTAINERS, Twins
-from treefold._values.containers import build, container_kind, take_apart
+from treefold._proof.twins import Twins
+from treefold._values.containers import STANDARD_CONTAINERS, build, container_kind, take_apart
 from treefold._values.operations import Operation
 
 SIDE: Any = object()

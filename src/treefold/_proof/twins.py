@@ -17,7 +17,6 @@ from treefold._values.add import add
 from treefold._values.containers import ATOMS, container_kind
 from treefold._values.operations import UFUNCS
 
-STANDARD_CONTAINERS = (tuple, list, dict, collections.OrderedDict, collections.Counter)
 _OPERATORS = ("add", "iadd", "mul", "imul", "or_", "ior", "and_", "iand", "xor", "ixor")
 _HARMLESS = (tuple, list, dict, set, collections.OrderedDict, enumerate, len, map, range, reversed, zip)
 _COUNTING_NAMES = frozenset({"enumerate", "getattr", "keys", "len", "map", "zip"})

@@ -3,7 +3,7 @@
 import copy
 import dataclasses
 import operator
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterable
 from functools import lru_cache
 from typing import Any, Literal
@@ -15,6 +15,7 @@ Kind = Literal["sequence", "mapping", "dataclass"]
 ATOMS = frozenset({int, float, complex, bool, str, bytes})
 """Immutable types that hold nothing else."""
 
+STANDARD_CONTAINERS = (tuple, list, dict, OrderedDict, Counter)
 _STANDARD_ADDS = (None, tuple.__add__, list.__add__, Counter.__add__)
 
 

@@ -39,13 +39,13 @@ def _plus(a: Any, b: Any) -> Any:
     return a + b
 
 
-def _plus_in_place(a: Any, b: Any) -> Any:
+def plus_in_place(a: Any, b: Any) -> Any:
     a += b
     return a
 
 
 # These bodies use no constant, global or closure, so their bytecode says all that they do.
-_NAMES_BY_BYTECODE = {_plus.__code__.co_code: "operator.add", _plus_in_place.__code__.co_code: IN_PLACE_ADD}
+_NAMES_BY_BYTECODE = {_plus.__code__.co_code: "operator.add", plus_in_place.__code__.co_code: IN_PLACE_ADD}
 
 
 def elementwise_name(op: object) -> str | None:

@@ -1,7 +1,6 @@
 """Plain arrays, Windows and containers of them, stored as raw numbers that a node can combine."""
 
 import sys
-from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, Protocol
 
@@ -10,7 +9,7 @@ from blake3 import blake3
 
 from treefold._errors import OutOfMemory
 from treefold._values.arrays import Array, is_plain, memory_order
-from treefold._values.containers import Kind, build, is_literal, summed_kind, take_apart
+from treefold._values.containers import STANDARD_CONTAINERS, Kind, build, is_literal, summed_kind, take_apart
 from treefold._values.fused import Flat, FusedValue
 from treefold._values.layout import (
     SCALAR_CODES,
@@ -33,7 +32,6 @@ MAX_PARTS = 10_000
 MOST_HEADER_BYTES = 4 << 20
 """A header travels as one chunk, and so in one frame."""
 
-_STANDARD_CONTAINERS = (tuple, list, dict, OrderedDict, Counter)
 _CLASS_BYTES = 32 * 1024
 _ARRAY, _SCALAR = "array", "scalar"
 
@@ -104,7 +102,7 @@ class Flattened:
             self._take_array(value)
             return _ARRAY
         keys, children = take_apart(value, kind)
-        if cls not in _STANDARD_CONTAINERS:
+        if cls not in STANDARD_CONTAINERS:
             is_record = kind == "dataclass" or hasattr(cls, "_fields")
             if not is_record or not set(getattr(value, "__dict__", ())) <= set(keys):
                 raise NotFlat(f"a partial result holds a {cls.__name__} that may have more state than its items")
