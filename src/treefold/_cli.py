@@ -51,6 +51,7 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
     node.add_argument("--listen", default="127.0.0.1:7420", metavar="HOST:PORT", help="default: %(default)s")
     node.add_argument("--join", default="", metavar="HOST:PORT,...", help="nodes whose cluster this one joins")
     node.add_argument("--advertise", metavar="HOST[:PORT]", help="the address at which others reach this node")
+    node.add_argument("--rack", default="", metavar="NAME", help="the same for all nodes that share an uplink")
     node.add_argument("--supervised", action="store_true", help=argparse.SUPPRESS)
     _add_size_options(node)
     node.set_defaults(run=_node)
@@ -128,6 +129,7 @@ def _node(args: argparse.Namespace) -> int:
         workers=args.workers or available_cores(),
         memory=memory,
         advertise=args.advertise,
+        rack=args.rack,
         on_ready=supervised.announce,
         stop_fd=0 if args.supervised else None,
     )

@@ -95,6 +95,7 @@ class Run:
                 time.monotonic(),
                 silent=link.silent or not link.control,
                 unfit=mismatches(link, self._requirements),
+                rack=facts.rack,
             )
             self._decide_soon()
 

@@ -60,6 +60,7 @@ def run_node(
     workers: int,
     memory: int,
     advertise: str | None,
+    rack: str,
     on_ready: Callable[[str], None],
     stop_fd: int | None,
 ) -> None:
@@ -72,7 +73,7 @@ def run_node(
 
     async def serve(listener: socket.socket) -> None:
         stopped, bugs = _watch_for_the_end(stop_fd)
-        with contextlib.closing(_Node(listener, key, workers, memory)) as node:
+        with contextlib.closing(_Node(listener, key, workers, memory, rack)) as node:
             on_ready(node.announce(seeds, advertise))
             await stopped.wait()
         if bugs:
@@ -106,8 +107,8 @@ def _watch_for_the_end(stop_fd: int | None) -> tuple[asyncio.Event, list[BaseExc
 
 
 class _Node:
-    def __init__(self, listener: socket.socket, key: str, workers: int, memory: int) -> None:
-        self._listener, self._workers, self._memory = listener, workers, memory
+    def __init__(self, listener: socket.socket, key: str, workers: int, memory: int, rack: str) -> None:
+        self._listener, self._workers, self._memory, self._rack = listener, workers, memory, rack
         self._keys = credentials(key)
         self._runtime = Runtime(workers, memory)
         self._id, self._processor = secrets.token_hex(8), processor()
@@ -190,7 +191,7 @@ class _Node:
         def welcome(hello: Hello, secret: bytes) -> Welcome:
             versions = installed_versions() if hello.role == "control" else {}
             facts = (self._reached_at(host), self._workers, self._memory, self._processor, versions)
-            return Welcome(secret, self._id, *facts)
+            return Welcome(secret, self._id, *facts, rack=self._rack)
 
         try:
             connection, hello = answer(plain, self._keys, welcome)

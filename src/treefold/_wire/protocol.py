@@ -27,6 +27,7 @@ class Welcome(Message):
     memory: int
     processor: str
     versions: dict[str, str] = field(default_factory=dict)
+    rack: str = ""
 
 
 # Control connections

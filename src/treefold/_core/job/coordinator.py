@@ -101,13 +101,15 @@ class Coordinator:
         *,
         silent: bool = False,
         unfit: str = "",
+        rack: str = "",
     ) -> None:
         """A first or a renewed connection. `silent`: the last job gave up on hearing from it."""
         self._health.wake(now)
         if node not in self.members:
             slots = max(workers // self.admit.threads, 1)
             patience_s = max(PATIENCE_S, 5 * self.admit.beat_s)
-            self._roster.add(member := Member(node, address, slots, now, now, patience_s, is_newcomer=self._started))
+            member = Member(node, address, slots, now, now, patience_s, rack=rack, is_newcomer=self._started)
+            self._roster.add(member)
             member.role, member.was_missing = "late" if self._started else "relay", silent
             if unfit := unfit or str(refusal(self.admit, [memory]) or ""):
                 self._roster.mark(member, Cause.UNFIT, now, unfit)

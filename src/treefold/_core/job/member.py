@@ -1,11 +1,13 @@
 """What the driver believes about one node's part in one job."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Literal
 
 from .. import ranges
 from ..form import Form
 from ..messages import JobId, NodeId, Orders, Peer, Round, Rulings, Running, Status, Work
+from ..node_order import OrderKey, order_key
 from ..ranges import Ranges
 from ..tree import Span, length
 from .layout import Load, count_spans
@@ -30,6 +32,7 @@ class Member:
     joined_at: float
     heard_at: float
     patience_s: float
+    rack: str = ""
     causes: dict[Cause, str] = field(default_factory=dict)
     """Its standing, with the details for the report. Only the roster changes it."""
     past_causes: set[Cause] = field(default_factory=set)
@@ -69,6 +72,10 @@ class Member:
     steals_from: float = 0.0
     """Having been stolen from, it takes nothing until then, or until it finishes a task."""
     timeline: list[tuple[float, Doing]] = field(default_factory=list)
+
+    @cached_property
+    def order_key(self) -> OrderKey:
+        return order_key(self.rack, self.address, self.id)
 
     @property
     def state(self) -> str:
