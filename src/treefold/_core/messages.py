@@ -245,6 +245,10 @@ class Status(Message):
     most_jobs: int = 0
     """How many of this driver's jobs it would have at once."""
     ballast: bytes = b""
+    own_work_s: float = 0.0
+    """The age of the oldest add, spill or allocation that the node's own threads are at for this job."""
+    joined_round: int = 0
+    """The last round whose flows it has started, or 0."""
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye
