@@ -6,6 +6,7 @@ succeeds elsewhere. Until one or the other is known, the work is tried on the no
 
 from collections import Counter, defaultdict
 from itertools import islice
+from math import inf
 
 from .. import ranges
 from ..messages import FailedAttempt, Probe, Rulings, Running, Status, WorkKind
@@ -27,12 +28,14 @@ LARGE_PARTIAL_BYTES = 8 << 20
 
 class Attempts:
     def __init__(self, count: int, retries: int, roster: Roster) -> None:
-        self._retries, self._roster, self._stalls = retries, roster, Stalls(count)
+        self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster)
         self._items: dict[Span, WorkRecord] = {}
         """Until they succeed."""
         self._merges: dict[Span, WorkRecord] = {}
         self._undecided_merges: dict[WorkRecord, None] = {}
         self._records: dict[Member, NodeRecord] = defaultdict(NodeRecord)
+        self._clock_offsets: dict[Member, float] = {}
+        """What to add to each node's clock to get the driver's, by the quickest of its reports."""
         self._is_due = False
         self._retry_at = 0.0
         self._last_chance: Ranges | None = None
@@ -66,6 +69,12 @@ class Attempts:
     # Events
 
     def heard(self, member: Member, status: Status, now: float) -> None:
+        self._clock_offsets[member] = min(now - status.clock, self._clock_offsets.get(member, inf))
+        if status.failed or member in self._records:
+            record = self._records[member]
+            if status.failed and not record.has_more_to_tell:
+                record.failing_clock = status.clock
+            record.has_more_to_tell = bool(status.failed)
         for failure in status.failed:
             if failure.serial > self._records[member].acknowledged:
                 self._records[member].acknowledged = failure.serial
@@ -110,7 +119,7 @@ class Attempts:
     # Decisions
 
     def decide(self, now: float) -> None:
-        for member, task in self._stalls.find(self._roster, now):
+        for member, task in self._stalls.find(now):
             self._stop(member, task, now)
         if not (self._records and (self._is_due or self._roster.changed)):
             self._roster.recall_if_needed(now)
@@ -193,7 +202,8 @@ class Attempts:
 
     def _give_up(self, failures: list[Attempt], now: float) -> None:
         """But first, nodes that have not been tried lately get a last chance."""
-        stale = [m for m in self._present if (recent := self._records[m].recent) and now - recent[-1].at > RETRY_S]
+        failing = [member for member in self._present if self._records[member].recent]
+        stale = [m for m in failing if now - self._records[m].failing_clock - self._clock_offsets[m] > RETRY_S]
         if self._last_chance != self._done and (doubted := self._roster.set_aside() + stale):
             self._last_chance, self._has_hope = self._done, True
             self._roster.recall(doubted, now)
@@ -237,7 +247,8 @@ class Attempts:
         if len(credible) > self._retries and (len(witnesses) > 1 or not untried):
             self.fatal = self.fatal or _typical(credible)
             return False
-        if work.tries_on(member) < 2 or not (untried or member.is_ailing):
+        deserves_another_try = work.tries_on(member) < 2 and not self._is_cheaper_elsewhere(last, untried)
+        if deserves_another_try or not (untried or member.is_ailing):
             return True
         if self._is_credible(last, has_rival=False) and not last.is_confirmed:
             self._witnesses.add(member)
@@ -249,6 +260,11 @@ class Attempts:
             self._give_up(failures, now)
             return False
         return self._may_retry_in_vain(now)
+
+    def _is_cheaper_elsewhere(self, merge: Attempt, untried: list[Member]) -> bool:
+        """A second stall would take twice as long as the first, and nodes that can merge might map its items sooner."""
+        is_known_to_end = any(other.live and other.work.merges for other in untried)
+        return is_known_to_end and self._roster.redo_s(merge.member) < 2 * merge.stalled_s
 
     def _issue_rulings(self, sound: Ranges, now: float) -> None:
         """`sound` are items that have succeeded, and that no node is mapping."""

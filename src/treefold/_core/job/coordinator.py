@@ -218,7 +218,8 @@ class Coordinator:
             self._assignment.cover_orphans(live, now)
         changed = roster.changed or self._pieces_changed
         if not changed and self.reduction.stands_still(now):
-            self.collection_broke(self.reduction.rounds, next(iter(self.reduction.holders.values())), now)
+            for member in self._health.holding_up(self.reduction.rounds):
+                self.collection_broke(self.reduction.rounds, member.id, now)
             return
         roster.changed = self._pieces_changed = False
         if collect := self.reduction.plan(live, now, changed=changed):

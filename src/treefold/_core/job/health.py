@@ -117,6 +117,12 @@ class Health:
             if self._roster.can_spare(member):
                 self._roster.mark(member, Cause.NO_DATA, now)
 
+    def holding_up(self, round_id: int) -> list[Member]:
+        """Who is likeliest to be the cause of a round that stands still: those that never joined it."""
+        in_round = [member for member in self._roster.members.values() if member.round]
+        absent = [member for member in in_round if not member.status or member.status.joined_round < round_id]
+        return absent if 0 < len(absent) < len(in_round) else in_round[:1]
+
     def _stuck_s(self, member: Member, now: float) -> float:
         since = self._records[member.id].stuck_since
         return 0.0 if since is None else now - since
@@ -168,13 +174,9 @@ class Health:
         elif record.holds_up_since is None:
             record.holds_up_since = now
         # It is borne with for as long as it would take to do its work again.
-        elif now - record.holds_up_since + PATIENCE_S >= self._redo_s(member) and roster.can_spare(member):
+        elif now - record.holds_up_since + PATIENCE_S >= roster.redo_s(member) and roster.can_spare(member):
             roster.mark(member, Cause.FLAPPING, now)
         if now - max([member.joined_at, record.challenged_at, *record.lapses]) > PROBATION_S:
             del self._watched[member]
             roster.clear(member, Cause.FLAPPING, now)
             roster.clear(member, Cause.RESTARTING, now)
-
-    def _redo_s(self, member: Member) -> float:
-        slots = sum(other.slots for other in self._roster.live if other is not member)
-        return max(member.work.busy_s / max(slots, 1), member.work.longest_item_s)

@@ -71,6 +71,11 @@ class Roster:
     def can_spare(self, member: Member) -> bool:
         return any(other is not member and not other.is_doubted for other in self.live)
 
+    def redo_s(self, member: Member) -> float:
+        """How long the others would take to do its work again. A repair is worth it only against a longer wait."""
+        slots = sum(other.slots for other in self.live if other is not member)
+        return max(member.work.busy_s / max(slots, 1), member.work.longest_item_s)
+
     def set_aside(self) -> list[Member]:
         return [m for m in self.members.values() if m.causes and all(TERMS[cause].recallable for cause in m.causes)]
 

@@ -1,12 +1,14 @@
 """Finds tasks that have outrun their allowance. A long item is no error, so each stop doubles its allowance."""
 
 from collections import defaultdict
+from typing import NamedTuple
 
 from .. import ranges
 from ..messages import Running
 from ..tree import Span, length
 from .member import Member
 from .roster import Roster
+from .standing import Cause
 
 TIMES_LONGEST = 10
 IDLE_S = 30.0
@@ -15,40 +17,71 @@ BUSY_S = 600.0
 NEARLY_DONE = 0.99
 """Until this share of the items is done, a busy task is left alone."""
 FEWEST_DONE = 9  # fewer say too little of how long an item may take
+FRESH_STARTS = 2
+"""A stalled merge moves to so many other nodes before it is taken for slow, and its allowance grows there too."""
 LOOK_S = 0.5
 
 
+class _Stop(NamedTuple):
+    at: float
+    member: Member
+    times: int
+    """By what it multiplies the allowance of tasks that begin later."""
+
+
 class Stalls:
-    def __init__(self, count: int) -> None:
-        self._nearly_all = max(int(NEARLY_DONE * count), FEWEST_DONE)
-        self._stops: dict[Span | int, list[tuple[float, int]]] = defaultdict(list)
-        """When each was, and by what it multiplies the allowance of tasks that begin later."""
+    def __init__(self, count: int, roster: Roster) -> None:
+        self._nearly_all, self._roster = max(int(NEARLY_DONE * count), FEWEST_DONE), roster
+        self._stops: dict[Span | int, list[_Stop]] = defaultdict(list)
         self._stopped: set[tuple[Member, int]] = set()
         self._look_at = 0.0
 
-    def find(self, roster: Roster, now: float) -> list[tuple[Member, Running]]:
-        """Each is returned once."""
+    def find(self, now: float) -> list[tuple[Member, Running]]:
+        """Each task is returned once. A node whose own threads have stalled is set aside."""
         if now < self._look_at:
             return []
-        self._look_at = now + LOOK_S
+        self._look_at, roster = now + LOOK_S, self._roster
         long = [(member, task) for member in roster.live for task in member.running if task.item_s >= IDLE_S]
-        if not long:
+        slow_nodes = [member for member in roster.live if _own_work_s(member) >= IDLE_S]
+        if not (long or slow_nodes):
             return []
         works = [member.work for member in roster.members.values()]
         longest_item_s = max(work.longest_item_s for work in works)
         longest_task_s = max(work.longest_task_s for work in works)
+        for member in slow_nodes:
+            self._judge_own_work(member, max(TIMES_LONGEST * longest_task_s, IDLE_S), now)
         done = ranges.size(roster.done())
         stalled = []
         for member, task in long:
-            work = task.span if task.item is None else task.item
+            stops = self._stops[task.span if task.item is None else task.item]
+            times = _times([stop for stop in stops if stop.at <= now - task.item_s], member, task)
             usual_s = TIMES_LONGEST * (longest_item_s if task.is_map else longest_task_s)
-            times = max((times for at, times in self._stops[work] if at <= now - task.item_s), default=1)
             idle_s = max(usual_s, IDLE_S if longest_item_s else BUSY_S) * times
             busy_s = max(usual_s, BUSY_S) * times
             held_up = length(task.span) - 1 if task.is_map else 0  # the rest of its task cannot be done before it
             is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and done + held_up >= self._nearly_all)
             if is_over and not task.stopping_s and (member, task.task) not in self._stopped:
                 self._stopped.add((member, task.task))
-                self._stops[work].append((now, 2 * times))
+                stops.append(_Stop(now, member, 2 * times))
                 stalled.append((member, task))
         return stalled
+
+    def _judge_own_work(self, member: Member, allowance_s: float, now: float) -> None:
+        """A thread cannot be stopped, so the only remedy is to map the node's items again."""
+        roster, waited_s = self._roster, _own_work_s(member)
+        if waited_s < max(allowance_s * 2**member.recalls, roster.redo_s(member)):
+            return
+        if not roster.can_spare(member):
+            roster.recall([other for other in roster.set_aside() if _own_work_s(other) < IDLE_S], now)
+        if any(not other.is_doubted and _own_work_s(other) < IDLE_S for other in roster.live):
+            roster.mark(member, Cause.STALLED, now, f"{waited_s:.0f} s")
+
+
+def _own_work_s(member: Member) -> float:
+    return member.status.own_work_s if member.status else 0.0
+
+
+def _times(earlier: list[_Stop], member: Member, task: Running) -> int:
+    if not task.is_map and len(earlier) <= FRESH_STARTS:
+        earlier = [stop for stop in earlier if stop.member is member]
+    return max((stop.times for stop in earlier), default=1)
