@@ -23,7 +23,7 @@ Mapping the node's pages copy-on-write, with no copy, takes no time in the call.
 takes 85 ms, and its first write 308 ms against 19. The node could never reuse the range, and a new one costs it 166 ms on 16 threads.
 The result would also keep the node's whole file alive, outside any ledger.
 
-## Decision
+## What 874b21c did
 
 `preadv` on up to 12 threads. Leaving a mapping in place is 4 ms quicker, but unmapping it later takes 25 ms, and until then the
 caller's resident size is doubled. A root that is stored sparsely is mapped all the same, since its runs are read through `Stripes`.
@@ -36,3 +36,8 @@ From the round's start to the call's return now takes 16 to 25 ms, dense or spar
 
 Only a caller that started its nodes asks for a loan. Nodes in network namespaces share `/proc` too, and tests count their bytes on the wire.
 A striped round between several local nodes still uses the sockets.
+
+## Decision: the sockets serve everybody
+
+Borrowing was deleted. It took 162 lines and was a seventh way for a result to reach the caller, with failures of its own.
+It saved 0.03 to 0.3 s for each 400 MB, only on `Cluster.local`, and never on the clusters that the main job runs on.

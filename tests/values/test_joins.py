@@ -79,11 +79,9 @@ MERGED = {
 }
 
 
-@pytest.fixture(scope="module", params=[(1, True), (3, True), (3, False)], ids=["one node", "lent", "sent"])
+@pytest.fixture(scope="module", params=[1, 3], ids=["one node", "three nodes"])
 def cluster(request):
-    nodes, own_nodes = request.param
-    with treefold.Cluster.local(nodes, 2, "1GB") as cluster:
-        cluster._own_nodes = own_nodes
+    with treefold.Cluster.local(request.param, 2, "1GB") as cluster:
         yield cluster
 
 
@@ -136,7 +134,6 @@ def test_a_piece_that_is_lost_on_its_way_is_made_again(monkeypatch):
     monkeypatch.setattr(collector, "pull_value", kill_a_node_first)
     earlier = set(group._started_here)
     with treefold.Cluster.local(3, 1, "1GB") as cluster:
-        cluster._own_nodes = False
         victims = [(set(group._started_here) - earlier).pop().pid]
         assert_right(cluster, lambda i: time.sleep(0.01) or [trace(i)], operator.add, 300)
     assert not victims

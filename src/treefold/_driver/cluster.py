@@ -77,7 +77,6 @@ class Cluster:
         raise_descriptor_limit()
         self.address = ",".join(seeds)
         self._pid = os.getpid()
-        self._own_nodes = False
         self._jobs: set[Job[Any]] = set()
         self._hashers = Hashers()
         self._copies = Copies(self._hashers)
@@ -109,7 +108,6 @@ class Cluster:
             started = stack.enter_context(contextlib.closing(LocalNodes(nodes, workers, memory, key)))
             cluster = cls(started.address, min_nodes=nodes, key=key)
             cluster._resources.push(stack.pop_all())
-        cluster._own_nodes = True
         return cluster
 
     def map_reduce(
@@ -307,7 +305,6 @@ class Cluster:
                 updates,
                 session.links,
                 session.pool,
-                own_nodes=self._own_nodes,
                 flush_output=session.flush_output,
                 on_closed=session.run_closed,
                 run_audit=functools.partial(self._run_audit, admit, tally.called_at, timeout, policy.retries),

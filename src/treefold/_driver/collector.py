@@ -1,5 +1,6 @@
 """Pulls the root of the tree into the caller's memory."""
 
+import contextlib
 import functools
 import threading
 from collections.abc import Callable
@@ -19,11 +20,9 @@ from .._values.joined import lay_out
 from .._values.layout import aligned
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
-from .._wire.pool import Pool, Scope, in_background_for
+from .._wire.pool import Pool, Scope, in_background, in_background_for
 from .._wire.protocol import Chunk, PullPiece, PullStripes
 from .._wire.streams import new_buffer, pull_stripes, pull_value
-from . import borrowing
-from .borrowing import Loan
 
 IN_FLIGHT_BYTES = 2 << 20
 """Dozens of flows left to themselves overflow the queue of the driver's link, and heartbeats are lost with them."""
@@ -42,13 +41,6 @@ def check_room_for(result_bytes: int) -> None:
 def _new_root(nbytes: int) -> memoryview:
     check_room_for(nbytes)
     return np.zeros(nbytes, np.uint8).data
-
-
-def _copier(form: Form) -> Callable[[Loan], memoryview]:
-    """What a striped round would give, from its one piece."""
-    if form.sparse:
-        return lambda loan: loan.copy_densely(_new_root(_root_bytes(form, form.side_bytes)), form.side_bytes)
-    return lambda loan: loan.copy(_new_root(loan.nbytes))
 
 
 def _root_bytes(form: Form, side_bytes: int) -> int:
@@ -84,16 +76,15 @@ class Collector:
         self._prefix = (b"", 0)
         self.received_bytes = 0
 
-    def collect(self, plan: Collect, root: bytes, may_borrow: bool) -> None:
-        """`root` is the whole value, if that has come already. `may_borrow`: the flows are pieces of our own nodes."""
+    def collect(self, plan: Collect, root: bytes) -> None:
+        """`root` is the whole value, if that has come already."""
         self._scope.cancel()
         self._scope = Scope()
         if root:
             self.received_bytes += len(root)
             self._in_background(self._on_root, memoryview(root))
         else:
-            may_borrow = may_borrow and plan.form.nbytes >= borrowing.LEAST_BYTES
-            self._thread = self._in_background(self._collect, plan, may_borrow, self._scope, self._thread)
+            self._thread = self._in_background(self._collect, plan, self._scope, self._thread)
 
     def prefix(self) -> tuple[bytes, int]:
         """The signature of the striped root, and how many of its first chunks are here."""
@@ -103,44 +94,35 @@ class Collector:
         self._scope.cancel()
         self._thread, self._root = None, memoryview(b"")
 
-    def _collect(self, plan: Collect, may_borrow: bool, scope: Scope, earlier: threading.Thread | None) -> None:
+    def _collect(self, plan: Collect, scope: Scope, earlier: threading.Thread | None) -> None:
         if earlier:
             earlier.join()  # only one round at a time may write to the result
-        part, form = plan.part, plan.form
+        part = plan.part
         try:
             scope.check()
-            if not part.chunk_bytes:
-                root = self._collect_whole(plan, may_borrow, scope)
-            elif may_borrow and not part.skip and (copy := self._borrow(part, part.inbound[0], _copier(form), scope)):
-                root = copy
-            else:
-                root = self._collect_striped(plan, scope)
+            root = self._collect_striped(plan, scope) if part.chunk_bytes else self._collect_whole(plan, scope)
         except OSError:
             self._on_broken(part.id, None)
             return
         self._on_root(root)
 
-    def _collect_whole(self, plan: Collect, may_borrow: bool, scope: Scope) -> memoryview:
+    def _collect_whole(self, plan: Collect, scope: Scope) -> memoryview:
         self._signature, self._root, self._prefix = b"", memoryview(b""), (b"", 0)
         part = plan.part
         if not plan.sizes:
-            return self._pull_piece(part, part.inbound[0], _new_root, may_borrow, scope)
+            return self._pull_piece(part, part.inbound[0], _new_root, scope)
         root = _new_root(plan.form.nbytes)
         places: dict[Span, memoryview] = {}
         lay_out(root, (0, max(stop for _, stop in plan.sizes)), plan.sizes, places)
 
         def pull(number: int) -> None:
             flow = part.inbound[number]
-            self._pull_piece(part, flow, _into(places[flow.span]), may_borrow, scope)
+            self._pull_piece(part, flow, _into(places[flow.span]), scope)
 
-        borrowing.share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_FLOWS), scope)
+        _share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_FLOWS), scope)
         return root
 
-    def _pull_piece(
-        self, part: Round, flow: Flow, allocate: Callable[[int], memoryview], may_borrow: bool, scope: Scope
-    ) -> memoryview:
-        if may_borrow and (piece := self._borrow(part, flow, lambda loan: loan.copy(allocate(loan.nbytes)), scope)):
-            return piece
+    def _pull_piece(self, part: Round, flow: Flow, allocate: Callable[[int], memoryview], scope: Scope) -> memoryview:
         try:
             request = PullPiece(self._job, flow.span, only_sides=bool(part.chunk_bytes))
             piece = pull_value(self._pool, flow.peer, request, part.patience_s, scope, allocate)
@@ -149,20 +131,6 @@ class Collector:
             raise
         with self._lock:
             self.received_bytes += len(piece)
-        return piece
-
-    def _borrow(self, part: Round, flow: Flow, copy: Callable[[Loan], memoryview], scope: Scope) -> memoryview | None:
-        """None if that fails in any way. The socket then serves, or shows who is at fault."""
-        try:
-            with (
-                self._pool.channel(flow.peer, part.patience_s, scope) as channel,
-                borrowing.borrow(channel, PullPiece(self._job, flow.span, borrow=True), scope) as loan,
-            ):
-                piece = copy(loan)
-        except OSError:
-            return None
-        with self._lock:
-            self.received_bytes += loan.nbytes
         return piece
 
     def _collect_striped(self, plan: Collect, scope: Scope) -> memoryview:
@@ -183,9 +151,9 @@ class Collector:
                 self._collect_stripes(plan.part, root, scope)
             else:
                 place = _into(root[starts[number - 1] : starts[number]])
-                self._pull_piece(plan.part, plan.sides[number - 1][0], place, False, scope)
+                self._pull_piece(plan.part, plan.sides[number - 1][0], place, scope)
 
-        borrowing.share_out(pull, 1 + len(sizes), 1 + min(len(sizes), UNPACED_FLOWS), scope)
+        _share_out(pull, 1 + len(sizes), 1 + min(len(sizes), UNPACED_FLOWS), scope)
         return root
 
     def _collect_stripes(self, part: Round, root: memoryview, scope: Scope) -> None:
@@ -223,3 +191,30 @@ class Collector:
             pull_stripes(self._pool, flow.peer, request, part.patience_s, scope, read, turns)
         except OSError:
             self._on_broken(part.id, flow.peer.id)
+
+
+def _share_out(work: Callable[[int], None], count: int, most_threads: int, scope: Scope) -> None:
+    """Call `work` with each number below `count`. The first exception is raised once all threads have ended."""
+    numbers = iter(range(count))
+    errors: list[BaseException] = []
+
+    def take_turns() -> None:
+        try:
+            while not errors and (number := next(numbers, None)) is not None:
+                scope.check()
+                work(number)
+        except BaseException as error:
+            errors.append(error)
+
+    threads = []
+    with contextlib.suppress(RuntimeError):  # the system allows no more
+        for _ in range(most_threads - 1):
+            threads.append(in_background(take_turns))
+    take_turns()
+    for thread in threads:
+        thread.join()
+    try:
+        if errors:
+            raise errors[0]
+    finally:
+        errors.clear()  # or a cycle would keep the buffer

@@ -58,7 +58,6 @@ class Run:
         links: Links,
         pool: Pool,
         *,
-        own_nodes: bool,
         flush_output: Callable[[], None],
         on_closed: Callable[["Run"], None],
         run_audit: Callable[[Job[Any], PackedJob], None],
@@ -66,7 +65,7 @@ class Run:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
         self._blocks, self._requirements = blocks, packed.requirements
-        self._updates, self._links, self._own_nodes = updates, links, own_nodes
+        self._updates, self._links = updates, links
         self._flush_output, self._on_closed, self._run_audit = flush_output, on_closed, run_audit
         self._loop = asyncio.get_running_loop()
         self._scope = Scope()
@@ -245,8 +244,7 @@ class Run:
                 case Collect(part):
                     holder = self.coordinator.members[part.inbound[0].peer.id].status
                     root = holder.root if holder and not part.chunk_bytes else b""
-                    is_a_piece = not part.chunk_bytes or len(self.coordinator.reduction.holders) == 1
-                    self._collector.collect(command, root, self._own_nodes and is_a_piece)
+                    self._collector.collect(command, root)
                 case Fail(error):
                     in_background(self.settle, functools.partial(_raise, error))
                 case Reraise(exception, address) if self._packed:

@@ -288,16 +288,13 @@ class Storage:
 
     def __init__(self, memory: int, chores: Executor, *, for_values: bool) -> None:
         count = _file_count(memory)
-        first = self._first = 2 * count * for_values
+        first = 2 * count * for_values
         self.memory = Arena(first, count, chores, on_disk=False, pooled=for_values)
         self.disk = Arena(first + count, count, chores, on_disk=True)
 
     @property
     def fds(self) -> list[int]:
         return [file.fileno() for file in (*self.memory.files, *self.disk.files)]
-
-    def fd_of(self, file: int) -> int:
-        return self.fds[file - self._first]
 
     def allocate_value(self, nbytes: int, on_disk: bool) -> Segment:
         if nbytes <= INLINE_BYTES:

@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-import os
 import threading
 from collections import Counter
 from collections.abc import Callable
@@ -18,7 +17,7 @@ from .._values.sides import stored_sides
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope
-from .._wire.protocol import Done, Later, Lent, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
+from .._wire.protocol import Later, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
 from .._wire.streams import KEEPALIVE_S, PASSING_ERRORS, pull_value, send_value
 from .._worker.protocol import Load
 from .arena import Segment, parts_of
@@ -30,7 +29,6 @@ from .striped_round import StripedRound
 
 MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
 TINY_BYTES = 512
-LENT_PARTS = 256  # to a message, which holds the small ones themselves
 Found = TypeVar("Found")
 
 
@@ -139,9 +137,7 @@ class JobTransfers:
                     parts = parts_of(piece, self._values)
                 except KeyError:  # the job has just ended
                     raise Cancelled from None
-                if request.borrow:
-                    self._lend(channel, parts)
-                elif request.only_sides:
+                if request.only_sides:
                     send_value(channel, [stored_sides(parts[0].view)], request.offset, self._count_sent)
                 else:
                     send_value(channel, _in_a_row(parts), request.offset, self._count_sent)
@@ -152,19 +148,6 @@ class JobTransfers:
         self._scope.cancel()
         self.set_round(None)
         self.broadcast.close()
-
-    def _lend(self, channel: Channel, parts: list[Segment]) -> None:
-        """A piece never changes, and its ranges are not reused while this refers to them."""
-        fds = {part.extent[0]: self._storage.fd_of(part.extent[0]) for part in parts if part.extent}
-        folder, nbytes = f"/proc/{os.readlink('/proc/self')}/fd", sum(map(len, _in_a_row(parts)))
-        files = {number: (f"{folder}/{fd}", os.fstat(fd).st_ino) for number, fd in fds.items()}
-        for first in range(0, len(parts), LENT_PARTS):
-            places = [part.extent or bytes(part.view) for part in parts[first : first + LENT_PARTS]]
-            channel.send(Lent(nbytes, files, places))
-        channel.send(Done())
-        channel.receive()
-        self._count_sent(nbytes)
-        channel.send(Done())
 
     def _round(self, round_id: int) -> StripedRound | None:
         if self._striped and self._striped.plan.id > round_id:

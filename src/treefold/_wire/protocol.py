@@ -124,8 +124,6 @@ class PullPiece(Message):
     job: JobId
     span: Span
     offset: int = 0
-    borrow: bool = False
-    """Answered by `Lent`s and `Done`. The loan lasts until the borrower says `Done`, which the node confirms."""
     only_sides: bool = False
 
 
@@ -167,19 +165,9 @@ class Ready(Message):
     """In a paced flow: the next chunk is at hand, and follows when the receiver says this too."""
 
 
-class Lent(Message):
-    """Where a process of the node's own user and machine can read a piece's next parts."""
-
-    nbytes: int
-    files: dict[int, tuple[str, int]]
-    """The path and inode of each."""
-    parts: list[bytes | tuple[int, int, int]]
-    """Each one itself, or its file, offset and size."""
-
-
 class Done(Message):
     pass
 
 
 Request = PullChunks | PullPage | PullAnswer | PullPiece | PullStripes | Relay | Register
-Reply = Chunk | Later | Ready | Lent | Done | Members
+Reply = Chunk | Later | Ready | Done | Members
