@@ -50,7 +50,7 @@ class Run:
         )
         self._scope = Scope(driver)
         self._chunks: dict[int, int] = {}
-        self._prefix = (b"", 0)
+        self._prefix = (0, 0)
         self._pieces: dict[Span, int] = {}
         self._flows_left = 0
         self._due = float("inf")
@@ -123,10 +123,10 @@ class Run:
                         self._world.contacts.ordered(node, message)
                     if link := self._driver.links.get(node):
                         link.send(message)
-                case Collect(part, form):
+                case Collect(part):
                     self._world.trace(self.id, "collects", part)
                     self._world.reached("round")
-                    self._collect(part, form.signature)
+                    self._collect(part, command.first_round)
                 case Fail(error):
                     self.end(error)
                 case Reraise(exception):
@@ -140,10 +140,12 @@ class Run:
                 if self._clock.now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > STALE_S:
                     link.redial()
 
-    def _collect(self, part: Round, signature: bytes) -> None:
+    def _collect(self, part: Round, first_round: int) -> None:
         self._scope.cancel()
         self._pieces = {}
-        self._prefix, self._flows_left = (signature, self._prefix[1]), len(part.inbound)
+        if first_round != self._prefix[0]:
+            self._chunks, self._prefix = {}, (first_round, 0)
+        self._flows_left = len(part.inbound)
         for flow in part.inbound:
             self._scope.start(self._receive(part, flow))
 

@@ -31,6 +31,7 @@ class Transfers:
         self.scope, self._round_scope = Scope(node), Scope(node)
         self.pieces: dict[Span, ValueId] = {}
         self.stripes: Stripes | None = None
+        self.joined_round = 0
         self.broadcast = Broadcast(self, lambda: node.post(node.inputs_ready, self.id))
 
     def connect(self, peer: Peer, patience_s: float) -> Generator:
@@ -60,7 +61,10 @@ class Transfers:
     def set_round(self, plan: Round | None) -> None:
         self._round_scope.cancel()
         self.stripes = None
-        if plan and plan.chunk_bytes and all(span in self.pieces for span in plan.pieces):
+        if plan and not plan.chunk_bytes:
+            self.joined_round = plan.id
+        elif plan and all(span in self.pieces for span in plan.pieces):
+            self.joined_round = plan.id
             self.stripes = Stripes(plan, {span: self.node.values[self.pieces[span]] for span in plan.pieces})
             for flow in plan.inbound:
                 self._round_scope.start(self._in_round(plan, flow.peer, self._receive_stripes, plan, flow))

@@ -1,4 +1,8 @@
-"""When a round's flows go through the driver."""
+"""When a round's flows go through the driver, and what a new round keeps of the last."""
+
+from types import SimpleNamespace
+
+import pytest
 
 from treefold._core.form import Form
 from treefold._core.job.member import Member
@@ -38,3 +42,28 @@ def test_hundreds_of_time_outs_are_relayed_only_if_they_recur():
     assert relayed[0] == 0
     assert relayed[-1] > 300
     assert reduction.rounds == 4
+
+
+def lose_a_holder(members):
+    members["n000"].pieces |= members["n001"].pieces
+    members["n001"].pieces = {}
+
+
+def make_a_piece_again(members):
+    members["n001"].status = SimpleNamespace(since=7.0, state="ready")
+
+
+def make_a_spare_copy(members):
+    members["n002"].pieces |= members["n001"].pieces
+
+
+@pytest.mark.parametrize(("event", "kept"), [(lose_a_holder, 0), (make_a_piece_again, 0), (make_a_spare_copy, 9)])
+def test_chunks_are_kept_only_while_the_very_same_pieces_make_them(event, kept):
+    members, reduction = cluster(3)
+    first = reduction.plan(list(members.values()), 0, changed=True)
+    reduction.collected(first.first_round, 9, 1)
+    reduction.collection_broke(first.part.id, 1)
+    event(members)
+    second = reduction.plan(list(members.values()), 2, changed=True)
+    assert second.part.skip == kept
+    assert (second.first_round == first.first_round) == bool(kept)

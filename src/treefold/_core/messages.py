@@ -249,6 +249,8 @@ class Status(Message):
     """The age of the oldest add, spill or allocation that the node's own threads are at for this job."""
     joined_round: int = 0
     """The last round whose flows it has started, or 0."""
+    since: float = 0.0
+    """When it was given the job, by its clock. If it forgets the job and makes a piece again, this tells them apart."""
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

@@ -15,7 +15,6 @@ from .._core.tree import Span
 from .._errors import OutOfMemory
 from .._launch.resources import available_memory
 from .._sizes import format_size
-from .._values.arrays import write_array
 from .._values.joined import lay_out
 from .._values.layout import aligned
 from .._wire.channel import Channel
@@ -69,11 +68,10 @@ class Collector:
         self._job, self._pool, self._on_root, self._on_broken = job, pool, on_root, on_broken
         self._scope, self._lock = Scope(), threading.Lock()
         self._thread: threading.Thread | None = None
-        self._signature = b""
         self._root = memoryview(b"")
         self._have: set[int] = set()
         self._chunk_count = 0
-        self._prefix = (b"", 0)
+        self._prefix = (0, 0)
         self.received_bytes = 0
 
     def collect(self, plan: Collect, root: bytes) -> None:
@@ -86,8 +84,8 @@ class Collector:
         else:
             self._thread = self._in_background(self._collect, plan, self._scope, self._thread)
 
-    def prefix(self) -> tuple[bytes, int]:
-        """The signature of the striped root, and how many of its first chunks are here."""
+    def prefix(self) -> tuple[int, int]:
+        """The `first_round` of the striped root, and how many of its first chunks are here."""
         return self._prefix
 
     def close(self) -> None:
@@ -107,7 +105,7 @@ class Collector:
         self._on_root(root)
 
     def _collect_whole(self, plan: Collect, scope: Scope) -> memoryview:
-        self._signature, self._root, self._prefix = b"", memoryview(b""), (b"", 0)
+        self._root, self._prefix = memoryview(b""), (0, 0)
         part = plan.part
         if not plan.sizes:
             return self._pull_piece(part, part.inbound[0], _new_root, scope)
@@ -137,13 +135,9 @@ class Collector:
         """The arrays come in stripes, and meanwhile each piece's sides come straight from its node."""
         form, sizes = plan.form, [nbytes for _, nbytes in plan.sides]
         nbytes, starts = _root_bytes(form, sum(sizes)), list(accumulate(sizes, initial=aligned(form.dense_bytes)))
-        if form.signature != self._signature:
-            self._root = _new_root(nbytes)
-            self._signature, self._have, self._prefix = form.signature, set(), (form.signature, 0)
-        elif len(self._root) != nbytes:  # other pieces have other sides
-            arrays, self._root = self._root[: form.dense_bytes], _new_root(nbytes)
-            write_array(self._root, np.asarray(arrays))
-            del arrays
+        if plan.first_round != self._prefix[0]:
+            self._root = memoryview(b"")  # so that two never take up memory at once
+            self._root, self._have, self._prefix = _new_root(nbytes), set(), (plan.first_round, 0)
         root = self._root
 
         def pull(number: int) -> None:
@@ -184,7 +178,7 @@ class Collector:
                 self._chunk_count = chunk.total
                 self._have.add(chunk.number)
                 while self._prefix[1] in self._have:
-                    self._prefix = (self._signature, self._prefix[1] + 1)
+                    self._prefix = (self._prefix[0], self._prefix[1] + 1)
 
         try:
             request = PullStripes(self._job, part.id, flow.span, flow.phases)

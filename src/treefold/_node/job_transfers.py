@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import operator
 import threading
 from collections import Counter
 from collections.abc import Callable
@@ -61,6 +62,8 @@ class JobTransfers:
         self._changed = threading.Condition()
         self._pieces: dict[Span, ValueId] = {}
         self._striped: StripedRound | None = None
+        self.joined_round = 0
+        """The last round whose flows have started here."""
         self._answers: dict[bytes, Future[Segment]] = {}
         self._damage: Counter[NodeId] = Counter()
         changed = Failure("changed", "an input kept arriving with other bytes than it had when the call began")
@@ -101,6 +104,8 @@ class JobTransfers:
         with self._changed:
             self._round_scope.cancel()
             self._round_scope, self._striped = Scope(), None
+            if plan and not plan.chunk_bytes:
+                self.joined_round = plan.id
         # A node that has had to start the job afresh lacks its pieces, and the driver is about to learn that.
         if plan and plan.chunk_bytes and all(span in self._pieces for span in plan.pieces):
             pieces = {span: self._values[self._pieces[span]].view for span in plan.pieces}
@@ -112,7 +117,7 @@ class JobTransfers:
         striped = StripedRound(self._job, plan, pieces, self.client.pool, scope, self._traffic, on_broken, self._start)
         with self._changed:
             if scope is self._round_scope:
-                self._striped = striped
+                self._striped, self.joined_round = striped, plan.id
                 self._changed.notify_all()
 
     def fetch_page(self, command: FetchPage) -> None:
@@ -138,9 +143,9 @@ class JobTransfers:
                 except KeyError:  # the job has just ended
                     raise Cancelled from None
                 if request.only_sides:
-                    send_value(channel, [stored_sides(parts[0].view)], request.offset, self._count_sent)
+                    send_value(channel, [stored_sides(parts[0].view)], request.offset, self._count_sent, piece)
                 else:
-                    send_value(channel, _in_a_row(parts), request.offset, self._count_sent)
+                    send_value(channel, _in_a_row(parts), request.offset, self._count_sent, piece)
             else:
                 self._await(lambda: self._round(request.round), channel).serve(channel, request)
 
@@ -166,8 +171,7 @@ class JobTransfers:
 
     def _fetch_page(self, command: FetchPage) -> None:
         request = PullPage(self._job, command.page)
-        fetch = functools.partial(self._fetch, command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope)
-        self._keep_trying(fetch)
+        self._fetch(command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, self._keep_trying)
 
     def _fetch_answer(self, request: PullAnswer, answer: Future[Segment]) -> None:
         placed: list[Segment] = []
@@ -176,11 +180,8 @@ class JobTransfers:
             placed.append(self._storage.allocate_value(nbytes, on_disk=True))  # which the ledger need not count
             return placed[-1].view
 
-        def fetch() -> None:
-            pull_value(self.client.pool, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, allocate)
-            answer.set_result(placed[-1])
-
-        self._keep_trying(fetch)
+        pull_value(self.client.pool, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, allocate, self._keep_trying)
+        answer.set_result(placed[0])
 
     def _fetch_piece(self, command: FetchPiece, scope: Scope) -> None:
         try:
@@ -192,7 +193,13 @@ class JobTransfers:
                 self._flow_broke(command.round.id, command.source, error)
 
     def _fetch(
-        self, value: ValueId, source: Peer, request: PullPage | PullPiece, patience_s: float, scope: Scope
+        self,
+        value: ValueId,
+        source: Peer,
+        request: PullPage | PullPiece,
+        patience_s: float,
+        scope: Scope,
+        retry: Callable[[Callable[[], None]], None] = operator.call,
     ) -> int:
         placed: list[Segment] = []
 
@@ -204,7 +211,7 @@ class JobTransfers:
             placed.append(self._storage.allocate_value(room, on_disk))
             return placed[0].view[:nbytes]
 
-        nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate))
+        nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate, retry))
         self._events.fetched(self._job, value, placed[0])
         return nbytes
 

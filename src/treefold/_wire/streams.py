@@ -1,6 +1,7 @@
 """Pulling and serving a whole value, and the loop that answers requests."""
 
 import contextlib
+import operator
 import ssl
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -46,13 +47,16 @@ def _chunks(channel: Channel, turns: threading.Semaphore | None) -> Iterator[Chu
             raise BadFrame(f"{type(reply).__name__} came in a stream of chunks")
 
 
-def send_value(channel: Channel, parts: Sequence[memoryview], offset: int, sent: Callable[[int], None]) -> None:
+def send_value(
+    channel: Channel, parts: Sequence[memoryview], offset: int, sent: Callable[[int], None], serial: int = 0
+) -> None:
+    """`serial` differs between two makings of a value that may have other bits each time."""
     total, position = sum(map(len, parts)), 0
     for part in parts:
         for start in range(max(offset - position, 0), len(part), CHUNK_BYTES):
             body = part[start : start + CHUNK_BYTES]
             sent(len(body))
-            channel.send(Chunk(position + start, total), body)
+            channel.send(Chunk(position + start, total, serial), body)
         position += len(part)
     channel.send(Done())
 
@@ -64,17 +68,23 @@ def pull_value(
     patience_s: float,
     scope: Scope,
     allocate: Callable[[int], memoryview],
+    retry: Callable[[Callable[[], None]], None] = operator.call,
 ) -> memoryview:
-    value, offset = memoryview(b""), 0
+    """`retry` may call its argument again after an error, and that goes on from where it was."""
+    value, offset, serial = memoryview(b""), 0, 0
 
     def read(channel: Channel, chunk: Chunk) -> None:
-        nonlocal value, offset
-        value = value or allocate(chunk.total)
-        if (chunk.offset, chunk.total) != (offset, len(value)):
-            raise BadFrame("a chunk came out of turn")
+        nonlocal value, offset, serial
+        if not value:
+            value, serial = allocate(chunk.total), chunk.number
+        if (chunk.offset, chunk.total, chunk.number) != (offset, len(value), serial):
+            raise BadFrame("a chunk came out of turn, or is of a value that has been made anew")
         offset += len(channel.read_body(value[offset : offset + channel.body_bytes]))
 
-    _pull(pool, source, lambda: msgspec.structs.replace(request, offset=offset), patience_s, scope, read)
+    def the_rest() -> Request:
+        return msgspec.structs.replace(request, offset=offset)
+
+    retry(lambda: _pull(pool, source, the_rest, patience_s, scope, read))
     return value
 
 

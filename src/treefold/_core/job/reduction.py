@@ -29,6 +29,8 @@ class Collect:
     """Those of the pieces, if the driver is to join them. Otherwise empty."""
     sides: list[tuple[Flow, int]]
     """In a striped round, the pieces whose sides it pulls as well, in order, and their sizes."""
+    first_round: int
+    """The earliest round since which the pieces have been the very same. Only chunks from then on may be kept."""
 
 
 class Reduction:
@@ -48,16 +50,18 @@ class Reduction:
         self._round_broken_at: float | None = None
         # On a large cluster a round opens thousands of connections at once. Heartbeats find a dead node sooner.
         self._flow_patience_s = max(PATIENCE_S, 15 * admit.beat_s - 1)
-        self._collected = (b"", 0)
+        self._collected = (0, 0)
+        self._made_of: set[tuple[Span, NodeId, float]] = set()
+        self._first_round = 0
         self.progress_at = self._moved_at = 0.0
         """When more of the root, or a new piece, last came of it."""
         self.fruitless_rounds = 0
 
-    def collected(self, signature: bytes, chunks: int, now: float) -> None:
-        """The driver has the root's first `chunks` chunks. They are the same whichever pieces made them."""
-        if chunks and (signature, chunks) != self._collected:
+    def collected(self, first_round: int, chunks: int, now: float) -> None:
+        """The driver has the first `chunks` chunks of the root, as the pieces of that `Collect` make it."""
+        if chunks and (first_round, chunks) != self._collected:
             self.advanced(now)
-        self._collected = (signature, chunks)
+        self._collected = (first_round, chunks)
 
     def advanced(self, now: float) -> None:
         self.progress_at, self._moved_at, self.fruitless_rounds = now, now, 0
@@ -117,6 +121,8 @@ class Reduction:
         if broken and intact:
             self.fruitless_rounds += 1
             self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
+        if broken and intact and self.holders and not self.why_whole:  # other pieces would void the chunks so far
+            return self._start_round(self.holders, live, now)
         if broken or merges_move or not intact or not self.holders:
             return self._start_round({span: held[span] for span in tiling}, live, now)
         return None
@@ -128,11 +134,15 @@ class Reduction:
         joined = join_pieces(pieces, self._count) if why_whole(pieces.values()) else None
         forms = [joined] if joined else list(pieces.values())
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
+        # An fn that draws unseeded numbers gives other bits each time, and no cell may have another attempt's.
+        made_of = {(span, node, _since(self._members[node])) for span, node in holders.items()}
+        if made_of != self._made_of:
+            self._made_of, self._first_round = made_of, self.rounds + 1
         chunk_bytes, period, skip = 0, 1, 0
         if not self.why_whole:
             chunk_bytes = stripe_bytes(form.dense_bytes)
             period = stripe_period(len(holders), form.dense_bytes // chunk_bytes)
-            skip = self._collected[1] if self._collected[0] == form.signature else 0
+            skip = self._collected[1] if self._collected[0] == self._first_round else 0
         isolated = {
             member.id for member in self._members.values() if sum(self._members[n].live for n in member.cut_from) > 2
         }
@@ -163,4 +173,9 @@ class Reduction:
                 self._roster.touched.add(member.id)
         with_sides = [span for span, each in pieces.items() if chunk_bytes and each.side_bytes]
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
-        return Collect(parts[DRIVER], form, {span: each.nbytes for span, each in pieces.items() if joined}, sides)
+        sizes = {span: each.nbytes for span, each in pieces.items() if joined}
+        return Collect(parts[DRIVER], form, sizes, sides, self._first_round)
+
+
+def _since(member: Member) -> float:
+    return member.status.since if member.status else 0.0
