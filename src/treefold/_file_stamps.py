@@ -19,12 +19,15 @@ def opened(path: bytes) -> Iterator[int]:
 
 
 def server_of(status: os.stat_result) -> str:
-    """The file system that holds a file, if other machines can mount it too."""
+    """The server that holds a file, if other machines can mount it too.
+
+    The path on the server is left out, since several mounts may share a device, and come and go.
+    """
     device = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
     for line in _MOUNTS.read_text(errors="replace").splitlines():
         mount, _, source = (part.split() for part in line.partition(" - "))
         if mount[2] == device and source[0] in _NETWORKED:
-            return " ".join(source[:2])
+            return f"{source[0]} {source[1].partition(':/')[0]}"
     return ""
 
 

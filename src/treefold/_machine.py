@@ -32,6 +32,8 @@ def python_version() -> str:
 def build_of(distribution: importlib.metadata.Distribution) -> str:
     """Its version and, if its installer recorded them, a digest of its modules' hashes."""
     files = sorted(_IMPORTABLE_FILE.findall(distribution.read_text("RECORD") or ""))
+    # Each machine may have compiled our C module itself, and no two such files are the same.
+    files = [each for each in files if not (each.startswith("treefold/") and ".so," in each)]
     digest = hashlib.sha256("\n".join(files).encode()).hexdigest()[:12]
     return f"{distribution.version} (build {digest})" if files else distribution.version
 

@@ -2,7 +2,9 @@
 
 import operator
 import os
+import pickle
 import time
+import types
 
 import numpy as np
 import pytest
@@ -11,6 +13,7 @@ import treefold
 from treefold import _file_stamps
 from treefold._ship.job import Options, PackedJob
 from treefold._ship.mapped_files import map_again
+from treefold._ship.pickling import Call, Loader
 
 SHAPE = (5000, 1000)
 
@@ -108,5 +111,6 @@ def test_another_machine_has_the_same_file_only_on_a_networks_file_system(path, 
     assert stamp_on("one", "nfs4") == stamp_on("two", "nfs4")
     stamp = stamp_on("one", "ext4")
     assert stamp != stamp_on("two", "ext4")
+    driver = types.SimpleNamespace(ask=lambda *question: (False, []))  # another node has the file
     with pytest.raises(OSError, match="not the file"):
-        map_again(bytes(path), stamp, 0, 100)
+        Loader([pickle.dumps(Call(map_again, bytes(path), stamp, 0, 100, 0))], [], driver).load()

@@ -10,7 +10,7 @@ from treefold._ship.job import Options, PackedJob
 
 
 def broadcast_bytes(items, fn=id):
-    job = PackedJob(fn, max, items, Options(), is_submitted=False, workers=2, may_stream=True)
+    job = PackedJob(fn, max, items, Options(), is_submitted=False, workers=2)
     return sum(job.buffer_sizes)
 
 
@@ -26,23 +26,23 @@ ORDERS = {
 
 @pytest.mark.parametrize("count", [20, 2000])
 @pytest.mark.parametrize("order", ORDERS)
-def test_records_that_are_used_twice_stream(cluster, order, count):
+def test_records_that_are_used_twice_are_sent_once(cluster, order, count):
     items = ORDERS[order](records(count))
-    assert broadcast_bytes(items) < 4e6
+    assert broadcast_bytes(items) < 44e6
     expected = sum(band * each[-1] for band, each in items)
     assert cluster.map_reduce(lambda item: item[0] * item[1][-1], operator.add, items) == expected
 
 
-def test_tiles_with_halos_stream_and_windows_that_mostly_overlap_do_not():
+def test_read_only_tiles_with_halos_stream_and_windows_that_mostly_overlap_do_not():
     data = np.zeros(5_000_000)
-    assert broadcast_bytes([data[at : at + 60_000] for at in range(0, len(data), 50_000)]) < 1e6
     data.flags.writeable = False
+    assert broadcast_bytes([data[at : at + 60_000] for at in range(0, len(data), 50_000)]) < 1e6
     assert broadcast_bytes([data[at : at + 10**6] for at in range(0, len(data), 50_000)]) >= data.nbytes
 
 
 @pytest.mark.parametrize("count", [20, 2000])
 @pytest.mark.parametrize("order", ORDERS)
-def test_a_write_to_a_record_that_streams_is_judged_as_any_other(cluster, order, count):
+def test_a_write_to_a_record_that_items_share_is_judged_as_any_other(cluster, order, count):
     items = ORDERS[order](records(count))
     with pytest.raises(treefold.ImpureFunction):
         cluster.map_reduce(lambda item: np.add(item[1], 1, out=item[1])[0], operator.add, iter(items))

@@ -22,7 +22,7 @@ from .._core.job.coordinator import Coordinator, beat_s, refusal
 from .._core.job.policy import Policy
 from .._core.messages import Admit, Names
 from .._cores import use_own_cores
-from .._errors import EnvironmentMismatch, ImpureFunction, JobTimeout, NotSerializable
+from .._errors import EnvironmentMismatch, JobTimeout, NotSerializable
 from .._fold.initial import NO_INITIAL, empty_result
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
@@ -131,27 +131,16 @@ class Cluster:
         """`functools.reduce(op, map(fn, items))`, grouped by the fixed tree. See `treefold.map_reduce`."""
         options = Options(initial, scratch, setup, verify, check_op, threads_per_worker)
         policy = Policy(rebalance, speculate, retries)
-        may_stream, began = True, time.monotonic()
+        job: Job[Callable[[], Result]] = Job()
         with progress_sink(progress) as sink:
-            while True:
-                updates, packed = Updates() if sink else None, None
-                job: Job[Callable[[], Result]] = Job()
-                try:
-                    packed = self._start(
-                        job, fn, op, items, options, updates, timeout, policy, is_submitted=False, may_stream=may_stream
-                    )
-                    while sink and updates and (update := updates.get()):
-                        sink(update)
-                    return job.result()()
-                except ImpureFunction:
-                    if not (packed and packed.streams_by_choice):
-                        raise
-                finally:
-                    job.cancel()
-                # fn may have written to memory that items share. Only with that on every node can it be tested.
-                job._reporter.result()  # the nodes have stopped
-                items, may_stream = packed.items, False
-                timeout = timeout and max(timeout - (time.monotonic() - began), 0)
+            updates = Updates() if sink else None
+            try:
+                self._start(job, fn, op, items, options, updates, timeout, policy, is_submitted=False)
+                while sink and updates and (update := updates.get()):
+                    sink(update)
+                return job.result()()
+            finally:
+                job.cancel()
 
     def submit(
         self,
@@ -232,15 +221,14 @@ class Cluster:
         policy: Policy,
         *,
         is_submitted: bool,
-        may_stream: bool = False,
-    ) -> PackedJob | None:
+    ) -> None:
         self._check_open()
         if timeout is not None and not timeout >= 0:
             raise ValueError(f"timeout must be a number of seconds, not {timeout!r}")
         tally, reporter = Tally(time.monotonic()), job._reporter
         if _worker.inside:  # waiting for cores that the outer job holds could wait for ever
             _finish_here(job, options.run_serially(fn, op, items), updates, is_submitted)
-            return None
+            return
         links = list(self._session.links.by_node.values())
         workers = max(sum(link.facts.workers for link in links) // options.threads, 1)
         memory = max((link.facts.memory for link in links), default=sys.maxsize)
@@ -254,16 +242,15 @@ class Cluster:
             workers=workers,
             memory=memory,
             stamps_on_nodes=lambda path: self._await(self._session.stamps(answering, path)),
-            may_stream=may_stream,
+            deadline=None if timeout is None else tally.called_at + timeout,
         )
         if not packed.count:
             _finish_here(job, empty_result(options.initial), updates, is_submitted)
-            return None
+            return
         admit = _admit(packed, options.threads, links)
         packed.detach(self._copies)
         self._last_reporter = lambda: reporter.result()()
         self._launch(job, packed, admit, tally, updates, timeout, policy, is_submitted)
-        return packed
 
     def _run_audit(
         self, audited: Admit, called_at: float, timeout: float | None, retries: int, of: Job[Any], audit: PackedJob

@@ -13,10 +13,9 @@ import numpy as np
 from treefold._core import ranges
 from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger
 from treefold._ship.arrays import extent_of
-from treefold._ship.overlaps import LEAST_STREAMED_BYTES, few_uses
+from treefold._ship.overlaps import few_uses
 from treefold._ship.pickling import STAND_IN
 from treefold._ship.snapshot import Snapshot
-from treefold._values.arrays import Array
 
 _SAMPLED_PAIRS = 128
 _MOST_SEARCHED_BYTES = 32 << 20
@@ -29,8 +28,6 @@ _TEXTS = {str, bytes}
 
 class Common(NamedTuple):
     objects: list[Any]
-    records: list[Array]
-    """Arrays that only a few items hold. They are known by their memory, so that they can stream."""
     seldom: set[int]
     """The ids of the `objects` that only a few items hold."""
 
@@ -55,10 +52,10 @@ class Meeting(Snapshot):
         return None
 
 
-def shared_objects(items: Sequence[Any], *, may_stream: bool) -> Common:
+def shared_objects(items: Sequence[Any]) -> Common:
     """Going by all of a few items, or by pairs of neighbours all along many."""
     if isinstance(items, range | np.ndarray):
-        return Common([], [], set())
+        return Common([], set())
     starts = range(0, len(items), max(len(items) // _SAMPLED_PAIRS, 2))
     sample = [item for start in starts for item in items[start : start + 2]]
     shared, seen, holders = dict[int, Any](), dict[int, Any](), collections.Counter[int]()
@@ -81,12 +78,7 @@ def shared_objects(items: Sequence[Any], *, may_stream: bool) -> Common:
             seen, held_bytes = {}, 0
         seen |= meeting.own
     most = few_uses(len(sample)) - 1  # the first holder may have passed unnoticed
-    arrays = ((key, obj) for key, obj in shared.items() if type(obj) is np.ndarray and not obj.dtype.hasobject)
-    records = {key: array for key, array in arrays if holders[key] <= most and array.size}
-    if not may_stream or sum(array.nbytes for array in records.values()) < LEAST_STREAMED_BYTES:
-        records = {}
-    objects = {key: obj for key, obj in shared.items() if key not in records}
-    return Common([*objects.values()], [*records.values()], {key for key in objects if holders[key] <= most})
+    return Common([*shared.values()], {key for key in shared if holders[key] <= most})
 
 
 def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:

@@ -12,6 +12,7 @@ from treefold._errors import RemoteError
 from treefold._fold.notes import add_note, take_place
 from treefold._ship.identity import Originals, ResultPickler
 from treefold._ship.pickling import dump
+from treefold._ship.settings import explain_missing_folder
 from treefold._values.arrays import Array
 
 _LARGEST_PICKLE_BYTES = 64 << 10
@@ -51,6 +52,7 @@ class _ExceptionPickler(ResultPickler):
 
 def capture(error: BaseException, originals: Originals) -> bytes:
     place = take_place(error)
+    explain_missing_folder(error)
     message = text = "<the exception could not be printed>"
     with contextlib.suppress(BaseException):
         message = str(error)

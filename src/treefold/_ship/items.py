@@ -65,11 +65,9 @@ class Pages:
         workers: int,
         memory: int,
         snapshot: bool,
-        may_stream: bool,
     ) -> None:
-        """With `may_stream`, memory that a few items share need not go to every node."""
         self._items, self._shipment, self._common, self._snapshot = items, shipment, common, snapshot
-        self._memory, self._may_stream, self._sent = memory, may_stream, shipment.sent
+        self._memory, self._sent = memory, shipment.sent
         self._aliases = True
         self.overlaps: Overlaps | None = None
         self._kept: dict[int, Part | list[memoryview]] = {}
@@ -186,15 +184,8 @@ class Pages:
             if self._snapshot or kept_bytes + own_bytes <= room:
                 self._kept[number] = page
                 kept_bytes += own_bytes
-        if records := self._common.records:  # as one more page, since two items of one page may hold the same
-            layout = Layout([(each, ()) for each in records], *self._sent)
-            layout.rows["cost"], is_unsent = 0, layout.rows["number"] >= 0
-            rows.append(layout.rows[is_unsent])
-            arrays += itertools.compress(records, is_unsent.tolist())
         if len(rows) > 1 and arrays and not self.overlaps:
-            self.overlaps = find_overlaps(
-                rows, arrays.__getitem__, room=self._memory // 2, are_aliases=self._aliases, may_stream=self._may_stream
-            )
+            self.overlaps = find_overlaps(rows, arrays.__getitem__, room=self._memory // 2, are_aliases=self._aliases)
             if self.overlaps.shared:
                 self.parts.append(self._shipment.add({"shared": self.overlaps.shared}))
                 self._sent = self._shipment.sent

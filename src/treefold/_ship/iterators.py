@@ -20,7 +20,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._errors import InputChanged
+from treefold._errors import InputChanged, InputTooLarge, JobTimeout
 from treefold._fold.objects import ATOMS, is_immutable
 from treefold._fold.ownership import ONE_HOLDER, holds_only_private_parts
 from treefold._ship.arrays import LARGE_BYTES, extent_of, large_read_only_map
@@ -40,27 +40,38 @@ _PACKING_STEPS = re.compile(
     "|CALL_INTRINSIC_1|RERAISE"
 )
 _SPOOLED_IN_MEMORY_BYTES = 32 << 20
-_EXACT_S = 0.5
-"""Once so long has gone into reading one large object again and again, it is read in full only now and then."""
-_SHARE_OF_TIME = 0.1
-_ALWAYS_CHECKED_ITEMS = 256
-_PROBES = 2048
-_TINY_BYTES = 1024
+MOST_REREAD_BYTES = 8 << 30
+"""How much may be read, without a change, of a large object that many items hold. That takes a few seconds."""
+_PICKLING_COST = 32
+"""Pickling takes about so many times as long as hashing does."""
+_CHECKS_BYTES, _CHECKS_BYTES_AN_ITEM, _LEAST_CHECK_BYTES = 256 << 20, 1 << 10, 1 << 20
+"""How much of what `fn` captures is read while items are drawn. It is always read after the last one."""
 _LONG_TUPLE = 64
 
 
-def as_sequence(items: Iterable[Any], code: dict[str, Any]) -> Sequence[Any]:
+def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | None = None) -> Sequence[Any]:
     """Something whose slices give what a loop over `items` would have seen. `code` is `fn` and `op`, by name."""
     stored: Any = items
     if type(items) in (range, tuple) or (
-        type(items) in (np.ndarray, np.memmap) and stored.ndim and stored.dtype != object
+        type(items) in (np.ndarray, np.memmap, np.recarray) and stored.ndim and not stored.dtype.hasobject
     ):
         return stored  # type: ignore[no-any-return]
     iterator = iter(items)
-    if type(items) in _STORED or _runs_no_code(iterator):
+    if type(items) in _STORED:
+        return list(iterator)
+    runs_no_code = _runs_no_code(iterator)
+    if deadline is not None:
+        iterator = itertools.takewhile(lambda _: _is_in_time(deadline), iterator)
+    if runs_no_code:
         return list(iterator)
     with tempfile.SpooledTemporaryFile(_SPOOLED_IN_MEMORY_BYTES) as file:
         return _Drawing(_Spool(file)).draw(iterator, code)
+
+
+def _is_in_time(deadline: float) -> bool:
+    if time.monotonic() > deadline:
+        raise JobTimeout("the job timed out while its iterator was still yielding items")
+    return True
 
 
 def _runs_no_code(iterator: Any) -> bool:
@@ -86,10 +97,7 @@ class _Version:
     """What some memory held when it was last drawn."""
 
     digest: bytes
-    probe: bytes
-    spent_s: float = 0.0
-    assumed_of: Array | None = None
-    """Set if only the probe has been compared since the digest was taken."""
+    reread_bytes: int = 0
     fetch: Callable[[], Array] | None = None
 
 
@@ -98,27 +106,32 @@ class _Spool:
 
     def __init__(self, file: Any) -> None:
         self._file = file
-        self.versions: dict[object, _Version] = {}
+        self._versions: dict[object, _Version] = {}
+        self._final: dict[object, tuple[Callable[[], Array | None], bytes]] = {}
 
     def digest(self, array: Array) -> bytes:
         if array.nbytes < LARGE_BYTES or large_read_only_map(array):
             return digest_of(array)
-        last, cells = self.versions.get(key := _key(array)), array.ravel("K") if array.flags.forc else array.flat
-        probe = cells[:: array.size // _PROBES + 1].tobytes()
-        if last and last.spent_s > _EXACT_S and last.probe == probe:
-            last.assumed_of = array
-            return last.digest
-        began, digest = time.monotonic(), digest_of(array)
+        last, digest = self._versions.get(key := _key(array)), digest_of(array)
         if last is None or last.digest != digest:
-            last = self.versions[key] = _Version(digest, probe)
-        last.spent_s, last.assumed_of = last.spent_s + time.monotonic() - began, None
+            self._versions[key] = _Version(digest)
+        else:
+            last.reread_bytes = _within_limit(last.reread_bytes + array.nbytes)
         return digest
+
+    def final_digest(self, array: Array) -> bytes:
+        """Once the iterator has ended nothing changes, so an array that many items hold is read once."""
+        if array.nbytes < LARGE_BYTES:
+            return digest_of(array)
+        if (known := self._final.get(key := _key(array))) is None or known[0]() is None:
+            known = self._final[key] = weakref.ref(array), digest_of(array)
+        return known[1]
 
     def store(self, array: Array) -> Callable[[], Array]:
         """Call it after `digest`."""
         if large_read_only_map(array):
             return lambda: array
-        version = self.versions.get(_key(array)) if array.nbytes >= LARGE_BYTES else None
+        version = self._versions.get(_key(array)) if array.nbytes >= LARGE_BYTES else None
         if version and version.fetch:
             return version.fetch
         order = memory_order(array)
@@ -130,14 +143,10 @@ class _Spool:
             )
         return version.fetch if version and version.fetch else fetch
 
-    def assumptions_hold(self) -> bool:
-        assumed = [(each, each.assumed_of) for each in self.versions.values() if each.assumed_of is not None]
-        return all(digest_of(array) == version.digest for version, array in assumed)
-
     def _unless_unchanged(
         self, live: Callable[[], Array | None], version: _Version, fetch: Callable[[], Array]
     ) -> Array:
-        return array if (array := live()) is not None and self.digest(array) == version.digest else fetch()
+        return array if (array := live()) is not None and self.final_digest(array) == version.digest else fetch()
 
     def _read(self, offset: int, nbytes: int, *layout: Any) -> Array:
         self._file.seek(offset)
@@ -149,34 +158,13 @@ def _key(array: Array) -> object:
     return extent_of(array), array.shape, array.dtype
 
 
-class _Arrays:
-    """A quicker `Snapshot`, for the usual item: an array, or a tuple of arrays and immutable values."""
-
-    frames = arrays = ()
-
-    def __init__(self, item: Any) -> None:
-        self._parts, self._is_tuple = (item, True) if type(item) is tuple else ((item,), False)
-
-    def digest(self, of_array: Callable[[Array], bytes]) -> bytes:
-        arrays = (part for part in self._parts if type(part) is np.ndarray)
-        return b"".join([b"%a%b" % (each.shape, of_array(each)) for each in arrays])
-
-    def save(self, store: Callable[[Array], Callable[[], Array]]) -> Callable[[], Any]:
-        stored = [(store(part), True) if type(part) is np.ndarray else (part, False) for part in self._parts]
-        build: Any = tuple if self._is_tuple else next
-        return lambda: build(part() if is_array else part for part, is_array in stored)
-
-
-def _is_tiny_array(part: Any) -> bool:
-    return type(part) is np.ndarray and part.nbytes <= _TINY_BYTES and part.dtype.kind in "biufc"
-
-
-def _holds_each_once(item: Any) -> bool:
-    """Whether it is a tuple whose arrays can be copied one by one, and still be what they were to each other."""
-    if type(item) is not tuple:
-        return False
-    arrays = [id(part) for part in item if type(part) is np.ndarray]
-    return len({*arrays}) == len(arrays)
+def _within_limit(reread_bytes: int) -> int:
+    if reread_bytes > MOST_REREAD_BYTES:
+        raise InputTooLarge(
+            "the iterator yields the same large object in many items, and each time it has to be read for changes. "
+            "Let fn capture that object, or pass the items as a list."
+        )
+    return reread_bytes
 
 
 def _weight(snapshot: Any) -> int:
@@ -189,21 +177,20 @@ class _Drawing:
     def __init__(self, spool: _Spool) -> None:
         self._spool = spool
         self._saved: list[tuple[int, Sequence[Any], bytes, Callable[[], Any]]] = []
-        self._tiny: list[tuple[int, int | None, Array]] = []
-        """Copies of tiny arrays, with their items' indices and their places in those that are tuples."""
         self._long_constants: dict[int, Any] = {}
         self._trusted: tuple[Any, ...] = ()
-        """Objects with long pickles that have recurred unchanged. They are left out of each item."""
-        self._digests: dict[int, bytes] = {}
+        """Immutable objects with long pickles that have recurred. They are left out of each item."""
         self._last_objects: dict[int, Any] = {}
-        self._pickling_s = 0.0
+        self._reread_bytes = 0
 
     def draw(self, iterator: Iterator[Any], code: dict[str, Any]) -> list[Any]:
         items = list(itertools.islice(iterator, 1))
         if not items:
             return items
         self._save(items)
-        (shipment := Shipment()).add(code)
+        frames, layout = (shipment := Shipment()).add(code)
+        pickled_bytes = sum(map(len, frames)) + shipment.table_bytes
+        check_bytes, checks = _LEAST_CHECK_BYTES + sum(layout.sizes) + _PICKLING_COST * pickled_bytes, 0
         marks = take_marks([*code.items(), *shipment.reach.variables()])
 
         def check() -> None:
@@ -213,10 +200,7 @@ class _Drawing:
                         f"the iterator changed `{name}`, which fn uses. Items are all drawn before fn runs, so put "
                         "the value in the item, as in `yield frequency, shot`."
                     )
-            if not self._spool.assumptions_hold() or any(self._has_changed(each) for each in self._trusted):
-                raise InputChanged("the iterator changed a large object that many items hold. Yield a copy of it.")
 
-        check_at, checking_s = 0.0, 0.0
         for item in iterator:
             items.append(item)
             kind = type(item)
@@ -226,56 +210,34 @@ class _Drawing:
             is_safe = is_flat and (is_private or kind is not list)
             if not (is_safe or self._is_constant(items[-1]) or (is_private and holds_only_private_parts(items[-1]))):
                 self._save(items)
-            if (now := time.monotonic()) >= check_at:
+            if checks * check_bytes <= _CHECKS_BYTES + _CHECKS_BYTES_AN_ITEM * len(items):
                 check()
-                checking_s += (seconds := time.monotonic() - now)
-                check_at = now + seconds / _SHARE_OF_TIME * (
-                    checking_s > _EXACT_S / 2 or len(items) > _ALWAYS_CHECKED_ITEMS
-                )
+                checks += 1
         check()
         self._restore(items)
         return items
 
     def _restore(self, items: list[Any]) -> None:
         """The items that have changed since they were drawn."""
-        for index, place, saved in self._tiny:
-            item = items[index]
-            live = item if place is None else item[place]
-            if live.tobytes() != saved.tobytes() or live.shape != saved.shape:
-                items[index] = saved if place is None else (*item[:place], saved, *item[place + 1 :])
         for index, trusted, digest, rebuild in self._saved:
-            if self._snapshot(items[index], trusted).digest(self._spool.digest) != digest:
+            if Snapshot(items[index], trusted).digest(self._spool.final_digest) != digest:
                 items[index] = rebuild()
 
     def _save(self, items: list[Any]) -> None:
         index, item = len(items) - 1, items[-1]
-        if _is_tiny_array(item):
-            return self._tiny.append((index, None, item.copy("K")))
-        if _holds_each_once(item) and all(type(part) in ATOMS or _is_tiny_array(part) for part in item):
-            return self._tiny.extend(
-                (index, k, part.copy("K")) for k, part in enumerate(item) if type(part) not in ATOMS
-            )
-        began, snapshot = time.monotonic(), self._snapshot(item, self._trusted)
+        snapshot = Snapshot(item, self._trusted)
         self._saved.append(
             (index, self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store))
         )
         if _weight(snapshot) >= LARGE_BYTES:
-            self._pickling_s += time.monotonic() - began
             trusted = {*map(id, self._trusted)}
             for key, each in Meeting(item, self._last_objects, trusted).common.items():
-                if key not in trusted and _weight(alone := Snapshot(each)) >= LARGE_BYTES:
-                    is_same = (digest := alone.digest()) == self._digests.setdefault(key, digest)
-                    if is_same and (self._pickling_s > _EXACT_S or self._is_constant(each)):
+                if key not in trusted and (weight := _weight(Snapshot(each))) >= LARGE_BYTES:
+                    if self._is_constant(each):
                         self._trusted += (each,)
+                    else:
+                        self._reread_bytes = _within_limit(self._reread_bytes + _PICKLING_COST * weight)
             self._last_objects = objects_in([item], NEAR_OBJECTS)
-        return None
-
-    def _snapshot(self, item: Any, trusted: Sequence[Any]) -> Any:
-        parts = item if _holds_each_once(item) else (item,)
-        is_usual = all(
-            part.dtype.kind in "biufc" if type(part) is np.ndarray else self._is_constant(part) for part in parts
-        )
-        return _Arrays(item) if is_usual else Snapshot(item, trusted)
 
     def _is_constant(self, value: Any) -> bool:
         """`is_immutable`, which reads a long tuple only once."""
@@ -286,6 +248,3 @@ class _Drawing:
         if (is_constant := all(map(self._is_constant, value))) and len(value) > _LONG_TUPLE:
             self._long_constants[id(value)] = value
         return is_constant
-
-    def _has_changed(self, value: Any) -> bool:
-        return not self._is_constant(value) and Snapshot(value).digest() != self._digests[id(value)]

@@ -74,7 +74,8 @@ class Manifest(NamedTuple):
     threads: int
     files: Piece
     search_path: list[str]
-    variables: dict[str, str | None]
+    has_variables: bool
+    """A worker asks for them. They may be secrets, which must not stay in the nodes' shared cache."""
     settings: Settings
     parts: list[Packet]
     inline_items: range | bytes | None
@@ -101,22 +102,18 @@ class PackedJob:
         workers: int,
         memory: int = sys.maxsize,
         stamps_on_nodes: Callable[[bytes], set[str]] = lambda path: set(),
-        may_stream: bool = False,
+        deadline: float | None = None,
     ) -> None:
-        """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs.
-
-        With `may_stream`, the caller must run the job again without it if it `streams_by_choice` and proves impure.
-        """
+        """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs."""
         self._is_submitted, self._needs_copies = is_submitted, is_submitted or options.verify > 0
         check_arguments(fn, op, options.setup)
-        self.items = items = as_sequence(items, {"fn": fn, "op": op})
+        self.items = items = as_sequence(items, {"fn": fn, "op": op}, deadline)
         self.count = len(items)
         self._fn, self._op, self._initial = fn, op, options.initial
         self._initials_ownership: Ownership | None = None
         self._frozen_op: Callable[[], Any] = lambda: op
 
-        may_stream &= not self._needs_copies  # each use of the memory would be copied
-        shipment, common = Shipment(), shared_objects(items, may_stream=may_stream)
+        shipment, common = Shipment(), shared_objects(items)
         self._mapped_files = MappedFiles(stamps_on_nodes, memory, is_submitted)
         shipment.reach.locate = self._mapped_files.locate
         roots = {"fn": fn, "op": op, "setup": options.setup, "items": common.objects, "error_callback": np.geterrcall()}
@@ -126,8 +123,7 @@ class PackedJob:
         if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch
         parts = [shipment.add(roots)]
-        self._pages = Pages(items, shipment, common, workers, memory, self._needs_copies, may_stream)
-        self.streams_by_choice = bool(self._pages.overlaps and self._pages.overlaps.is_by_choice)
+        self._pages = Pages(items, shipment, common, workers, memory, self._needs_copies)
         parts += self._pages.parts
         self._shipment, self._answers = shipment, Answers(shipment, len(parts))
         self._expected: dict[int, tuple[str, str]] = {}
@@ -136,13 +132,14 @@ class PackedJob:
         setup = getattr(options.setup, "__qualname__", options.setup is not None)  # nothing undoes what it has set
         self.environment = f"{options.threads}:{catalogue.edits()}:{setup}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
+        self._variables = capture_variables(shipment.reach.strings)
         beside: list[Buffer] = []
         files = catalogue.bundle(shipment.reach.modules)
         manifest = Manifest(
             threads=options.threads,
             files=piece_for(files, beside),
             search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
-            variables=capture_variables(shipment.reach.strings),
+            has_variables=bool(self._variables),
             settings=capture_settings(),
             parts=[Packet.of(*part, beside) for part in parts],
             inline_items=self._pages.inline,
@@ -197,6 +194,12 @@ class PackedJob:
         match pickle.loads(question):
             case ("page", number):
                 return self.page(number)
+            case ("variables",):
+                return join(lambda _: self._variables)
+            case ("must_send_map", key, _):
+                return join(lambda _: self._mapped_files.must_send(key))
+            case ("map", key):
+                return join(lambda beside: piece_for(self._mapped_files.content(key), beside))
             case ("expected", index):
                 return join(lambda _: self._expected[index])
         return self._answers.answer(question, note)

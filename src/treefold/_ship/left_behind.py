@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from treefold._errors import NotSerializable
-from treefold._fold.objects import ATOMS
+from treefold._fold.objects import ATOMS, is_tensor
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of, module_space
 from treefold._ship.packages import SCRIPT, is_library_module, is_user_module, top_of
@@ -41,7 +41,7 @@ class Culprit(NamedTuple):
 
 
 def refusal(text: str) -> NotSerializable:
-    return NotSerializable(f"{text}. {_REMEDY}")
+    return NotSerializable(text if text.endswith(".") else f"{text}. {_REMEDY}")  # a whole sentence has its own remedy
 
 
 def steps_in(value: Any) -> list[tuple[str, Any]]:
@@ -71,6 +71,8 @@ def culprits(suspect: Culprit, failure: Callable[[Any], str], seen: set[int]) ->
     tried = ((step, part, failure(part)) for step, part in steps_in(suspect.value) if type(part) not in ATOMS)
     if not (failing := [each for each in tried if each[2]]):
         place = _global_holding(suspect.value, is_library_module)
+        if is_tensor(suspect.value):  # the import's tensor would have other values, or lead to other parameters
+            suspect = suspect._replace(module=None)
         yield suspect._replace(module=place[0], trail=[(place[1], None)]) if place else suspect
     for step, part, reason in failing:
         if id(part) not in seen:

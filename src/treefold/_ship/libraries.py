@@ -19,7 +19,16 @@ _FLAT_POLARS_TYPES |= {f"{kind}{bits}" for kind in ("Int", "UInt") for bits in (
 def reducer_for(kind: Any) -> Callable[[Any], Any] | None:
     """It may give `NotImplemented`, which leaves an object to its library."""
     exact, *bases = ((str(each.__module__).partition(".")[0], each.__name__) for each in kind.__mro__)
-    return _reduce_devito_function if ("devito", "DiscreteFunction") in bases else _REDUCERS.get(exact)
+    reduce = _reduce_devito_function if ("devito", "DiscreteFunction") in bases else _REDUCERS.get(exact)
+    return reduce and functools.partial(_if_it_fits, reduce)
+
+
+def _if_it_fits(reduce: Callable[[Any], Any], obj: Any) -> Any:
+    """With a release that lacks what a reducer uses, the library's own pickling is slower and as right."""
+    try:
+        return reduce(obj)
+    except (AttributeError, TypeError):
+        return NotImplemented
 
 
 def _reduce_devito_function(function: Any) -> Any:
@@ -28,12 +37,13 @@ def _reduce_devito_function(function: Any) -> Any:
     arguments, keywords = function.__getnewargs_ex__()
     recipe = getattr(function, "_pickle_reconstructor", None) or type(function), arguments, keywords
     keywords["initializer"] = None
-    return _devito_function, (*recipe, function._data.view(np.ndarray), function._mask_outhalo)
+    can_share = hasattr(function, "_create_data") and not any(function._size_ghost)
+    return _devito_function, (*recipe, function._data.view(np.ndarray), function._mask_outhalo, can_share)
 
 
-def _devito_function(kind: Any, arguments: Any, keywords: Any, data: Array, with_halo: Any) -> Any:
+def _devito_function(kind: Any, arguments: Any, keywords: Any, data: Array, with_halo: Any, can_share: bool) -> Any:
     function = kind.__new__(kind, *arguments, **keywords)
-    fits = data.shape == tuple(function.shape_allocated) and not any(function._size_ghost)
+    fits = can_share and data.shape == tuple(function.shape_allocated)
     if (
         not isinstance(function._data, np.ndarray)
         and fits

@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import re
+import secrets
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -14,7 +15,7 @@ import numpy as np
 from treefold._errors import InputChanged
 from treefold._file_stamps import opened, server_of, stamp_at, stamp_of
 from treefold._ship.arrays import extent_of, large_read_only_map
-from treefold._ship.pickling import Call
+from treefold._ship.pickling import Call, receive
 from treefold._values.arrays import Array
 
 _SHARED_READ_ONLY = re.compile(rb"^(\w+)-(\w+) r--s (\w+) (\S+) (\d+) +(.*)", re.MULTILINE)
@@ -41,6 +42,8 @@ class MappedFiles:
         self._maps: dict[mmap.mmap, tuple[Call, int] | None] = {}
         self._stamps: dict[bytes, str] = {}
         self._unshared_devices: set[bytes] = set()
+        self._by_address: dict[int, tuple[mmap.mmap, bytes]] = {}
+        self._most_sent_bytes = memory // 4  # the node holds it once, and each worker has a copy
 
     def locate(self, array: Array) -> tuple[Call, int] | None:
         """What loads as the map that holds the array, and the array's offset there. None if it has to be sent."""
@@ -59,6 +62,15 @@ class MappedFiles:
             if stamp_at(path) != stamp:
                 raise InputChanged(f"{os.fsdecode(path)}, which the job has as a memory map, changed while it ran")
 
+    def must_send(self, address: int) -> bool:
+        """Whether the nodes that had a map's file are all gone, and the others have room for its content."""
+        self.check()
+        whole, path = self._by_address[address]
+        return len(whole) <= self._most_sent_bytes and self._stamps[path] not in self._stamps_on_nodes(path)
+
+    def content(self, address: int) -> mmap.mmap:
+        return self._by_address[address][0]
+
     def _prove(self, whole: mmap.mmap) -> tuple[Call, int] | None:
         line = _line_of(whole)
         # A submitted job's caller goes on, and a write through another map need not change the stamp.
@@ -70,20 +82,27 @@ class MappedFiles:
             if server_of(os.fstat(descriptor)):
                 os.fsync(descriptor)
             stamp = stamp_of(status := os.fstat(descriptor))
-        time.sleep(min(max(status.st_ctime + _CLOCK_TICK_S - time.time(), 0), _CLOCK_TICK_S))
+        tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds
+        time.sleep(min(max(status.st_ctime + tick_s - time.time(), 0), tick_s))
         if self._stamps_on_nodes(line.path) != {stamp}:
             self._unshared_devices.add(line.device)
             return None
         self._stamps.setdefault(line.path, stamp)
-        return Call(map_again, line.path, stamp, line.offset, len(whole)), _address(whole)
+        self._by_address[address := _address(whole)] = whole, line.path
+        return Call(map_again, line.path, stamp, line.offset, len(whole), address), address
 
 
-def map_again(path: bytes, stamp: str, offset: int, nbytes: int) -> mmap.mmap:
-    """In a worker. A node that has joined since the job began may lack the file, and sits out for its `OSError`."""
-    with opened(path) as descriptor:
-        if stamp_of(os.fstat(descriptor)) != stamp:
-            raise OSError(f"{os.fsdecode(path)} has changed, or is not the file of which the caller has a memory map")
-        return mmap.mmap(descriptor, nbytes, access=mmap.ACCESS_READ, offset=offset)
+def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -> Any:
+    """In a worker. A node that joined later may lack the file, and sits out for its `OSError` while another has it."""
+    try:
+        with opened(path) as descriptor:
+            if stamp_of(os.fstat(descriptor)) != stamp:
+                raise OSError(f"{os.fsdecode(path)} has changed, or is not the file of the caller's memory map")
+            return mmap.mmap(descriptor, nbytes, access=mmap.ACCESS_READ, offset=offset)
+    except OSError:
+        if not receive("ask", "must_send_map", address, secrets.token_hex(8))[0]:  # new, so no old answer is repeated
+            raise
+    return receive("ask", "map", address)[1][0].toreadonly()
 
 
 def _address(whole: Any) -> int:

@@ -8,9 +8,6 @@ import numpy as np
 from treefold._ship.arrays import any_share_memory, is_a_files_memory, memory_between, overlap_groups
 from treefold._values.arrays import Array
 
-LEAST_STREAMED_BYTES = 32 << 20
-"""Less than this is not worth the risk of having to run the job again."""
-
 
 def few_uses(of: int) -> float:
     """How many times memory may be sent for so many pages or items, before it had better go once to every node."""
@@ -22,8 +19,6 @@ class Overlaps(NamedTuple):
     """What must travel with `fn`."""
     watched: tuple[Array, Array]
     """The starts and stops of memory that streams, so that a write to it would not reach the other items."""
-    is_by_choice: bool
-    """Whether some of that could have been shared."""
 
     def are_watched(self, rows: Array) -> Array:
         starts, stops = self.watched
@@ -31,9 +26,7 @@ class Overlaps(NamedTuple):
         return (at >= 0) & (rows["low"] < stops[at]) & rows["is_writable"]  # type: ignore[no-any-return]
 
 
-def find_overlaps(
-    rows: list[Array], arrays: Callable[[int], Array], *, room: int, are_aliases: bool, may_stream: bool
-) -> Overlaps:
+def find_overlaps(rows: list[Array], arrays: Callable[[int], Array], *, room: int, are_aliases: bool) -> Overlaps:
     """`rows` has each page's rows of its `Layout`, and `arrays` gives their arrays, numbered through the pages."""
     table, pages = np.concatenate(rows), np.repeat(np.arange(len(rows)), [*map(len, rows)])
     groups = overlap_groups(table["low"], table["high"])
@@ -49,13 +42,11 @@ def find_overlaps(
     if not are_aliases:  # then only the very same memory may be shared
         is_often_used &= (by_group(np.maximum, table["low"]) == starts) & (by_group(np.minimum, table["high"]) == stops)
     may_be_edited = crosses & by_group(np.logical_or, table["is_writable"]) & are_aliases
-    is_watched = may_be_edited & ~is_often_used
-    is_watched &= may_stream and (stops - starts)[is_watched].sum() >= LEAST_STREAMED_BYTES
-    is_by_choice, shared, ends = bool(is_watched.any()), {}, [*firsts[1:].tolist(), len(order)]
-    for group in np.flatnonzero((is_often_used | may_be_edited) & ~is_watched).tolist():
+    is_watched, shared, ends = np.zeros(len(firsts), bool), {}, [*firsts[1:].tolist(), len(order)]
+    for group in np.flatnonzero(is_often_used | may_be_edited).tolist():
         members = [*map(arrays, order[firsts[group] : ends[group]].tolist())]
         if (is_often_used[group] or not is_a_files_memory(members[0])) and any_share_memory(members):
             shared[group] = memory_between(int(starts[group]), int(stops[group]), members[0])
     if sum(each.nbytes for each in shared.values()) > room:
         is_watched[list(shared)], shared = True, {}
-    return Overlaps([*shared.values()], (starts[is_watched], stops[is_watched]), is_by_choice)
+    return Overlaps([*shared.values()], (starts[is_watched], stops[is_watched]))

@@ -39,6 +39,9 @@ def is_library_module(name: Any) -> bool:
 
 def is_importable(obj: Any) -> bool:
     module, name = getattr(obj, "__module__", None), getattr(obj, "__qualname__", None)
+    if isinstance(module, str) and module not in sys.modules and is_library_module(top_of(module)):
+        with contextlib.suppress(ImportError):  # `np.recarray` names `numpy.rec`, which numpy imports on first use
+            importlib.import_module(module)
     if not (isinstance(name, str) and (is_user_module(module) or is_library_module(module))):
         return False
     found: Any = sys.modules[obj.__module__]
@@ -84,9 +87,12 @@ def _installed_in(folder: str, *, own: bool) -> set[str]:
 
 
 def _is_own(distribution: importlib.metadata.Distribution) -> bool:
-    """Whether it was installed from a folder or a repository (PEP 610). conda builds all its packages that way."""
+    """Whether it was installed from a folder or a repository (PEP 610), and not by a tool that builds all that way."""
     source = json.loads(distribution.read_text("direct_url.json") or "{}")
-    return bool(source.keys() & {"dir_info", "vcs_info"}) and "conda" not in (distribution.read_text("INSTALLER") or "")
+    if not source.keys() & {"dir_info", "vcs_info"} or "conda" in (distribution.read_text("INSTALLER") or ""):
+        return False
+    prefix = Path(str(distribution.locate_file(""))).parent.parent.parent  # PREFIX/lib/python3.N/site-packages
+    return not any((prefix / mark).is_dir() for mark in (".spack", "easybuild"))
 
 
 def requirements(modules: Iterable[str]) -> dict[str, str]:

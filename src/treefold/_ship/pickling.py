@@ -63,6 +63,9 @@ class Call:
     def __init__(self, function: Any, *arguments: Any) -> None:
         self.reduction = function, arguments
 
+    def __reduce__(self) -> Any:
+        return self.reduction
+
 
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, primed: Sequence[Any] = ()) -> None:
@@ -343,6 +346,13 @@ def set_attributes(obj: Any, held: dict[str, Any]) -> None:
 
 def _reduce_tensor(tensor: Any) -> Any:
     """As an array of integers of the same width, since numpy lacks some of torch's types."""
+    if tensor.grad_fn is not None:
+        raise TypeError(
+            "it would lose the graph that leads to its parameters. Use `.detach()`, or compute it and its gradient "
+            "inside fn."
+        )
+    if tensor._backward_hooks or getattr(tensor, "_post_accumulate_grad_hooks", None):
+        raise TypeError("it would lose its gradient hooks. Apply them inside fn, or to the result.")
     torch = sys.modules["torch"]
     is_plain = type(tensor) in (torch.Tensor, torch.nn.Parameter) and tensor.device.type == "cpu" and tensor.numel()
     is_odd = tensor.is_quantized or tensor.is_nested or tensor.is_conj() or tensor.is_neg()

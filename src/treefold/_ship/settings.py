@@ -8,7 +8,6 @@ import os
 import pickle
 import re
 import sys
-import tempfile
 import time
 import warnings
 from collections.abc import Callable, Iterable
@@ -19,7 +18,10 @@ import numpy as np
 
 from treefold._cores import BINDING_VARIABLES
 from treefold._environment import VARIABLES_AT_START
+from treefold._errors import EnvironmentMismatch
+from treefold._fold.notes import add_note
 from treefold._machine import THREAD_VARIABLES
+from treefold._ship.pickling import Call
 
 Settings = dict[str, bytes]
 """Pickles, by the module that they are for. A worker loads one only once it has imported that module."""
@@ -28,6 +30,9 @@ _NODES_OWN_VARIABLES = re.compile(
     "|".join(THREAD_VARIABLES + BINDING_VARIABLES)
     + r"|TREEFOLD_.*|TMPDIR|PYTHONHASHSEED|HOSTNAME|SLURM_(PROCID|NODEID|LOCALID)|SLURMD_.*|.*_VISIBLE_DEVICES"
 )
+_NOWHERE = "/proc/self/task"
+"""Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
+_missing_folder: list[str] = []
 
 
 class Library(NamedTuple):
@@ -97,11 +102,18 @@ def current_folder() -> str | None:
 
 
 def _set_folder(_: Any, path: str | None) -> None:
+    _missing_folder.clear()
     try:
         os.chdir(path or "")
     except OSError:
-        # A relative path must fail here, and not find some other file of that name where the node was started.
-        os.chdir(tempfile.gettempdir())
+        os.chdir(_NOWHERE)
+        _missing_folder.append(path or "which has been removed")
+
+
+def explain_missing_folder(error: BaseException) -> None:
+    """In a worker."""
+    if _missing_folder and isinstance(error, OSError):
+        add_note(error, f"This node lacks the caller's working folder, {_missing_folder[0]}, so relative paths fail.")
 
 
 def _set_locale(_: Any, name: str) -> None:
@@ -111,9 +123,13 @@ def _set_locale(_: Any, name: str) -> None:
 
 
 def _get_torch(torch: Any) -> tuple[Any, ...]:
-    autocast = {
-        device: (torch.is_autocast_enabled(device), torch.get_autocast_dtype(device)) for device in ("cpu", "cuda")
-    }
+    if hasattr(torch, "get_autocast_dtype"):
+        autocast = {each: (torch.is_autocast_enabled(each), torch.get_autocast_dtype(each)) for each in ("cpu", "cuda")}
+    else:  # before 2.4, each device has functions of its own
+        autocast = {
+            "cpu": (torch.is_autocast_cpu_enabled(), torch.get_autocast_cpu_dtype()),
+            "cuda": (torch.is_autocast_enabled(), torch.get_autocast_gpu_dtype()),
+        }
     return torch.get_default_dtype(), torch.is_grad_enabled(), torch.get_float32_matmul_precision(), autocast
 
 
@@ -121,9 +137,15 @@ def _set_torch(torch: Any, state: tuple[Any, ...]) -> None:
     torch.set_default_dtype(state[0])
     torch.set_grad_enabled(state[1])
     torch.set_float32_matmul_precision(state[2])
-    for device, (enabled, dtype) in state[3].items():
-        torch.set_autocast_enabled(device, enabled)
-        torch.set_autocast_dtype(device, dtype)
+    if hasattr(torch, "get_autocast_dtype"):
+        for device, (enabled, dtype) in state[3].items():
+            torch.set_autocast_enabled(device, enabled)
+            torch.set_autocast_dtype(device, dtype)
+    else:
+        torch.set_autocast_cpu_enabled(state[3]["cpu"][0])
+        torch.set_autocast_cpu_dtype(state[3]["cpu"][1])
+        torch.set_autocast_enabled(state[3]["cuda"][0])
+        torch.set_autocast_gpu_dtype(state[3]["cuda"][1])
     torch.clear_autocast_cache()
 
 
@@ -188,7 +210,19 @@ _LIBRARY_VARIABLES = re.compile("|".join({library.variables for library in LIBRA
 
 def capture_settings() -> Settings:
     """For each library that this process has imported, since `fn` may use it through another."""
-    return {name: _pickle(LIBRARIES[name].get(sys.modules[name])) for name in LIBRARIES if _is_imported(name)}
+    return {name: _capture(name) for name in LIBRARIES if _is_imported(name)}
+
+
+def _capture(name: str) -> bytes:
+    """A release that does not fit the table fails only the jobs whose workers import it."""
+    try:
+        return _pickle(LIBRARIES[name].get(sys.modules[name]))
+    except (AttributeError, LookupError, TypeError) as error:
+        return _pickle(Call(_refuse, f"the settings of this release of {name} cannot be carried to workers: {error!r}"))
+
+
+def _refuse(message: str) -> None:
+    raise EnvironmentMismatch(message)
 
 
 def apply_settings(settings: Settings, names: Iterable[str]) -> None:

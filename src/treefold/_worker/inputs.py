@@ -3,6 +3,7 @@
 import bisect
 import contextlib
 import fcntl
+import functools
 import itertools
 import mmap
 import os
@@ -31,6 +32,7 @@ _HELD_ONLY_HERE = 2
 _GAP = -1  # in the place of a descriptor
 _PAGEMAP_SCAN, _IS_FILE, _IS_PRESENT, _IS_SWAPPED = 0xC0606610, 4, 8, 16
 _SCANS_SHARE = 0.02
+_PAGEMAP = "/proc/self/pagemap"
 _MOST_RUNS = 50_000  # Linux allows a process 65,530 mappings
 
 
@@ -82,7 +84,10 @@ class Mapping:
 
     def scan(self) -> None:
         pages, found = -(-self.nbytes // _PAGE), []
-        with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+        if not _has_pagemap():
+            self.written = np.arange(pages)  # any may be, so digests compare them all
+            return
+        with open(_PAGEMAP, "rb", buffering=0) as pagemap:
             if not len(self.written) and self._is_surely_unwritten(pagemap.fileno()):
                 return
             for first in range(0, pages, _PAGES_A_READ):
@@ -159,6 +164,9 @@ class Inputs:
         The first write to a page is a page fault, and makes a private copy of the page.
         """
         began = time.perf_counter()
+        if self.mappings and not _has_pagemap():
+            self.mappings[0].scan()
+            return True
         if (
             not self.mappings
             or self._faults == _page_faults()
@@ -188,6 +196,16 @@ class Inputs:
             if not len(mapping.written) and ((places >= 0) & (places < mapping.nbytes)).all():
                 return [*places.view("V8").tolist()]
         return [*map(self.digest, arrays)]
+
+
+@functools.cache
+def _has_pagemap() -> bool:
+    """gVisor has none."""
+    try:
+        os.close(os.open(_PAGEMAP, os.O_RDONLY))
+    except (FileNotFoundError, PermissionError):
+        return False
+    return True
 
 
 def _private_pages() -> int:

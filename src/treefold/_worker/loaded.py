@@ -65,7 +65,7 @@ class LoadedJob(Originals):
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
         self.tables: list[tuple[bytes, Table]] = []
-        self._variables = dict(manifest.variables)
+        self._variables = dict(ask("variables")[0] if manifest.has_variables else {})
         self._regions: list[memoryview] = []
         self._state = State(regions=self._regions)
         self._parts = 0
@@ -263,6 +263,9 @@ class LoadedJob(Originals):
         if token not in self.objects:
             self._load_later_parts(self._ask("parts", token)[0])
         return self.objects[token]
+
+    def ask(self, *question: Any) -> tuple[Any, list[memoryview]]:
+        return self._ask(*question)
 
     def module(self, space: Space) -> types.ModuleType:
         if isinstance(space, int):
