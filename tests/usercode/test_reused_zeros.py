@@ -8,7 +8,7 @@ import pytest
 
 
 def scattered(i, share, write):
-    """In many places and ways, so that memory that is used again must have been cleared and watched again."""
+    """In many places and ways, so that memory that is used again must have been cleared."""
     image, length = np.zeros(40 << 20, "B"), int(share * (40 << 20)) // 20
     for start in np.random.default_rng(i).integers(0, (2 << 20) - length + 1, 20) + (np.arange(20) << 21):
         write(image[start : start + length], 1 + i % 3)
