@@ -1,7 +1,6 @@
 """`treefold.map_reduce`, and the cluster that it uses when it is given none."""
 
 import functools
-import itertools
 import os
 import threading
 from collections.abc import Callable, Iterable
@@ -12,6 +11,7 @@ from ._driver.cluster import Cluster, Item, ProgressOption, Result, Scratch
 from ._fold.accumulate import add_block, blocks, with_scalars, zeros
 from ._fold.initial import NO_INITIAL
 from ._fold.serial import serial_map_reduce
+from ._ship.iterators import as_sequence
 from ._values.add import add
 
 _lock = threading.Lock()
@@ -82,7 +82,7 @@ def accumulate(
     *,
     shape: Any,
     dtype: Any = float,
-    block: int = 16,
+    block: int | None = None,
     **options: Any,
 ) -> Any:
     """The image that `kernel(item, image)` makes by adding each item in place, with the same bits on any cluster.
@@ -91,15 +91,14 @@ def accumulate(
 
     shape: the image's, or a tuple, list, dict or dataclass of shapes, for a like container of arrays.
     dtype: one type, or a container like `shape`.
+    block: by default from 1 for under 1,024 items to 16 for 65,536 or more.
     options: those of `map_reduce`, for which each block is an item.
     """
     if not callable(kernel):
         raise TypeError(f"kernel must be callable, not {type(kernel).__name__}; the order is (kernel, items)")
-    rest = iter(leaves := blocks(items, block))
     empty = with_scalars(zeros(shape, dtype))  # which also refuses a wrong shape before any work
-    if (first := next(rest, None)) is None:
+    if not (leaves := blocks(as_sequence(items, {"kernel": kernel}), block)):
         return add(options.get("initial"), empty)
-    leaves = leaves if isinstance(leaves, list) else itertools.chain([first], rest)
     return map_reduce(functools.partial(add_block, kernel, shape, dtype), add, leaves, **options)
 
 

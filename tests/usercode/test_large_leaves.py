@@ -12,6 +12,7 @@ import pytest
 
 import treefold
 from tests.samples import chain, label
+from treefold._fold.accumulate import blocks
 from treefold._fold.fold import Folder
 
 SHAPE = (300, 100, 300)  # 36 MB of float32, whose zeros are lazy
@@ -189,14 +190,43 @@ def test_an_iterator_may_reuse_its_items(cluster):
     assert treefold.accumulate(add, records(), shape=3, cluster=cluster).tolist() == [1560] * 3
 
 
+@pytest.mark.parametrize("draw", [enumerate, lambda shots: (pair for pair in list(enumerate(shots)) if pair)])
+def test_the_kernel_gets_the_items_themselves(cluster, draw):
+    shots = [Record() for _ in range(40)]
+    dead = set(shots[::2])
+
+    def add(item, image):
+        image += item[1] not in dead
+
+    assert treefold.accumulate(add, draw(shots), shape=(), block=4, cluster=cluster) == 20
+
+
+@pytest.mark.parametrize(("count", "block"), [(16, 1), (1023, 1), (1024, 2), (20_000, 8), (1_200_000, 16)])
+def test_the_default_block_follows_the_number_of_items(count, block):
+    assert blocks(range(count), None) == blocks(range(count), block)
+
+
+@pytest.mark.parametrize(
+    ("shape", "returns"),
+    [
+        ((3, 3), lambda i, image: image + i),
+        ((), lambda i, image: image + i),
+        ((), lambda i, image: float(image) + i),
+        (((3,), (2,)), lambda i, image: [image[0], image[1] + i]),
+        ({"a": 3, "b": {"c": 2}}, lambda i, image: {"b": {"c": image["b"]["c"] + i}}),
+    ],
+)
+def test_a_new_image_is_refused(cluster, shape, returns):
+    with pytest.raises(TypeError, match="Add in place"):
+        treefold.accumulate(returns, range(5), shape=shape, cluster=cluster)
+
+
 def test_no_items_give_zeros_or_the_initial_image(cluster):
     assert treefold.accumulate(kernel, [], shape=2, cluster=cluster).tolist() == [0, 0]
     assert treefold.accumulate(kernel, iter([]), shape=2, initial=np.ones(2), cluster=cluster).tolist() == [1, 1]
 
 
 def test_mistakes_are_named(cluster):
-    with pytest.raises(TypeError, match="Add in place"):
-        treefold.accumulate(lambda i, image: image + i, range(5), shape=3, cluster=cluster)
     with pytest.raises(ZeroDivisionError) as raised:
         treefold.accumulate(lambda i, image: 1 / (i - 21), range(50), shape=3, cluster=cluster)
     assert "The kernel was on item 21." in raised.value.__notes__[0]

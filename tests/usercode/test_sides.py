@@ -1,4 +1,4 @@
-"""Values beside the arrays, and ops of the user's, must not keep the arrays from being striped."""
+"""Plain data beside the arrays leaves them striped. Whatever else is there goes to workers, whole."""
 
 import collections
 import dataclasses
@@ -31,6 +31,23 @@ class Shots:
         return self
 
 
+class Checked(Shots):
+    def __setstate__(self, state):
+        assert state["image"].size
+        vars(self).update(state)
+
+
+class Tally:
+    def __init__(self, count):
+        self.count = count
+
+    def __add__(self, other):
+        return Tally(self.count + other.count)
+
+    def __eq__(self, other):
+        return self.count == other.count
+
+
 def image(i):
     return np.random.default_rng(i).random(300_000, np.float32)
 
@@ -45,15 +62,31 @@ STRIPED = {
     "a key for each item": (lambda i: {"image": image(i), "misfit": i / 3, "rms": {i: i / 7}}, add),
     "keys beside the array": (lambda i: {f"shot {i}": 1, "image": image(i)}, add),
     "a rare key": (lambda i: {"image": image(i)} | ({"warning": "dead"} if i == 17 else {}), add),
-    "an array for each item": (lambda i: {"image": image(i), "traces": {i: image(i)[:50_000]}}, add),
+    "an array for each item": (lambda i: {"image": image(i), "traces": {i: image(i)[:500]}}, add),
     "more than the image": (lambda i: (image(i), Collect(image(-i % 5))), add),
     "text, counts or None": (lambda i: (image(i), f"{i},", collections.Counter([i % 3]), "x" if i > 9 else None), add),
     "Windows": (lambda i: {"image": Window(image(i)[:99], 999 * i, 300_000), "ids": Collect(i)}, add),
+    "a record": (lambda i: Shots(image(i), Collect(i)), add),
+    "images under numbers": (lambda i: {"stack": image(i), "offsets": {i % 3: image(i + 1)}}, add),
+}
+WHOLE = {
     "a list that may be empty": (lambda i: (image(i), [i] * (i == 5), i / 3), pairwise),
     "a set": (lambda i: Shots(image(i), {i}), Shots.merge),
     "a dict": (lambda i: (image(i), {i: 1}), lambda a, b: (np.maximum(a[0], b[0]), {**a[1], **b[1]})),
     "a growing array": (lambda i: (image(i), np.full(3000, i)), lambda a, b: (a[0] + b[0], np.append(a[1], b[1]))),
+    "the user's own +": (lambda i: {"image": image(i), "count": Tally(1)}, add),
+    "the same under keys that seldom recur": (lambda i: {i % 42: image(i), "count": Tally(1)}, add),
+    "the user's own op in chunks": (lambda i: (image(i), Tally(1)), elementwise(lambda a, b: a + b)),
+    "a pickling hook": (lambda i: Checked(image(i), Collect(i)), add),
+    "much to sum": (lambda i: (image(i), collections.Counter(range(20_000))), add),
 }
+
+
+@pytest.mark.parametrize("name", WHOLE)
+def test_the_caller_runs_no_user_code_and_gets_no_flood(nodes, name):
+    fn, op = WHOLE[name]
+    assert_same(nodes.map_reduce(fn, op, range(43)), treefold.serial_map_reduce(fn, op, range(43)))
+    assert nodes.last_report.reduction == "whole"
 
 
 @pytest.mark.parametrize("name", STRIPED)
@@ -82,28 +115,6 @@ def test_an_error_in_the_side_is_raised(nodes):
 def test_op_is_still_tried_on_the_side(anywhere):
     with pytest.raises(treefold.NotAssociative):
         anywhere(lambda i: (image(i), i + 1.0), lambda a, b: (a[0] + b[0], a[1] + b[1] * b[1]), range(12))
-
-
-def loops_over_the_side(a, b):
-    for _ in {**b[1]}:
-        a[0][:] += b[0]
-    return a[0], {**a[1], **b[1]}
-
-
-@pytest.mark.parametrize(
-    "op",
-    [
-        lambda a, b: (a[0] + b[0], a[1] | b[1]) if b[1] else a,
-        lambda a, b: a if b[1].get(0) is None else (a[0] + b[0], a[1] | b[1]),
-        lambda a, b: (a[0] + b[0], a[1] | {0: b[0]}),
-        lambda a, b: (a[0] + b[0], a[1].get(0, b[0])),
-        lambda a, b: ({"k": a[0], **a[1]}["k"] + b[0], b[1]),
-        lambda a, b: (a[0] + b[0], a[1] | {0: a[0].shape}),
-        loops_over_the_side,
-    ],
-)
-def test_an_op_that_mixes_the_side_with_the_arrays_gets_both(op):
-    assert not store((image(0), {0: "text"}), op, (0, 1))[0].signature
 
 
 def test_a_node_sums_sides_that_are_alike_and_lines_up_the_others():

@@ -4,9 +4,9 @@ import numpy as np
 from hypothesis import settings
 from hypothesis import strategies as st
 
-from treefold._fold.objects import attributes
 from treefold._fold.rule import Rule
 from treefold._ship.identity import Originals
+from treefold._values.containers import attributes
 from treefold._values.elementwise import ELEMENTWISE
 from treefold._values.encoding import decode, encode
 from treefold._values.window import Window

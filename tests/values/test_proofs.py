@@ -61,6 +61,10 @@ class Doubling(Pair):
         return 2 * self[1]
 
 
+class Peak(Sums):
+    pass
+
+
 def function(body, **space):
     exec("def op(a, b):\n    " + body.replace("\n", "\n    "), space := globals() | space)
     return space["op"]
@@ -78,9 +82,9 @@ SHAPES = {
     "list": lambda *parts: list(parts),
     "dict": lambda misfit, image: {"misfit": misfit, "image": image},
     "nested": lambda misfit, image: {"n": 1, "parts": [(misfit, image)]},
-    **{cls.__name__: cls for cls in (Pair, Sums, Frozen, Clipped, Doubling)},
+    **{cls.__name__: cls for cls in (Pair, Sums, Frozen, Clipped, Doubling, Peak)},
 }
-KEYS, CALLS = ("misfit", "image"), []
+KEYS, CALLS, NAMES = ("misfit", "image"), [], ["image"]
 PROVED = [
     ("array", "np.add(a, b, out=a)\nreturn a"),
     ("array", "return np.maximum(b, a, a.copy()) if a.shape == (4,) else np.maximum(b, a)"),
@@ -109,6 +113,7 @@ PROVED = [
     ("Pair", "return a._make(x + y for x, y in zip(a, b))"),
     ("Sums", "return a + b"),
     ("Sums", "return a.merge(b)"),
+    ("Sums", "return a + b if isinstance(b, Sums) and not isinstance(b, dict) else b"),
     ("Frozen", "return Frozen(a.misfit + b.misfit, a.image + b.image)"),
     ("Frozen", "return dataclasses.replace(a, misfit=a.misfit + b.misfit, image=a.image + b.image)"),
     ("Frozen", "return type(a)(*(getattr(a, f.name) + getattr(b, f.name) for f in dataclasses.fields(a)))"),
@@ -144,6 +149,10 @@ UNPROVED = [
     ("tuple", "a[1] += b[1]\nreturn a[0] + b[0], a[1]"),
     ("tuple", "return (a[0] + b[0], a[1] + b[1]) if a[0] else b"),
     ("dict", "return {k: a[k] + b[k] for k in sorted(a)}"),
+    ("array", "return a + b if isinstance(NAMES, tuple) else b"),
+    ("array", "return a + b if NAMES == ('image',) else b"),
+    ("array", "return b if np.random == np.random else a + b"),
+    ("Peak", "return b if isinstance(a, Sums) else a.merge(b)"),
     ("Sums", "return a if a == b else a + b"),
     ("Sums", "a.seen = True\nreturn a.merge(b)"),
     ("Frozen", "a.misfit += b.misfit\na.image += b.image\nreturn a"),

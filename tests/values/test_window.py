@@ -2,6 +2,7 @@ import copy
 import operator
 import pickle
 import tracemalloc
+import weakref
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
@@ -11,6 +12,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+import treefold
 from tests.values.samples import assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
 from treefold._values.add import add
 from treefold._values.elementwise import ELEMENTWISE, combine_owned
@@ -139,3 +141,15 @@ def test_densify_reaches_into_containers_and_leaves_the_rest_alone():
     assert_same(densify(value), (1, [Result(dense)], defaultdict(list, a=dense)))
     assert value[2]["a"] is window
     assert densify(loop) is loop
+
+
+def test_a_patch_that_a_weak_reference_reaches_is_copied():
+    cache = weakref.WeakValueDictionary()
+
+    def migrate(shot):
+        patch = cache.get("footprint")
+        if patch is None:
+            patch = cache["footprint"] = np.ones((200, 200))
+        return Window(patch, (0, 0), (1000, 1000))
+
+    assert treefold.serial_map_reduce(migrate, operator.add, range(64))[0, 0] == 64

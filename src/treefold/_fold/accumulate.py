@@ -1,15 +1,16 @@
 """`treefold.accumulate` as a map and a sum: a leaf is zeros, to which a kernel has added a block of items."""
 
-import itertools
+import math
 import operator
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
 
 from treefold._fold.notes import add_note
-from treefold._fold.ownership import Ownership
 from treefold._values.containers import container_kind, replace_leaves, take_apart, with_children
+
+_LONGEST_BLOCK = 16
 
 Block = tuple[int, Iterable[Any]]
 """The index of its first item, and the items."""
@@ -19,7 +20,8 @@ def add_block(kernel: Callable[[Any, Any], object], shape: Any, dtype: Any, bloc
     image = zeros(shape, dtype)
     for index, item in enumerate(block[1], block[0]):
         try:
-            _check_returned(kernel(item, image), image)
+            if _is_new_image(kernel(item, image), image):
+                raise TypeError("the kernel returned a new image, which would be lost. Add in place: `image += ...`.")
         except BaseException as error:
             add_note(error, f"The kernel was on item {index}. Elsewhere, each block of items is counted as one item.")
             raise
@@ -45,29 +47,23 @@ def with_scalars(image: Any) -> Any:
     return replace_leaves(image, lambda leaf: leaf[()] if type(leaf) is np.ndarray and not leaf.ndim else leaf)
 
 
-def blocks(items: Iterable[Any], length: int) -> Iterable[Block]:
+def blocks(items: Sequence[Any], length: int | None) -> list[Block]:
+    """By default the length follows the number of items, so that a short job still has a block for each worker."""
+    if length is None:
+        length = min(max(math.isqrt(len(items)) // _LONGEST_BLOCK, 1), _LONGEST_BLOCK)
     if operator.index(length) < 1:
         raise ValueError(f"block must be at least 1, not {length}")
-    if isinstance(items, list | tuple | range | np.ndarray):
-        return [(start, items[start : start + length]) for start in range(0, len(items), length)]
-    return _drawn_blocks(iter(items), length)
+    return [(start, items[start : start + length]) for start in range(0, len(items), length)]
 
 
-def _drawn_blocks(items: Iterator[Any], length: int) -> Iterator[Block]:
-    """An item is what it was when it was drawn, although the iterator may reuse it for the next."""
-    for start in itertools.count(0, length):
-        block, ownership = list[Any](), Ownership()
-        while len(block) < length and (drawn := list(itertools.islice(items, 1))):
-            ownership.settle(block, undo=False)
-            ownership.make_private(drawn, 0)
-            block += drawn
-        ownership.settle(block, undo=False)
-        if not block:
-            return
-        yield start, block
-
-
-def _check_returned(returned: object, image: Any) -> None:
-    is_like_it = type(returned) is type(image) is np.ndarray and np.shape(returned) == image.shape
-    if is_like_it and image.size and not np.may_share_memory(returned, image):
-        raise TypeError("the kernel returned a new image, which would be lost. Add in place, as in `image += ...`.")
+def _is_new_image(returned: Any, image: Any) -> bool:
+    """Whether what a kernel has returned holds another array, or number, in the place of one of the image's."""
+    if returned is None or returned is image:
+        return False
+    if kind := container_kind(image.__class__):
+        other_kind = container_kind(returned.__class__)
+        parts = dict(zip(*take_apart(returned, other_kind), strict=True)) if other_kind else {}
+        return any(_is_new_image(parts.get(key), part) for key, part in zip(*take_apart(image, kind), strict=True))
+    shape = () if type(returned) in (int, float, complex) else getattr(returned, "shape", None)
+    is_a_view = isinstance(returned, np.ndarray) and np.may_share_memory(returned, image)
+    return shape == np.shape(image) and bool(np.size(image)) and not is_a_view

@@ -6,7 +6,6 @@ import gc
 import itertools
 import os
 import reprlib
-import time
 from collections.abc import Callable
 from typing import Any
 
@@ -15,15 +14,13 @@ import numpy as np
 from treefold._core.tree import children, floor_power_of_two
 from treefold._errors import NotAssociative
 from treefold._fold.compare import clear_differences, differences, summarize
-from treefold._fold.initial import NO_INITIAL, numeric_leaves
-from treefold._fold.objects import reachable
+from treefold._fold.initial import NO_INITIAL, numeric_leaves, numeric_parts
+from treefold._fold.objects import is_tensor, reachable
 from treefold._fold.ownership import Ownership
 
 TRIAL_ITEMS = 8
 LARGEST_TRIAL_BYTES = 1 << 20
 """Larger values are not kept until the trial. Two of them are tried where they meet."""
-_TRIAL_S = 0.25
-"""A slow `op` is tried on fewer values."""
 _PATHS_LOOKED_FOR = 16
 _FILE_CALLS = frozenset({"open", "save", "savez", "tofile", "unlink", "File", "Dataset", "subprocess", "shutil"})
 
@@ -36,11 +33,22 @@ def trial_stop(index: int) -> int:
     return TRIAL_ITEMS + (floor_power_of_two(index) if index >= TRIAL_ITEMS else 0)
 
 
+def is_all_zeros(value: Any) -> bool:
+    """Whether its arrays are, or else its numbers. Most ops give the same for any grouping of such values."""
+    try:
+        leaves = [leaf for _, leaf in numeric_parts(value)]
+        arrays = [leaf for leaf in leaves if getattr(leaf, "shape", ())]
+        return bool(leaves) and not any(leaf.any() if is_tensor(leaf) else np.any(leaf) for leaf in arrays or leaves)
+    except Exception:  # it contains itself, or is no array that numpy can read
+        return False
+
+
 class Trial:
     """Its methods raise if two groupings clearly differ. An exception from `op` proves nothing."""
 
-    def __init__(self, op: Callable[[Any, Any], Any], initial: Any) -> None:
-        self._op, self._ownership = op, Ownership(op)
+    def __init__(self, op: Callable[[Any, Any], Any], initial: Any, *, may_cancel: bool = True) -> None:
+        """If the values `may_cancel`, a difference that is small beside any of them counts as rounding."""
+        self._op, self._ownership, self._may_cancel = op, Ownership(op), may_cancel
         self._initial = [] if initial is NO_INITIAL else [self.operand(initial)]
 
     def operand(self, value: Any) -> Operand:
@@ -51,13 +59,11 @@ class Trial:
         with _only_a_difference_counts():
             if len(values) < fewest or self._may_write_files(values[0]()):
                 return
-            began, operands = time.monotonic(), [*self._initial, *values]
-            loop, count = operands[0](), 1
-            while count < len(operands) and (
-                count < fewest + len(self._initial) or time.monotonic() < began + _TRIAL_S
-            ):
-                loop, count = self._apply(loop, operands[count]()), count + 1
-            serial, loop, values = _Outcome(loop), None, values[: count - len(self._initial)]
+            first, *rest = self._initial + values
+            loop = first()
+            for operand in rest:
+                loop = self._apply(loop, operand())
+            serial, loop = _Outcome(loop), None
             narrow: dict[str, Any] = {}
 
             def grouped() -> Any:
@@ -74,6 +80,8 @@ class Trial:
         if self._initial:
             return self.on_values([left, right])
         with _only_a_difference_counts():
+            if self._may_write_files(left()):
+                return None
             serial = _Outcome(self._tree([left, right, right]))
             # An `op` that joins tables may treat a repeated one in its own way.
             if serial.is_array or serial.is_shaped_like(_Outcome(left())):
@@ -90,7 +98,8 @@ class Trial:
     def _compare(self, serial: "_Outcome", grouped: Operand, values: list[Operand]) -> None:
         tree = _Outcome(grouped())
         if clear_differences(serial.summary, tree.summary, []):
-            paths = clear_differences(serial.summary, tree.summary, [_Outcome(each()).summary for each in values])
+            terms = [_Outcome(each()).summary for each in values if self._may_cancel]
+            paths = clear_differences(serial.summary, tree.summary, terms)
             # What also differs between two equal runs, such as a time stamp, does not count.
             if paths - differences(tree.summary, _Outcome(grouped()).summary):
                 raise _error(f"For some of the values, a serial loop gives {serial.text} and a tree {tree.text}")

@@ -91,7 +91,9 @@ def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order
     elif kind in ATOMS or kind is bytearray:
         summary[path] = _digest(repr(value).encode(errors="replace"))
     elif kind is np.ndarray and not (value.dtype.hasobject or value.dtype.names):
-        summary[path] = _array(value, in_order, _tolerance(value))
+        is_short = value.dtype.kind == "V" and np.can_cast(value.dtype, "f")  # such as bfloat16, from another library
+        array = value.astype("f") if is_short else value
+        summary[path] = _array(array, in_order, _SHORT_FLOAT_TOLERANCE if is_short else _tolerance(array))
     elif is_tensor(value):
         dense = value.detach().cpu().to_dense()
         is_short = dense.is_floating_point() and dense.itemsize < 4  # numpy lacks most of those types

@@ -13,8 +13,15 @@ import numpy as np
 from treefold._core.node.folding import TRIED_PAIR_STOP
 from treefold._core.node.scheduler import MOST_OVERLAP_BYTES
 from treefold._core.tree import Span, children, cover
-from treefold._fold.associativity import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, trial_stop
-from treefold._fold.deferred import Deferred, can_be_deferred
+from treefold._fold.associativity import (
+    LARGEST_TRIAL_BYTES,
+    REMEDY,
+    TRIAL_ITEMS,
+    Operand,
+    Trial,
+    is_all_zeros,
+    trial_stop,
+)
 from treefold._fold.gathering import gathering_of, only_gathers
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
 from treefold._fold.notes import add_note, merge_place, note_place
@@ -164,32 +171,20 @@ class Folder:
             boundary = first
         return stack.pop()
 
-    def merge_stored(
-        self, operands: dict[Span, Operand], span: Span, *, is_last: bool = True, may_defer: bool = False
-    ) -> Any:
-        """The value of a span from those that it consists of, which are copy-on-write.
+    def merge_stored(self, operands: dict[Span, Operand], span: Span) -> Any:
+        """The value of a span from those of its two halves, which are copy-on-write.
 
         A write to those costs several times a copy, so once `op` has kept an operand it gets a copy.
         """
-        if span in operands:
-            return operands[span]()
         halves = children(span)
-        stack = [self.merge_stored(operands, half, is_last=False) for half in halves]
-        bounds = (span[0], *halves[1])
+        stack, bounds = [operands[half]() for half in halves], (span[0], *halves[1])
         reset_float_state()
-        if self._check_op and (self.first_values or bounds[2] <= TRIAL_ITEMS):
-            again = [operands[half] for half in halves] if all(half in operands for half in halves) else None
-            self._try_op_if_due(stack, bounds, again)
-        if type(self.op) is not elementwise:
+        if self._check_op:
+            self._try_op_if_due(stack, bounds, [operands[half] for half in halves])
+        if type(self.op) is elementwise:
+            self._merge(stack, bounds, self.op)
+        else:
             self._merge_whole(stack, bounds)
-        elif is_last:
-            self._merge(stack, bounds, functools.partial(_deferring, self.op, bounds) if may_defer else self.op)
-        else:  # the last merge takes each chunk through all of them
-            try:
-                return plan(self.op.op, *stack)
-            except BaseException as error:
-                note_place(error, merge_place(*bounds))
-                raise
         return stack.pop()
 
     def _merge_whole(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
@@ -214,7 +209,7 @@ class Folder:
 
     def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
         """`bounds` are the left operand's start, the right one's start, and its stop."""
-        if self._check_op and (self.first_values or bounds[2] <= TRIAL_ITEMS):
+        if self._check_op and (self.first_values or bounds[2] <= TRIAL_ITEMS or not bounds[0]):
             self._try_op_if_due(stack, bounds, None)
         self._merge(stack, bounds, self._op_in_place)
 
@@ -227,7 +222,7 @@ class Folder:
             if self.op_name is None or type(stack[-1]) not in _MERGED_WITHOUT_USER_CODE:
                 if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
                     reset_float_state()
-                if type(stack[-1]) not in ATOMS and type(stack[-1]) is not Deferred:
+                if type(stack[-1]) not in ATOMS:
                     self._make_last_private(stack, by_op=True)
         except BaseException as error:
             note_place(error, merge_place(*bounds))
@@ -284,17 +279,25 @@ class Folder:
         start, _, stop = bounds
         if start + TRIAL_ITEMS == stop == trial_stop(start):
             self.try_op()
-        is_the_pair = start + 2 == stop == self._pair_stop
-        if is_the_pair and self._needs_a_trial(stack[-1]) and is_larger(stack[-2:], LARGEST_TRIAL_BYTES):
-            if type(self.op) is elementwise:
-                trial = Trial(self.op, sample(self._initial))
-                trial.on_a_pair(*map(trial.operand, sample(stack[-2:])))
-                reset_float_state()
-                return
-            trial = Trial(self.op, self._initial)
-            trial.on_a_pair(*(again or map(trial.operand, stack[-2:])))
+        if start + 2 == stop == self._pair_stop:
+            if self._needs_a_trial(stack[-1]) and is_larger(stack[-2:], LARGEST_TRIAL_BYTES):
+                self._try_pair(stack[-2:], again, may_cancel=True)
+        elif start == 0 and stop >= self._pair_stop and self._needs_a_trial(stack[-1]):
+            # Trials on dead items prove nothing, so `op` is also tried where live ones join them.
+            are_zeros = [is_all_zeros(value) for value in stack[-2:]]
+            if are_zeros[0] != are_zeros[1]:
+                order = 1 if are_zeros[0] else -1
+                self._try_pair(stack[-2:][::order], again and again[::order], may_cancel=False)
+
+    def _try_pair(self, pair: list[Any], again: list[Operand] | None, *, may_cancel: bool) -> None:
+        if type(self.op) is elementwise:
+            trial = Trial(self.op, sample(self._initial), may_cancel=may_cancel)
+            trial.on_a_pair(*map(trial.operand, sample(pair)))
+        else:
+            trial = Trial(self.op, self._initial, may_cancel=may_cancel)
+            trial.on_a_pair(*(again or map(trial.operand, pair)))
             return_freed_memory()  # or a worker would keep a partial more than any task needs
-            reset_float_state()
+        reset_float_state()
 
     def _make_last_private(self, stack: list[Any], *, by_op: bool) -> None:
         if by_op:
@@ -368,11 +371,6 @@ class Folder:
 
 
 FOLDS.add(Folder._map.__code__)
-
-
-def _deferring(op: elementwise, bounds: tuple[int, int, int], left: Any, right: Any) -> Any:
-    planned = plan(op.op, left, right)
-    return Deferred(planned, merge_place(*bounds)) if can_be_deferred(planned) else carry_out(planned)
 
 
 def _is_numbers(value: Any) -> bool:

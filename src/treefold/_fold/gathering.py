@@ -17,6 +17,7 @@ from treefold._values.add import add
 from treefold._values.collect import Collect
 from treefold._values.containers import summed_kind, take_apart
 from treefold._values.elementwise import plus_in_place
+from treefold._values.plain_data import plain_bytes
 
 Gathering = Literal["in order", "by key", "leaf by leaf", "end to end"]
 _CONTAINERS: dict[Gathering | None, tuple[type, ...]] = {
@@ -85,6 +86,8 @@ def joinable(how: Gathering | None, value: Any, nbytes: int, operand_bytes: int 
         return Joinable(waste=nbytes)
     leaves = _Leaves()
     try:
+        if is_summed and plain_bytes(value) is None:  # the caller would run the user's `+` for a key that recurs
+            return None
         if is_summed:
             leaves.walk(value, 0)
         else:

@@ -81,12 +81,17 @@ def _number_type(value: Any) -> Any:
     return dtype if isinstance(dtype, np.dtype) and dtype.kind in "biufc" else None
 
 
-def numeric_leaves(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
-    if (number_type := _number_type(value)) is not None:
-        yield path, number_type
+def numeric_parts(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
+    """The numbers and arrays of numbers in a value, each with the way to write its place."""
+    if _number_type(value) is not None:
+        yield path, value
     elif kind := container_kind(value.__class__):
         for key, part in itertools.islice(zip(*take_apart(value, kind), strict=True), _PARTS_COMPARED):
-            yield from numeric_leaves(part, f"{path}.{key}" if kind == "dataclass" else f"{path}[{key!r}]")
+            yield from numeric_parts(part, f"{path}.{key}" if kind == "dataclass" else f"{path}[{key!r}]")
+
+
+def numeric_leaves(value: Any) -> Iterator[tuple[str, Any]]:
+    return ((path, _number_type(part)) for path, part in numeric_parts(value))
 
 
 def is_narrower(value: Any, initial: Any) -> bool:
@@ -108,7 +113,7 @@ def is_plain_sum(initial: Any, value: Any, *, leafwise: bool) -> bool:
         starts = dict(zip(*take_apart(initial, kind), strict=True)) if same else {}
         pairs = zip(keys[:_PARTS_COMPARED], parts, strict=False)
         return all(is_plain_sum(starts.get(key, NO_INITIAL), part, leafwise=True) for key, part in pairs)
-    if type(value) is Collect:
+    if type(value) is Collect or (initial is NO_INITIAL and type(value) is np.ndarray and not value.dtype.hasobject):
         return True
     if _number_type(value) is not None:
         return initial is NO_INITIAL or initial is None or _number_type(initial) is not None

@@ -14,7 +14,6 @@ from treefold._core.tree import Span, children
 from treefold._fold.gathering import gathering_of
 from treefold._fold.notes import merge_place, note_place
 from treefold._fold.numerics import default_float_state
-from treefold._fold.splitting import replaced
 from treefold._fold.stacking import stacker_of
 from treefold._values.add import add
 from treefold._values.arrays import Array, is_plain
@@ -23,6 +22,7 @@ from treefold._values.garbage import no_collections
 from treefold._values.joined import operands_of
 from treefold._values.pickled import Codec
 from treefold._values.sides import read_sides, stored_sides
+from treefold._values.splitting import replaced
 
 Op = Callable[[Any, Any], Any]
 

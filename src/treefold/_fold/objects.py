@@ -17,6 +17,8 @@ from typing import Any
 
 import numpy as np
 
+from treefold._values.containers import attributes as attributes
+
 ATOMS = frozenset(
     {int, float, complex, bool, str, bytes, range, type(None), decimal.Decimal, fractions.Fraction}
     | {datetime.date, datetime.datetime, datetime.time, datetime.timedelta}
@@ -60,12 +62,6 @@ def _is_transparent(kind: type) -> bool:
         base in _TRANSPARENT or not isinstance(vars(base).get("__new__"), types.BuiltinFunctionType)
         for base in kind.__mro__
     ) and bool(kind in _TRANSPARENT or kind.__flags__ & HEAP_TYPE)
-
-
-def attributes(value: Any) -> dict[str, Any]:
-    """What an object holds in its `__dict__` and its slots."""
-    state: Any = object.__getstate__(value)
-    return {**(state[0] or {}), **state[1]} if type(state) is tuple else dict(state or {})
 
 
 def reachable(value: Any) -> Iterator[Any]:

@@ -24,7 +24,6 @@ from treefold._fold.compare import digest
 from treefold._fold.objects import (
     ATOMS,
     CONSTANTS,
-    attributes,
     compares_by_identity,
     is_immutable,
     is_tensor,
@@ -34,6 +33,7 @@ from treefold._fold.objects import (
 from treefold._ship.arrays import owner_of
 from treefold._values.add import add
 from treefold._values.chunked import elementwise
+from treefold._values.containers import attributes
 from treefold._values.window import Window
 
 _COLLECTIONS = {tuple, list, dict, collections.Counter}
@@ -205,6 +205,7 @@ def _is_fresh(window: Window) -> bool:
         () in window._boxes
         and getrefcount(window._boxes) == getrefcount(window._boxes[()]) == ONE_HOLDER
         and getrefcount(window._boxes[()][2]) == ONE_HOLDER
+        and not weakref.getweakrefcount(window._boxes[()][2])
         and _owns_its_memory(window._boxes[()][2])
     )
 

@@ -1,6 +1,5 @@
 """What is known of a job's `op`: which operation it applies to each array and scalar of a value."""
 
-import contextlib
 import functools
 from collections.abc import Callable
 from math import prod
@@ -8,21 +7,17 @@ from typing import Any
 
 import numpy as np
 
-from treefold._fold.objects import compares_by_identity, reachable
-from treefold._fold.splitting import Path, Survey, replaced
 from treefold._proof.closed import Unproved
-from treefold._proof.prove import SIDE, Prover
+from treefold._proof.prove import Prover
 from treefold._values.chunked import elementwise
-from treefold._values.containers import Kind, container_kind, is_literal, summed_kind, take_apart
+from treefold._values.containers import Kind, container_kind, summed_kind, take_apart
 from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD, elementwise_name
-from treefold._values.flat import MAX_PARTS, Flattened, NotFlat, Split
+from treefold._values.flat import Flattened, NotFlat
 from treefold._values.operations import Operation
 from treefold._values.window import Window
 
 _UNKNOWN = "op is not known to be elementwise"
 _KEPT_PROOFS = 16
-_LEAST_SPLIT_BYTES = 64 << 10
-"""With no array this large, a side would cost more than it saves."""
 
 
 class Rule:
@@ -32,8 +27,7 @@ class Rule:
         self._proofs: dict[object, list[Operation] | str] = {}
         self._unproved = 0
         """How many values it has been shown before the first proof."""
-        self._gathered: dict[Path, bool] = {}
-        self._last_split: list[Path] = []
+        self.is_leafwise_add = self.name == LEAFWISE_ADD
 
     def kinds(self, value: Any) -> Callable[[type], Kind | None]:
         """Which classes in this value are containers."""
@@ -57,41 +51,6 @@ class Rule:
             return self._proved(value)
         for_arrays = Operation(ELEMENTWISE[self.name].ufunc.__name__, in_place=self.name == IN_PLACE_ADD)
         return [for_arrays if type(leaf) in (np.ndarray, Window) else Operation("+") for leaf in leaves]
-
-    def split(self, value: Any, items: int, *, if_flat_too: bool) -> Split | None:
-        """The large arrays and the side of a value of so many items, if `op` combines the two apart.
-
-        With `if_flat_too`, only if the value looks as if the next one could have another structure.
-        """
-        is_leafwise = self._for_chunks or (self.name == LEAFWISE_ADD and self._is_listed(value))
-        if not container_kind(value.__class__) or (self._is_listed(value) and not is_leafwise):
-            return None
-        survey = Survey(value, self.kinds(value))
-        may_vary = survey.has_more or self._last_split or self._for_chunks or (is_leafwise and survey.dict_lengths)
-        if survey.largest < _LEAST_SPLIT_BYTES or survey.has_repeats or (if_flat_too and not may_vary):
-            return None
-        choices = [survey.likely_in_all(items, self._gathered)] if is_leafwise else [self._last_split, survey.large()]
-        for paths in choices:
-            if 0 < len(paths) < MAX_PARTS and survey.arrays.keys() >= set(paths):
-                with contextlib.suppress(NotFlat):
-                    split = self._split_at(value, {path: survey.arrays[path] for path in paths}, bool(is_leafwise))
-                    self._last_split = [] if is_leafwise else paths
-                    return split
-        return None
-
-    def _split_at(self, value: Any, arrays: dict[Path, Any], is_leafwise: bool) -> Split:
-        if is_leafwise:  # in whatever order a dict has its keys
-            arrays = {path: arrays[path] for path in sorted(arrays, key=repr)}
-            operations, outline = self.operations(value, list(arrays.values())), ""
-        else:
-            pattern = replaced(value, arrays, others=SIDE)
-            arrays = {path: arrays[path] for path in Survey(pattern, container_kind).arrays}
-            operations, outline = self._proved(pattern, any_shape=True), repr(_outline(pattern))
-        side = replaced(value, {path: np.empty(0, array.dtype) for path, array in arrays.items()})
-        # The caller may run `op` on the side, and there such an object could be one of its own.
-        if not is_leafwise and any(compares_by_identity(part) and part is not side for part in reachable(side)):
-            raise NotFlat
-        return Split(arrays, operations, outline, side)
 
     def explains(self, value: Any) -> bool:
         """Whether `op` is proved to apply only associative operations to values like this."""
@@ -136,21 +95,11 @@ def _chunk_of(leaf: Any) -> Any:
     return np.empty(min(prod(leaf.shape), 2), leaf.dtype) if type(leaf) in (np.ndarray, Window) else leaf
 
 
-def _outline(pattern: Any) -> object:
-    """What two patterns must share for one proof to cover both."""
-    if not (kind := container_kind(pattern.__class__)):
-        return pattern is SIDE
-    keys, children = take_apart(pattern, kind)
-    if not all(map(is_literal, keys)):
-        raise NotFlat
-    return type(pattern), keys, list(map(_outline, children))
-
-
 def _describe(part: Any, seen: set[int]) -> object:
     """All that a proof depends on."""
     kind, is_array = container_kind(part.__class__), type(part) in (np.ndarray, Window)
     if not (kind or is_array):
-        return part if part is SIDE else type(part)
+        return type(part)
     if id(part) in seen and not (type(part) is tuple and not part):
         raise NotFlat("a partial result holds one object twice, which op might change twice")
     seen.add(id(part))

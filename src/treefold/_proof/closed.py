@@ -31,9 +31,6 @@ class Closed(NamedTuple):
     globals: frozenset[str]
     names: frozenset[str]
     """The globals and attributes that it mentions."""
-    tests_for_none: bool
-    is_straight: bool
-    """It has no loop, branch or inner function."""
 
 
 def is_open_attribute(name: str) -> bool:
@@ -43,7 +40,7 @@ def is_open_attribute(name: str) -> bool:
 
 @functools.lru_cache(maxsize=256)
 def closed(code: CodeType) -> Closed | None:
-    names, tests_for_none, is_straight = set(code.co_names), False, True
+    names = set(code.co_names)
     used: set[str] = set()
     steps = list(dis.get_instructions(code))
     for index, step in enumerate(steps):
@@ -58,19 +55,15 @@ def closed(code: CodeType) -> Closed | None:
             other = steps[index - 1]
             is_constant = other.opname in ("LOAD_CONST", "LOAD_COMMON_CONSTANT") and not step.is_jump_target
             is_allowed = is_constant and other.argrepr in ("None", "tuple", "list")
-            tests_for_none |= other.argrepr == "None"
         else:
             is_allowed = name in _INSTRUCTIONS or name.startswith(("LOAD_FAST", "STORE_FAST", *_JUMPS))
         if not is_allowed:
             return None
         if name == "LOAD_GLOBAL":
             used.add(step.argval)
-        tests_for_none |= name.endswith("_NONE")
-        is_straight &= not name.startswith(_JUMPS)
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
             if not (inner := closed(constant)):
                 return None
             names, used = names | inner.names, used | inner.globals
-            tests_for_none, is_straight = tests_for_none | inner.tests_for_none, False
-    return Closed(frozenset(used), frozenset(names), tests_for_none, is_straight)
+    return Closed(frozenset(used), frozenset(names))

@@ -9,13 +9,10 @@ from typing import Any
 import numpy as np
 
 from treefold._proof.closed import Unproved
-from treefold._proof.stand_ins import LEFT, RIGHT, Number, Side, is_aside, refuse
+from treefold._proof.stand_ins import LEFT, RIGHT, Number, refuse
 from treefold._proof.twins import Twins
 from treefold._values.containers import STANDARD_CONTAINERS, build, container_kind, take_apart
 from treefold._values.operations import Operation
-
-SIDE: Any = object()
-"""In a pattern, a part that may be anything."""
 
 
 class Prover:
@@ -26,13 +23,11 @@ class Prover:
 
     def operations(self, pattern: Any, *, any_shape: bool = False) -> list[Operation]:
         """What `op` does to each array and scalar, depth first, if its result has the same pattern. Or `Unproved`."""
-        keys: list[object] = []
-        found: set[int] = set()
         operations: list[Operation] = []
 
         def stand_in(part: Any, side: str, numbers: list[Number]) -> Any:
-            if part is None or part is SIDE:
-                return part and Side(keys)
+            if part is None:
+                return None
             if kind := container_kind(part.__class__):
                 names, children = take_apart(part, kind)
                 return build(self._class_for(part), names, [stand_in(child, side, numbers) for child in children])
@@ -40,8 +35,6 @@ class Prover:
             return numbers[-1]
 
         def matches(part: Any, result: Any) -> bool:
-            if part is SIDE:
-                return not self._twins.tests_for_none and is_aside(result, keys, found)
             if part is None:
                 return result is None
             if kind := container_kind(part.__class__):
@@ -62,9 +55,7 @@ class Prover:
             raise
         except Exception:
             refuse()
-        is_proved &= not (any_shape and self._twins.reads_shapes)
-        # One key stood for any number of them, which is true only if they were just passed on.
-        if not is_proved or (keys and (self._twins.can_count or len(found) < len(keys))):
+        if not is_proved or (any_shape and self._twins.reads_shapes):
             refuse()
         return operations
 

@@ -6,8 +6,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from treefold._proof.closed import Unproved
-from treefold._values.containers import ATOMS
-from treefold._values.operations import Operation, is_allowed
+from treefold._values.operations import UFUNCS, Operation, is_allowed
 from treefold._values.window import Window
 
 LEFT, RIGHT = "left", "right"
@@ -79,65 +78,13 @@ def _operator(name: str, *, in_place: bool) -> Callable[[Number, Any], Number]:
     return apply
 
 
-class Side(StandIn):
-    """Anything at all, so long as no `Number` has gone into it. Whatever is done to it gives another."""
-
-    __slots__ = ("_keys",)
-
-    def __init__(self, keys: list[object]) -> None:
-        """`keys` gathers what has stood for all the keys of a side in `{**side}`."""
-        self._keys = keys
-
-    def __call__(self, *args: Any, **options: Any) -> "Side":
-        return Side(self._keys) if is_aside([args, options], self._keys) else refuse()
-
-    def __getattr__(self, name: str) -> Any:
-        if name.startswith("_"):
-            raise AttributeError(name)
-        return self._give_keys if name == "keys" else self()
-
-    def _give_keys(self) -> list[object]:
-        self._keys.append(object())
-        return self._keys[-1:]
-
-    __getitem__ = __setitem__ = __call__
-
-
 for _short, _name in _OPERATORS.items():
     setattr(Number, f"__{_short}__", _operator(_name, in_place=False))
     setattr(Number, f"__i{_short}__", _operator(_name, in_place=True))
-for _short in (*_OPERATORS, "sub", "truediv"):
-    setattr(Side, f"__{_short}__", Side.__call__)
-    setattr(Side, f"__i{_short}__", Side.__call__)
 
 
-def is_aside(value: Any, keys: list[object], found: set[int] | None = None) -> bool:
-    """Whether it is made only of sides and constants. The ids of any of `keys` in it are added to `found`."""
-    if type(value) in (tuple, list, set):
-        return all(is_aside(each, keys, found) for each in value)
-    if type(value) is dict:
-        return is_aside([*value, *value.values()], keys, found)
-    if type(value) is slice:
-        return is_aside([value.start, value.stop, value.step], keys, found)
-    if is_key := any(value is key for key in keys):
-        (set() if found is None else found).add(id(value))
-    return is_key or value is None or type(value) is Side or type(value) in ATOMS
-
-
-def on_sides(otherwise: Callable[..., Any]) -> Callable[..., Any]:
-    """A function that gives a side if its first argument is or begins with one."""
-
-    def call(first: Any, *args: Any, **options: Any) -> Any:
-        side = first[0] if type(first) in (tuple, list) and first else first
-        return side(first, *args, **options) if type(side) is Side else otherwise(first, *args, **options)
-
-    return call
-
-
-def ufunc(name: str) -> Callable[..., Any]:
-    return on_sides(lambda first, second, /, out=None: _combine(name, first, second, out))
-
-
-def builtin(name: str) -> Callable[..., Any]:
-    """Python's `max` or `min`."""
-    return on_sides(lambda first, second, /: _combine(name, first, second))
+def function(name: str) -> Callable[..., Any]:
+    """What stands for a ufunc, or for Python's `max` or `min`."""
+    if name in UFUNCS:
+        return lambda first, second, /, out=None: _combine(name, first, second, out)
+    return lambda first, second, /: _combine(name, first, second)

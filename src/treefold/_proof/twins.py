@@ -8,18 +8,15 @@ import operator
 from types import CellType, FunctionType, MemberDescriptorType, ModuleType, SimpleNamespace
 from typing import Any
 
-import numpy as np
-
 from treefold._proof import stand_ins
 from treefold._proof.closed import Unproved, closed, is_open_attribute
 from treefold._proof.stand_ins import Number, StandIn, refuse
 from treefold._values.add import add
-from treefold._values.containers import ATOMS, container_kind
+from treefold._values.containers import ATOMS, STANDARD_CONTAINERS, container_kind
 from treefold._values.operations import UFUNCS
 
 _OPERATORS = ("add", "iadd", "mul", "imul", "or_", "ior", "and_", "iand", "xor", "ixor")
-_HARMLESS = (tuple, list, dict, set, collections.OrderedDict, enumerate, len, map, range, reversed, zip)
-_COUNTING_NAMES = frozenset({"enumerate", "getattr", "keys", "len", "map", "zip"})
+_HARMLESS = (tuple, list, dict, set, collections.OrderedDict, enumerate, len, map, range, reversed, sorted, zip)
 _NAMEDTUPLE = dict(vars(collections.namedtuple("_Sample", "field")))
 _NEVER_CALLED = ("__annotate__", "__annotate_func__", "__class_getitem__", "__dict__", "__doc__", "__weakref__")
 
@@ -30,7 +27,7 @@ class _Forbidden:
     __get__ = __set__ = refuse
 
 
-class _Module:
+class _Module(StandIn):
     __slots__ = ("_module", "_twins")
 
     def __init__(self, module: ModuleType, twins: "Twins") -> None:
@@ -41,10 +38,16 @@ class _Module:
 
 
 def _isinstance(value: Any, classes: Any) -> bool:
-    """It is asked only about classes that have twins, which are containers. A number is none of those."""
+    """The copies of a user's classes have lost their bases, so nothing is known about two different ones."""
     kinds = classes if type(classes) is tuple else (classes,)
-    is_known = type(value) is Number or not isinstance(value, StandIn)
-    return isinstance(value, classes) if is_known and all(map(container_kind, kinds)) else refuse()
+    if not all(map(container_kind, kinds)):
+        refuse()
+    if type(value) in kinds:
+        return True
+    if type(value) is Number or type(value) in STANDARD_CONTAINERS or type(value) in ATOMS or value is None:
+        return isinstance(value, classes)
+    is_known = container_kind(value.__class__) and all(kind in STANDARD_CONTAINERS for kind in kinds)
+    return isinstance(value, classes) if is_known else refuse()
 
 
 def _type(value: Any) -> type:
@@ -56,10 +59,8 @@ _KNOWN: dict[int, Any] = {
     for real, twin in [
         *((each, each) for each in (*_HARMLESS, add, dataclasses.replace)),
         *((getattr(operator, name), getattr(operator, name)) for name in _OPERATORS),
-        *((each, stand_ins.ufunc(name)) for name, each in UFUNCS.items()),
-        *((each, stand_ins.builtin(each.__name__)) for each in (max, min)),
-        *((each, stand_ins.on_sides(refuse)) for each in (np.append, np.concatenate, np.hstack, np.vstack)),
-        (sorted, stand_ins.on_sides(sorted)),
+        *((each, stand_ins.function(name)) for name, each in UFUNCS.items()),
+        *((each, stand_ins.function(each.__name__)) for each in (max, min)),
         (isinstance, _isinstance),
         (type, _type),
         (getattr, lambda value, name, /: getattr(value, name) if is_open_attribute(name) else refuse()),
@@ -72,10 +73,7 @@ _KNOWN: dict[int, Any] = {
 class Twins:
     def __init__(self) -> None:
         self._made: dict[int, tuple[Any, Any]] = {}
-        self.tests_for_none = False
         self.reads_shapes = False
-        self.can_count = False
-        """Whether any of the code could tell how many keys a dict has."""
 
     def of(self, real: Any) -> Any:
         """Raises `Unproved` if there can be none."""
@@ -85,13 +83,14 @@ class Twins:
             return _KNOWN[id(real)]
         if id(real) in self._made:
             return self._made[id(real)][1] or refuse()
-        if type(real) is tuple or (type(real) is list and ATOMS.issuperset(map(type, real))):
-            return tuple(map(self.of, real))  # which cannot be changed
+        if type(real) is tuple:
+            return tuple(map(self.of, real))
         if isinstance(real, ModuleType):
             return _Module(real, self)
         if type(real) is functools.partial:
             options = {name: self.of(each) for name, each in real.keywords.items()}
-            return functools.partial(self.of(real.func), *self.of(real.args), **options)
+            self._made[id(real)] = real, functools.partial(self.of(real.func), *self.of(real.args), **options)
+            return self._made[id(real)][1]
         if type(real) is FunctionType:
             return self._function(real)
         return self._class(real) if type(real) is type else refuse()
@@ -101,9 +100,7 @@ class Twins:
         code = real.__code__
         if not (facts := closed(code)):
             raise Unproved("its code does more than look up, call and loop")
-        self.tests_for_none |= facts.tests_for_none
         self.reads_shapes |= not {"shape", "getattr"}.isdisjoint(facts.names)
-        self.can_count |= not (facts.is_straight and _COUNTING_NAMES.isdisjoint(facts.names))
         cells = tuple(CellType() for _ in code.co_freevars)
         space: dict[str, Any] = {"__builtins__": {}}
         twin = FunctionType(code, space, closure=cells)
@@ -125,6 +122,8 @@ class Twins:
         base: type
         if is_tuple and hasattr(real, "_fields"):
             fields, base = real._fields, collections.namedtuple(real.__name__, real._fields)
+        elif issubclass(real, (tuple, list, dict)):
+            refuse()
         elif dataclasses.is_dataclass(real) and all(field.init for field in dataclasses.fields(real)):
             fields, base = [field.name for field in dataclasses.fields(real)], object
         else:
@@ -140,6 +139,7 @@ class Twins:
         if "__del__" in attributes:
             refuse()
         twin = type(real.__name__, (base,), {"__repr__": refuse, "__eq__": refuse})
+        twin.__module__, twin.__qualname__ = real.__module__, real.__qualname__
         self._made[id(real)] = real, twin
         for name, each in attributes.items():
             if name in ("__dataclass_fields__", "__dataclass_params__"):

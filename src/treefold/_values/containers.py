@@ -97,3 +97,9 @@ def put(container: Any, key: Any, child: Any) -> None:
         object.__setattr__(container, key, child)  # works on frozen ones too
     else:
         container[key] = child
+
+
+def attributes(value: Any) -> dict[str, Any]:
+    """What an object holds in its `__dict__` and its slots."""
+    state: Any = object.__getstate__(value)
+    return {**(state[0] or {}), **state[1]} if type(state) is tuple else dict(state or {})

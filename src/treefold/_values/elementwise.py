@@ -1,8 +1,6 @@
 """The operators that are known to work element by element, and how to apply one without allocating."""
 
-import itertools
 import operator
-from collections import Counter
 from collections.abc import Callable
 from types import FunctionType
 from typing import Any, NamedTuple
@@ -71,20 +69,9 @@ def combine_owned(name: str, left: Any, right: Any) -> Any:
             right = np.asarray(right)
         if can_hold_result(left, right):
             return ufunc(left, right, out=left)
-    elif cls is Counter and op in (operator.add, operator.iadd, add) and _is_a_tally(left) and _is_a_tally(right):
-        # Counter's own operators loop over both operands in Python.
-        sums = map(operator.add, map(left.get, right, itertools.repeat(0)), right.values())
-        dict.update(left, zip(right, sums, strict=True))
-        return left
     elif op is add and summed_kind(cls):
         return add_owned(left, right)
     elif op is operator.add and cls is list and type(right) is list:
         left += right
         return left
     return op(left, right)
-
-
-def _is_a_tally(value: Any) -> bool:
-    """A plain Counter of positive integers, from which `+` would drop nothing."""
-    is_plain = type(value) is Counter and not vars(value) and {int}.issuperset(map(type, value.values()))
-    return is_plain and min(value.values(), default=1) > 0

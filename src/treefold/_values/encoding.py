@@ -12,6 +12,7 @@ from treefold._values.garbage import no_collections
 from treefold._values.layout import Layout, Pickled, read_index
 from treefold._values.pickled import Codec, PickledValue, unpickle
 from treefold._values.sides import Side
+from treefold._values.splitting import split
 
 _MOST_SIDE_SHARE = 32
 """If each item gathers so much more than it sums, the arrays are not worth copying the rest at each add."""
@@ -47,14 +48,14 @@ def encode(value: Any, rule: Rule | None, codec: Codec, span: Span | None = None
 
 
 def _with_side(value: Any, rule: Rule, codec: Codec, span: Span, *, if_flat_too: bool) -> FlatValue | None:
-    if not (split := rule.split(value, length(span), if_flat_too=if_flat_too)):
+    if not (rule.is_leafwise_add and (parts := split(value, length(span), only_if_it_may_vary=if_flat_too))):
         return None
-    side = encode(split.side, rule, codec)
-    dense_bytes = sum(prod(array.shape) * array.dtype.itemsize for array in split.arrays.values())
+    side = encode(parts.side, rule, codec)
+    dense_bytes = sum(prod(array.shape) * array.dtype.itemsize for array in parts.arrays.values())
     if side.form.nbytes > _MOST_SIDE_SHARE * length(span) * dense_bytes:
         return None
     side.write_into(stored := np.empty(side.form.nbytes, np.uint8).data)
-    return FlatValue(split.arrays, split, codec, Side(span, side.form.signature, stored), split.outline)
+    return FlatValue(parts.arrays, rule, codec, Side(span, side.form.signature, stored))
 
 
 def decode(data: memoryview, codec: Codec) -> Any:

@@ -2,14 +2,22 @@
 
 import sys
 from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Protocol
 
 import numpy as np
 from blake3 import blake3
 
 from treefold._errors import OutOfMemory
 from treefold._values.arrays import Array, is_plain, memory_order
-from treefold._values.containers import STANDARD_CONTAINERS, Kind, build, is_literal, summed_kind, take_apart
+from treefold._values.containers import (
+    STANDARD_CONTAINERS,
+    Kind,
+    attributes,
+    build,
+    is_literal,
+    summed_kind,
+    take_apart,
+)
 from treefold._values.fused import Flat, FusedValue
 from treefold._values.layout import (
     SCALAR_CODES,
@@ -48,24 +56,8 @@ class Operations(Protocol):
     def operations(self, value: Any, leaves: list[Any]) -> list[Operation]: ...
 
 
-class Split(NamedTuple):
-    """A value's large arrays by their paths, which nodes combine, and its side, in which those are left empty."""
-
-    arrays: dict[Any, Array | Window]
-    for_arrays: list[Operation]
-    outline: str
-    """Whatever else two values must share for `op` to combine their arrays so."""
-    side: Any
-
-    def kinds(self, value: Any) -> Callable[[type], Kind | None]:
-        return summed_kind
-
-    def operations(self, value: Any, leaves: list[Any]) -> list[Operation]:
-        return self.for_arrays
-
-
 class Rule(Operations, Protocol):
-    def split(self, value: Any, items: int, *, if_flat_too: bool) -> Split | None: ...
+    is_leafwise_add: bool
 
 
 class Flattened:
@@ -104,7 +96,7 @@ class Flattened:
         keys, children = take_apart(value, kind)
         if cls not in STANDARD_CONTAINERS:
             is_record = kind == "dataclass" or hasattr(cls, "_fields")
-            if not is_record or not set(getattr(value, "__dict__", ())) <= set(keys):
+            if not is_record or not attributes(value).keys() <= set(keys):
                 raise NotFlat(f"a partial result holds a {cls.__name__} that may have more state than its items")
             self.classes.add(cls)
         skeletons = [self._flatten(child) for child in children]
@@ -125,7 +117,7 @@ class Flattened:
 
 
 class FlatValue(FusedValue):
-    def __init__(self, value: Any, rule: Operations, codec: Codec, side: Side | None = None, outline: str = "") -> None:
+    def __init__(self, value: Any, rule: Operations, codec: Codec, side: Side | None = None) -> None:
         parts = Flattened(value, rule)
         skeleton, description, skeleton_bytes = b"", b"", 0
         if parts.skeleton:
@@ -155,7 +147,7 @@ class FlatValue(FusedValue):
         self.held_bytes = sum([nbytes for _, nbytes in found]) + (2 * len(side.partial) if side else 0)
         are_windows = [type(each) is Window for each, _ in arrays]
         self.flat = Flat(layout, header, [runs for runs, _ in found], are_windows, [side] if side else [])
-        description += b"beside" + outline.encode(errors="backslashreplace") if side else b""
+        description += b"beside" if side else b""
         super().__init__([self.flat], [(0, 1)], blake3(places.prefix + description).digest(16))
 
 

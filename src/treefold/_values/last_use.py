@@ -6,17 +6,22 @@ Window private once `fn` has returned, and copies it if it is not.
 
 import dis
 import sys
+import weakref
 from functools import lru_cache
 from types import CodeType
 from typing import Any, Self
 
 FOLDS: set[CodeType] = set()
 """The functions that make whatever their callee returns private before anything else runs."""
+_IS_TESTED = sys.implementation.name == "cpython" and sys.version_info < (3, 16) and "t" not in sys.abiflags
+"""A wrong count would corrupt data, so on any other Python the patch is copied."""
 _ONLY_PACKING = ("LOAD_FAST", "LOAD_CONST", "LOAD_SMALL_INT", "BUILD_TUPLE", "BUILD_MAP", "BUILD_CONST_KEY_MAP", "NOP")
 
 
 def is_last_use(data: Any, references: int) -> bool:
     """For a constructor of three arguments, which has counted the references to `data` on entry."""
+    if not _IS_TESTED or weakref.getweakrefcount(data):
+        return False
     caller = sys._getframe(2)
     if not (caller.f_back and caller.f_back.f_code in FOLDS):
         return False

@@ -1,7 +1,5 @@
 """Any value as a pickle, with its arrays stored beside the pickle so that they are copied only once."""
 
-from collections import Counter
-from collections.abc import Iterable, Mapping
 from typing import Any, Protocol
 
 import numpy as np
@@ -40,13 +38,7 @@ class PickledValue:
         self._prefix = prefix_of(Pickled(pickle_bytes, self._buffers))
         self.form = Form(len(self._prefix) + stop, why_whole=why_whole)
 
-    def stores_apart(self, ids: Iterable[int]) -> bool:
-        """Whether each of these arrays is stored beside the pickle, once."""
-        counts = Counter(id(array) for array, _ in self._arrays)
-        return all(counts[each] == 1 for each in ids)
-
-    def write_into(self, out: memoryview, chunks: Mapping[int, Iterable[Array]] | None = None) -> None:
-        """`chunks` are stored in the place of the arrays with these ids."""
+    def write_into(self, out: memoryview) -> None:
         start = 0
         for frame in (self._prefix, *self._frames):
             if len(frame) < _LONG_COPY_BYTES:
@@ -55,10 +47,7 @@ class PickledValue:
                 write_array(out[start:], np.frombuffer(frame, np.uint8))
             start += len(frame)
         for (array, order), (start, _) in zip(self._arrays, self._buffers, strict=True):
-            start += len(self._prefix)
-            for part in chunks[id(array)] if chunks and id(array) in chunks else [array]:
-                write_array(out[start:], part, order or () if part is array else ())
-                start += part.nbytes
+            write_array(out[start + len(self._prefix) :], array, order or ())
 
 
 def unpickle(index: Pickled, body: memoryview, codec: Codec) -> Any:

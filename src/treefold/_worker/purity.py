@@ -15,7 +15,6 @@ from treefold._core import ranges
 from treefold._core.tree import Span, length
 from treefold._errors import ImpureFunction
 from treefold._fold.compare import Summary, summarize
-from treefold._fold.deferred import Deferred
 from treefold._fold.fold import Hold
 from treefold._fold.objects import ATOMS
 from treefold._ship.requests import Change
@@ -103,22 +102,16 @@ class Guard:
             self._mapped = ranges.union(before, values)
         return values
 
-    def merge(self, merge: Callable[[LoadedJob, bool], Any]) -> Any:
-        """If `op` has changed something, one worker tests whether a merge gives the same value twice in a row.
-
-        `merge` is told whether it may give a `Deferred`.
-        """
+    def merge(self, merge: Callable[[LoadedJob], Any]) -> Any:
+        """If `op` has changed something, one worker tests whether a merge gives the same value twice in a row."""
         self._enter()
-        value = merge(self.job, True)
+        value = merge(self.job)
         is_plain_sum = self.job.folder.op_name and type(value) in ATOMS
         if self._watch and not is_plain_sum and (new := self._watch.look(1)):
-            value = value.filled() if type(value) is Deferred else value  # while the job's state is the process's
             self._report(new, 0)
             with self._testing():
-                once = self._claim("merge", min(new)) and self._replayer.run(lambda job: summarize(merge(job, False)))
-                if once and self._replayer.differs(
-                    once, lambda job: summarize([merge(job, False), merge(job, False)][1])
-                ):
+                once = self._claim("merge", min(new)) and self._replayer.run(lambda job: summarize(merge(job)))
+                if once and self._replayer.differs(once, lambda job: summarize([merge(job), merge(job)][1])):
                     raise impure(new, _generators_in(new))
         return value
 

@@ -18,7 +18,6 @@ from treefold._errors import EnvironmentMismatch
 from treefold._fold import joins
 from treefold._fold.associativity import TRIAL_ITEMS, trial_stop
 from treefold._fold.compare import digest
-from treefold._fold.deferred import Deferred
 from treefold._fold.gathering import joinable
 from treefold._fold.position import new_position
 from treefold._ship import libraries
@@ -26,11 +25,10 @@ from treefold._ship.exceptions import capture
 from treefold._ship.identity import Originals
 from treefold._ship.job import Manifest
 from treefold._ship.settings import arithmetic_can_raise, close_cached_files
-from treefold._values.chunked import elementwise
 from treefold._values.encoding import Encoded, encode
 from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
-from treefold._worker.leaves import HeldLeaves, is_worth_holding
+from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.purity import Guard
 from treefold._worker.replays import Replayer
@@ -53,7 +51,7 @@ def _likeness(holder: Any) -> tuple[int, ...]:
     return id(holder), id(type(holder)), *map(id, gc.get_referents(holder))
 
 
-def _merge(operands: Operands, span: Span, job: LoadedJob, may_defer: bool) -> Any:
+def _merge(operands: Operands, span: Span, job: LoadedJob) -> Any:
     def load(each: Span) -> Any:
         partial = joins.load(operands[each](), each, job, job.folder.op)
         if type(partial) is not _WithFirstValues:
@@ -63,9 +61,7 @@ def _merge(operands: Operands, span: Span, job: LoadedJob, may_defer: bool) -> A
 
     job.local = {}
     job.folder.ownership.loans.clear()
-    return job.folder.merge_stored(
-        {each: functools.partial(load, each) for each in operands}, span, may_defer=may_defer
-    )
+    return job.folder.merge_stored({each: functools.partial(load, each) for each in operands}, span)
 
 
 def _ending_task(encoded: dict[Span, Encoded], job: LoadedJob) -> dict[Span, Encoded]:
@@ -127,8 +123,6 @@ class Runner:
         return False
 
     def _encode(self, value: Any, span: Span, job: LoadedJob, operand_bytes: int = 0) -> Encoded:
-        if type(value) is Deferred:
-            return value.encode(lambda outline: self._encode(outline, span, job, operand_bytes))
         folder = job.folder
         if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
             folder.try_op()
@@ -144,8 +138,7 @@ class Runner:
                 facts = last.joinable
             else:
                 facts = joinable(folder.gathering, value, form.nbytes, operand_bytes)
-            in_chunks = type(folder.op) is elementwise and not form.signature and is_worth_holding(value)
-            encoded.form = self._last_form = replace(form, joinable=facts, in_chunks=in_chunks)
+            encoded.form = self._last_form = replace(form, joinable=facts)
         return encoded
 
     def _verify(self, index: int, value: Any) -> None:

@@ -1,4 +1,4 @@
-"""A worker writes a merge under `elementwise` straight to its place."""
+"""Workers merge large partials under `elementwise`, a chunk at a time."""
 
 import numpy as np
 import pytest
@@ -6,10 +6,6 @@ import pytest
 import treefold
 from tests.values.samples import assert_same, fold
 from treefold import elementwise
-from treefold._fold.deferred import LEAST_ELEMENTS, Deferred, DeferredValue
-from treefold._ship.identity import Originals
-from treefold._values.chunked import plan
-from treefold._values.encoding import decode, encode
 
 
 def weighted(a, b):
@@ -36,16 +32,6 @@ def test_the_value_is_the_trees(cluster, fn):
     assert_same(cluster.map_reduce(fn, op, range(11), check_op=False), fold(op, [*map(fn, range(11))]))
 
 
-def test_only_the_first_chunk_is_computed_before_it_is_stored():
-    lengths = []
-    value = Deferred(plan(lambda a, b: lengths.append(len(a)) or a + b, image(0), image(1)), "op")
-    encoded = value.encode(lambda outline: encode(outline, None, Originals()))
-    assert type(encoded) is DeferredValue and len(lengths) == 1
-    encoded.write_into(out := memoryview(bytearray(encoded.form.nbytes)))
-    assert sum(lengths) == image(0).size
-    assert_same(decode(out, Originals()), image(0) + image(1))
-
-
 def test_an_exception_in_a_late_chunk_names_the_merge(cluster):
     def op(a, b):
         if a[-1] < 0:
@@ -53,7 +39,7 @@ def test_an_exception_in_a_late_chunk_names_the_merge(cluster):
         return a + b
 
     def fn(i):
-        return np.append(np.ones(20 * LEAST_ELEMENTS, "f4"), np.float32(-1))
+        return np.append(np.ones(20 << 20, "f4"), np.float32(-1))
 
     with pytest.raises(ValueError, match="negative") as caught:
         cluster.map_reduce(fn, elementwise(op), range(2), check_op=False)
