@@ -251,6 +251,8 @@ class Status(Message):
     """The last round whose flows it has started, or 0."""
     since: float = 0.0
     """When it was given the job, by its clock. If it forgets the job and makes a piece again, this tells them apart."""
+    lag_s: float = 0.0
+    """How late its own event loop has lately been running."""
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

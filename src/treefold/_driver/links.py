@@ -16,17 +16,23 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from .._core.messages import Goodbye, Message, NodeId
+from .._core.job.health import patience_under
+from .._core.messages import Goodbye, Message, NodeId, Status
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
+from .._wire.addresses import join_address
 from .._wire.control import Control
-from .._wire.handshake import Connection, Credentials, OtherVersion, dial
+from .._wire.handshake import Connection, Credentials, OtherVersion
+from .._wire.lag import Lag
 from .._wire.pool import in_background
 from .._wire.protocol import AskMembers, Members, NodeSays, Welcome
+from .dialling import dial_as_driver
 
 DIAL_S = 3.0
 REDIAL_S = 1.0
-SETTLE_S = 1.5  # for listed nodes to answer, once there are enough
-UNLISTED_S = 120.0
+SETTLE_S = 0.5
+"""Once there are enough nodes, the others that are listed are awaited until none has answered for this long."""
+GIVE_UP_S = 120.0
+"""A node that cannot be reached for so long is left out of new jobs, and no longer dialled unless it is listed."""
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 Result = TypeVar("Result")
 
@@ -35,13 +41,15 @@ Result = TypeVar("Result")
 class Link:
     dialled: str
     facts: Welcome
+    reached: str = ""
+    """Its address in numbers, which needs no name server."""
+    lag_s: float = 0.0
     control: Control | None = None
     opened_at: float = 0.0
     heard_at: float = 0.0
     silent: bool = False
     """A job has given up waiting for it, and nothing has come since."""
     wants_redial: asyncio.Event = field(default_factory=asyncio.Event)
-    members_checksum: int = 0
 
     def send(self, message: Message) -> None:
         if self.control:
@@ -52,6 +60,7 @@ class Listener(Protocol):
     def connected(self, link: Link) -> None: ...
     def disconnected(self, link: Link, *, gone: bool) -> None: ...
     def heard(self, link: Link, message: NodeSays) -> None: ...
+    def warn(self, text: str) -> None: ...
 
 
 async def _in_thread(function: Callable[[], Result]) -> Result:
@@ -77,7 +86,13 @@ class Links:
         self._owner = f"{_user()}@{socket.gethostname()}, pid {os.getpid()}".encode(errors="replace").decode()
         self._loop = asyncio.get_running_loop()
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._listed: dict[NodeId, list[str]] = {}
+        self.lag = Lag()
+        self._members = Members(0, [])
+        """The last list that came."""
+        self._listed_at: dict[str, float] = {}
+        self._answered_at = self._slowest_dial_s = 0.0
+        self._reported: set[str] | None = None
+        """Addresses that the user knows to be out of reach. None until the cluster is ready for jobs."""
         self._turns = itertools.count()
         self._tried: set[str] = set()
         self.errors: dict[str, Exception] = {}
@@ -93,7 +108,12 @@ class Links:
             now, count = self._loop.time(), len(self.connected())
             if count >= least:
                 enough_at = enough_at or now
-                if (self._listed and self._tried >= self._tasks.keys()) or now - enough_at > SETTLE_S:
+                settle_s = max(SETTLE_S, patience_under(self.lag.seconds), self._slowest_dial_s)
+                is_settled = now - max(enough_at, self._answered_at) > settle_s * (1 if self._listed_at else 3)
+                if (self._listed_at and self._tried >= self._tasks.keys()) or is_settled:
+                    self._reported = set()
+                    reached = {link.dialled for link in self.by_node.values()}
+                    self._report([each for each in self._tasks.keys() - reached if self._is_out_of_reach(each)])
                     return
             elif error := self._why_not(least, count, now - began, timeout_s, refused_s):
                 raise error
@@ -107,10 +127,10 @@ class Links:
             turn = next(self._turns)
             for group in (seeds, links):
                 if group:
-                    link = group[turn % len(group)]
-                    link.send(AskMembers(link.members_checksum))
+                    group[turn % len(group)].send(AskMembers(self._members.checksum))
 
     def close(self) -> None:
+        self.lag.close()
         for task in self._tasks.values():
             task.cancel()
         for link in self.by_node.values():
@@ -140,28 +160,29 @@ class Links:
             task.add_done_callback(lambda done: done.cancelled() or done.result())  # to the loop's exception handler
 
     async def _keep_connected(self, address: str) -> None:
-        pause_s, needed_at = 0.02, self._loop.time()
-        while self._loop.time() - needed_at < UNLISTED_S:
+        """Until the address has been both out of reach and unlisted for a long time."""
+        link: Link | None = None
+        failures, lost_at = 0, self._loop.time()
+        while True:
             dialled_at = self._loop.time()
             try:
-                connection, facts = await _in_thread(
-                    lambda: dial(address, self._keys, "control", DIAL_S, self.driver, self._owner)
-                )
+                # The name is tried in turn with the numbers, since it may have come to mean another machine.
+                connection, facts, reached = await self._dial(link.reached if link and failures % 2 == 0 else address)
             except Exception as error:  # such as a lack of threads, which must not end the dialling for good
-                self.errors[address] = error.with_traceback(None)
-                self._tried.add(address)
-                if isinstance(error, ConnectionRefusedError | ssl.SSLCertVerificationError):
-                    self._forget_nodes_at(address, but=None)
-                known = any(link.dialled == address for link in self.by_node.values())
-                if known or address in self._seeds or any(address in listed for listed in self._listed.values()):
-                    needed_at = self._loop.time()
+                if not self._dial_failed(address, error, lost_at):
+                    return
+                # The longer it has been away, the less it matters to find it at once.
+                pause_s = max(min(0.02 * 2 ** min(failures, 10), REDIAL_S), min((dialled_at - lost_at) / 60, 30))
                 await asyncio.sleep(dialled_at + pause_s - self._loop.time())
-                pause_s = min(2 * pause_s, REDIAL_S)
+                failures += 1
                 continue
+            self._answered_at = self._loop.time()
+            self._slowest_dial_s = max(self._slowest_dial_s, self._answered_at - dialled_at)
             self.errors.pop(address, None)
             self._forget_nodes_at(address, but=facts.node)
             link = self.by_node.setdefault(facts.node, Link(address, facts))
             if link.dialled == address:
+                link.reached = reached
                 await self._adopt(link, connection)
             else:  # two names for one node
                 connection.socket.close()
@@ -169,8 +190,50 @@ class Links:
             await link.wants_redial.wait()
             if link.dialled != address:
                 await asyncio.sleep(REDIAL_S)
-            pause_s, needed_at = 0.02, self._loop.time()
+            failures, lost_at = 0, self._loop.time()
+
+    async def _dial(self, address: str) -> tuple[Connection, Welcome, str]:
+        timeout_s = max(DIAL_S, patience_under(self.lag.seconds))
+
+        def dial() -> tuple[Connection, Welcome, str]:
+            connection, facts = dial_as_driver(address, self._keys, "control", timeout_s, self.driver, self._owner)
+            return connection, facts, join_address(*connection.socket.getpeername()[:2])
+
+        return await _in_thread(dial)
+
+    def _dial_failed(self, address: str, error: Exception, lost_at: float) -> bool:
+        """False if the address is forgotten."""
+        is_first = address not in self._tried
+        self.errors[address] = error.with_traceback(None)
+        self._tried.add(address)
+        if isinstance(error, ConnectionRefusedError | ssl.SSLCertVerificationError):
+            self._forget_nodes_at(address, but=None)
+        if is_first and self._is_out_of_reach(address):
+            self._report([address])
+        oldest = self._loop.time() - GIVE_UP_S
+        # If no node answers, it may be the caller that is cut off.
+        if lost_at > oldest or not any(link.control and link.heard_at > lost_at + 1 for link in self.by_node.values()):
+            return True
+        for node in [node for node, link in self.by_node.items() if link.dialled == address]:
+            self._drop(node)  # running jobs are not told, since to them it is silent and may yet come back
+        if address in self._seeds or self._listed_at.get(address, oldest) > oldest:
+            return True
         del self._tasks[address], self.errors[address]
+        self._listed_at.pop(address, None)
+        self._tried.discard(address)
+        return False
+
+    def _is_out_of_reach(self, address: str) -> bool:
+        """A refusal only means that the node has stopped, and its entry has yet to expire."""
+        error = self.errors.get(address)
+        return not isinstance(error, ConnectionRefusedError) and (error is not None or address not in self._tried)
+
+    def _report(self, addresses: list[str]) -> None:
+        if self._reported is not None and (new := sorted(set(addresses) - self._reported)):
+            self._reported.update(new)
+            named = ", ".join(f"{each} ({self.errors.get(each, 'no answer yet')})" for each in new[:5])
+            more = f" and {len(new) - 5} more" if len(new) > 5 else ""
+            self._listener.warn(f"jobs go without these nodes until this process can reach them: {named}{more}")
 
     async def _adopt(self, link: Link, connection: Connection) -> None:
         def opened() -> None:
@@ -183,8 +246,10 @@ class Links:
 
         def heard(message: NodeSays) -> None:
             link.heard_at, link.silent = self._loop.time(), False
+            if isinstance(message, Status):
+                link.lag_s = message.lag_s
             if isinstance(message, Members):
-                self._learn(link, message)
+                self._learn(message)
             else:
                 self._listener.heard(link, message)
 
@@ -200,24 +265,26 @@ class Links:
         )
         await control.start()
 
-    def _learn(self, link: Link, members: Members) -> None:
+    def _learn(self, members: Members) -> None:
         if members.addresses is not None:
-            link.members_checksum = members.checksum
-            self._listed[link.facts.node] = members.addresses
+            self._members = members
             known = {other.facts.address for other in self.by_node.values()}
-            for address in members.addresses:
-                if address not in known:
-                    self._start_dialling(address)
+            for address in set(members.addresses) - known:
+                self._start_dialling(address)
+        if members.checksum == self._members.checksum:
+            self._listed_at.update(dict.fromkeys(self._members.addresses or [], self._loop.time()))
 
     def _forget_nodes_at(self, address: str, but: NodeId | None) -> None:
-        for node, link in list(self.by_node.items()):
-            if link.dialled == address and node != but:
-                del self.by_node[node]
-                self._listed.pop(node, None)
-                control, link.control = link.control, None
-                if control:
-                    control.abort()
-                self._listener.disconnected(link, gone=True)
+        for node in [node for node, link in self.by_node.items() if link.dialled == address and node != but]:
+            self._listener.disconnected(self._drop(node), gone=True)
+
+    def _drop(self, node: NodeId) -> Link:
+        link = self.by_node.pop(node)
+        control, link.control = link.control, None
+        if control:
+            control.abort()
+        self._members = Members(0, [])  # the next list is read afresh, in case it names the node by another address
+        return link
 
 
 def _user() -> str:

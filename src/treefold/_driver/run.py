@@ -94,6 +94,7 @@ class Run:
                 time.monotonic(),
                 silent=link.silent or not link.control,
                 unfit=mismatches(link, self._requirements),
+                lag_s=link.lag_s,
                 rack=facts.rack,
             )
             self._decide_soon()
@@ -236,6 +237,7 @@ class Run:
 
     def _command(self, now: float) -> None:
         self.coordinator.reduction.collected(*self._collector.prefix(), now)
+        self.coordinator.lags(self._links.lag.seconds)
         for command in self.coordinator.decide(now):
             match command:
                 case Send(node, message):

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import logging
 import queue
 import threading
 import traceback
@@ -16,8 +18,17 @@ from .._ship.caches import clear_listeners
 from .._ship.tables import forget_tables
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
-from .._wire.handshake import HANDSHAKE_S, Credentials, dial
-from .._wire.pool import Cancelled, Pool, Scope, dial_node, in_background, in_background_for
+from .._wire.handshake import HANDSHAKE_S, Credentials
+from .._wire.pool import (
+    DRIVER_UNUSED_S,
+    PEER_UNUSED_S,
+    Cancelled,
+    Pool,
+    Scope,
+    channel_to,
+    in_background,
+    in_background_for,
+)
 from .._wire.protocol import (
     AskOverview,
     AskStamp,
@@ -37,12 +48,13 @@ from .._wire.protocol import (
 )
 from .._wire.streams import answer_requests, new_buffer
 from .collector import check_room_for
+from .dialling import dial_as_driver
 from .job import Job, fail
 from .lane import Lane, most_at_once
 from .links import Link, Links
 from .run import Run
 
-PING_S = 1.0
+PING_S, IDLE_PING_S = 1.0, 20.0  # with no job, it only keeps firewalls from forgetting the connection
 OVERVIEW_S = 2.0
 STAMP_S = 1.0
 MOST_DIALS = 4  # for one request; after that, the node asks again
@@ -58,8 +70,9 @@ class Session:
         self._welcome_jobs = 0
         self._early_names: dict[JobId, list[Names]] = {}
         self.link_rate = ASSUMED_LINK_RATE
-        self.pool = Pool(self._connect)
         self.links = Links(seeds, keys, self)
+        self.pool = Pool(self._connect, self.links.lag)
+        self._busy_at = self._pinged_at = self._loop.time()
         self._scope = Scope()
         self._overviews: dict[NodeId, asyncio.Future[Overview]] = {}
         self._stamps: dict[tuple[NodeId, bytes], asyncio.Future[str]] = {}
@@ -145,6 +158,7 @@ class Session:
 
     def run_closed(self, run: Run) -> None:
         del self.runs[run.id]
+        self._busy_at = self._loop.time()
         self.link_rate = run.coordinator.link_rate
 
     def cache_cleared(self, token: str) -> None:
@@ -224,7 +238,7 @@ class Session:
             case Undeliverable("", why):
                 self.heard(link, Output(2, f"treefold: {why}\n"))
             case Dial():
-                self._dials.put(link.dialled)
+                self._dials.put(link.reached)
             case Output(stream, text):
                 self._has_printed = True
                 self._printing.put(lambda: self._printer.write(address, stream, text))
@@ -236,17 +250,23 @@ class Session:
             case Overview() if node in self._overviews:
                 self._overviews.pop(node).set_result(message)
 
+    def warn(self, text: str) -> None:
+        self._has_printed = True
+        self._printing.put(functools.partial(logging.getLogger("treefold").warning, "treefold: %s", text))
+
     def _alive(self) -> Ping:
         return Ping([job for job, run in self.runs.items() if not run.ended])
 
     def _ping(self) -> None:
         self._timer = self._loop.call_later(PING_S, self._ping)
-        alive = self._alive()
-        for link in self.links.connected():
-            if link.control and not link.control.backed_up:
-                link.send(alive)
+        now = self._loop.time()
+        if self.runs or self._busy_at >= self._pinged_at or now - self._pinged_at >= IDLE_PING_S:
+            alive, self._pinged_at = self._alive(), now
+            for link in self.links.connected():
+                if link.control and not link.control.backed_up:
+                    link.send(alive)
         self.links.ask_for_members()
-        self.pool.sweep()
+        self.pool.sweep(PEER_UNUSED_S if self.runs else DRIVER_UNUSED_S)
         forget_tables()
 
     def _fail_on_bug(self, _: object, context: dict[str, Any]) -> None:
@@ -279,12 +299,12 @@ class Session:
     def _connect(self, peer: Peer, timeout_s: float) -> Channel:
         """The address that works for the driver need not be the one that the node gives its peers."""
         link = self.links.by_node.get(peer.id)
-        return dial_node(Peer(peer.id, link.dialled) if link else peer, self._keys, timeout_s)
+        return channel_to(peer, *dial_as_driver(link.reached if link else peer.address, self._keys, "pull", timeout_s))
 
     def _serve(self, address: str) -> None:
         for _ in range(MOST_DIALS):
             try:
-                channel = Channel(dial(address, self._keys, "serve", HANDSHAKE_S, self.links.driver)[0])
+                channel = Channel(dial_as_driver(address, self._keys, "serve", HANDSHAKE_S, self.links.driver)[0])
             except OSError:
                 continue
             with contextlib.suppress(OSError), contextlib.closing(channel), self._scope.using(channel):

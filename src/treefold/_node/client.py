@@ -1,6 +1,7 @@
 """One driver as a node sees it. It outlasts any one connection."""
 
 import asyncio
+import contextlib
 import functools
 import threading
 import time
@@ -8,11 +9,10 @@ from collections.abc import Callable
 from concurrent.futures import Executor
 
 from .._core.job.member import MOST_PATIENCE_S
-from .._core.messages import DRIVER, DriverId, Message, Peer
+from .._core.messages import DRIVER, DriverId, Message, Peer, Status
 from .._wire.channel import Channel
 from .._wire.control import Control
-from .._wire.handshake import Credentials
-from .._wire.pool import Cancelled, Pool, Scope, dial_node
+from .._wire.pool import Cancelled, Pool, Scope
 from .._wire.protocol import Dial, Logged, Output, Relay
 from .arena import Storage
 
@@ -22,11 +22,23 @@ DRIVER_PATIENCE_S = MOST_PATIENCE_S / 4
 MOST_ERRORS, RETRY_S = 100, 0.1
 
 
+class _ClientPool(Pool):
+    """Holds only the connections that a driver has dialled. Those to other nodes serve every driver's jobs."""
+
+    def __init__(self, connect: Callable[[Peer, float], Channel], peers: Pool) -> None:
+        super().__init__(connect, peers.lag)
+        self._peers = peers
+
+    def channel(self, peer: Peer, patience_s: float, scope: Scope) -> contextlib.AbstractContextManager[Channel]:
+        is_direct = peer.id != DRIVER and not peer.via_driver
+        return (self._peers if is_direct else super()).channel(peer, patience_s, scope)
+
+
 class Client:
-    def __init__(self, driver: DriverId, owner: str, keys: Credentials, memory: int, chores: Executor) -> None:
-        self.id, self.owner, self._keys, self._memory, self._chores = driver, owner, keys, memory, chores
+    def __init__(self, driver: DriverId, owner: str, peers: Pool, memory: int, chores: Executor) -> None:
+        self.id, self.owner, self._memory, self._chores = driver, owner, memory, chores
         self.control: Control | None = None
-        self.pool = Pool(self._connect)
+        self.pool: Pool = _ClientPool(self._connect, peers)
         self._loop = asyncio.get_running_loop()
         self.heard_at = 0.0
         self._dialled: list[Channel] = []
@@ -54,6 +66,8 @@ class Client:
 
     def send(self, message: Message) -> None:
         """Nothing that a node says is lost for good if it is dropped."""
+        if isinstance(message, Status) and self.pool.lag:
+            message.lag_s = self.pool.lag.seconds
         if self.control and not self.control.backed_up:
             self.control.send(message)
 
@@ -104,8 +118,6 @@ class Client:
                 self._dialled.pop().close()
 
     def _connect(self, peer: Peer, timeout_s: float) -> Channel:
-        if peer.id != DRIVER and not peer.via_driver:
-            return dial_node(peer, self._keys, timeout_s)
         channel = self._await_channel(timeout_s)
         if peer.via_driver:
             channel.send(Relay(Peer(peer.id, peer.address)))

@@ -2,9 +2,7 @@
 
 import asyncio
 import contextlib
-import errno
 import ipaddress
-import logging
 import os
 import secrets
 import signal
@@ -21,8 +19,9 @@ from .._wire.addresses import join_address, split_address
 from .._wire.channel import Channel
 from .._wire.control import Control
 from .._wire.frames import BadFrame
-from .._wire.handshake import Connection, answer, credentials
-from .._wire.pool import in_background
+from .._wire.handshake import Connection, credentials
+from .._wire.lag import Lag
+from .._wire.pool import DRIVER_UNUSED_S, PEER_UNUSED_S, Pool, dial_node, in_background
 from .._wire.protocol import (
     AskMembers,
     AskOverview,
@@ -39,17 +38,14 @@ from .._wire.protocol import (
     Stamp,
     Welcome,
 )
-from .._wire.streams import answer_requests
 from .client import Client
+from .listener import Listener
 from .membership import Membership
 from .runtime import Runtime
 
-MOST_STRANGERS = 1024
-"""Connections that have yet to prove the key. Beyond this, the oldest is dropped."""
-ACCEPT_AGAIN_S = 0.1
+SWEEP_S = 1.0
 STACK_BYTES = 1 << 20  # the usual 8 MiB a thread count against `ulimit -v`, and a node runs no user code
 _DECODER: msgspec.msgpack.Decoder[DriverSays] = msgspec.msgpack.Decoder(DriverSays)
-_log = logging.getLogger("treefold.node")
 
 
 def run_node(
@@ -113,8 +109,9 @@ class _Node:
         self._runtime = Runtime(workers, memory)
         self._id, self._processor = secrets.token_hex(8), processor()
         self._loop = asyncio.get_running_loop()
-        self._membership = Membership(self._keys)
-        self._strangers: dict[socket.socket, None] = {}
+        self._lag = Lag()
+        self._peers = Pool(lambda peer, timeout_s: dial_node(peer, self._keys, timeout_s), self._lag)
+        self._membership = Membership(self._peers)
         self._port: int = listener.getsockname()[1]
         installed_versions()  # so that the first driver need not wait for the scan
 
@@ -132,17 +129,24 @@ class _Node:
             self._membership.address = join_address(socket.gethostname(), self._port)
         for seed in seeds:
             self._membership.join(seed)
-        self._listener.setblocking(False)
-        self._listen()
+        Listener(
+            self._listener,
+            self._keys,
+            welcome=self._welcome,
+            on_driver=self._driver_dialled,
+            on_request=self._answer,
+            on_shortage=self._runtime.end_idle_workers,
+        ).start()
+        self._sweep()
         return self._membership.address or join_address(socket.gethostname(), self._port)
 
     def close(self) -> None:
         """Drivers are refused first, so that they give this node's work to others at once."""
-        self._loop.remove_reader(self._listener)
         self._listener.close()
         for client in self._runtime.clients.values():
             client.close()
         self._membership.close()
+        self._peers.close()
         self._runtime.close()
 
     def _reached_at(self, host: str) -> str:
@@ -151,63 +155,24 @@ class _Node:
             self._membership.address = join_address(host, self._port)
         return self._membership.address or join_address(host, self._port)
 
-    def _listen(self) -> None:
-        if self._listener.fileno() >= 0:
-            self._loop.add_reader(self._listener, self._accept)
+    def _welcome(self, host: str, hello: Hello, secret: bytes) -> Welcome:
+        versions = installed_versions() if hello.role == "control" else {}
+        facts = (self._reached_at(host), self._workers, self._memory, self._processor, versions)
+        return Welcome(secret, self._id, *facts, rack=self._rack)
 
-    def _accept(self) -> None:
-        try:
-            with contextlib.ExitStack() as undo:
-                plain = undo.enter_context(self._listener.accept()[0])
-                if len(self._strangers) >= MOST_STRANGERS:
-                    self._dismiss(next(iter(self._strangers)), cut_off=True)
-                handle = undo.enter_context(plain.dup())  # TLS takes the original over
-                in_background(self._serve_connection, plain, handle)
-                self._strangers[handle] = None
-                undo.pop_all()
-        except (OSError, RuntimeError) as error:
-            if getattr(error, "errno", None) in (errno.EAGAIN, errno.ECONNABORTED):  # it gave up
-                return
-            # No descriptor or thread is left for now. The other end will dial again.
-            self._runtime.end_idle_workers()
-            self._loop.remove_reader(self._listener)
-            self._loop.call_later(ACCEPT_AGAIN_S, self._listen)
-
-    def _serve_connection(self, plain: socket.socket, handle: socket.socket) -> None:
-        try:
-            self._greet(plain, handle)
-        except Exception:
-            _log.exception("dropped a connection")
-
-    def _dismiss(self, handle: socket.socket, *, cut_off: bool = False) -> None:
-        self._strangers.pop(handle, None)
-        with handle, contextlib.suppress(OSError):
-            if cut_off:
-                handle.shutdown(socket.SHUT_RDWR)
-
-    def _greet(self, plain: socket.socket, handle: socket.socket) -> None:
-        host = plain.getsockname()[0]
-
-        def welcome(hello: Hello, secret: bytes) -> Welcome:
-            versions = installed_versions() if hello.role == "control" else {}
-            facts = (self._reached_at(host), self._workers, self._memory, self._processor, versions)
-            return Welcome(secret, self._id, *facts, rack=self._rack)
-
-        try:
-            connection, hello = answer(plain, self._keys, welcome)
-        except OSError as error:
-            _log.info("refused a connection: %s", error)
-            return
-        finally:
-            self._loop.call_soon_threadsafe(self._dismiss, handle)
+    def _driver_dialled(self, connection: Connection, hello: Hello) -> None:
         if hello.role == "control":
             asyncio.run_coroutine_threadsafe(self._take_control(connection, hello), self._loop)
-        elif hello.role == "pull":
-            answer_requests(Channel(connection), self._answer)
         elif client := self._runtime.clients.get(hello.driver):
             client.offer(Channel(connection))
         else:
             connection.socket.close()
+
+    def _sweep(self) -> None:
+        self._loop.call_later(SWEEP_S, self._sweep)
+        self._peers.sweep(PEER_UNUSED_S)
+        for client in self._runtime.clients.values():
+            client.pool.sweep(DRIVER_UNUSED_S)
 
     def _answer(self, channel: Channel, request: Request) -> None:
         if isinstance(request, Register):
@@ -222,7 +187,7 @@ class _Node:
 
         def opened() -> None:
             if driver not in runtime.clients:
-                runtime.clients[driver] = Client(driver, hello.owner, self._keys, self._memory, runtime.chores)
+                runtime.clients[driver] = Client(driver, hello.owner, self._peers, self._memory, runtime.chores)
             runtime.clients[driver].reconnected(control)
             runtime.scheduler.driver_connected(driver, self._loop.time())
 

@@ -1,29 +1,37 @@
 """Who is in the cluster. A node lists those that register with it, and remembers the lists of those that it joined."""
 
 import contextlib
+import logging
 import threading
 import time
 import zlib
+from collections import OrderedDict
 
 from .._core.messages import Peer
-from .._wire.handshake import HANDSHAKE_S, Credentials
-from .._wire.pool import Pool, Scope, dial_node, in_background
+from .._wire.frames import BadFrame
+from .._wire.handshake import HANDSHAKE_S
+from .._wire.pool import Pool, Scope, in_background
 from .._wire.protocol import Members, Register
 
 REFRESH_S = 2.0
+MOST_REGISTRATIONS_PER_S = 200  # at a seed; the nodes of a larger cluster register less often
 EXPIRY_S = 30.0
 MOST_SEEDS = 8
+_log = logging.getLogger("treefold.node")
 
 
 class Membership:
-    def __init__(self, keys: Credentials) -> None:
+    def __init__(self, pool: Pool) -> None:
         self.address = ""
         """Empty while a node that listens on every interface does not yet know how others reach it."""
-        self._pool = Pool(lambda peer, timeout_s: dial_node(peer, keys, timeout_s))
-        self._scope = Scope()
+        self._pool, self._scope = pool, Scope()
         self._lock = threading.Lock()
-        self._registered: dict[str, float] = {}
+        self._registered: OrderedDict[str, float] = OrderedDict()
+        """The longest unheard comes first."""
         self._lists: dict[str, Members] = {}
+        self._lost_seeds: set[str] = set()
+        self._listings: dict[tuple[str, bool], tuple[int, list[str]]] = {}
+        """Checksums and sorted lists, kept until there is a change."""
 
     def join(self, seed: str) -> None:
         with self._lock:
@@ -34,40 +42,70 @@ class Membership:
     def register(self, request: Register) -> Members:
         """A member gets only first-hand entries, so that lists passed in a circle cannot keep the dead alive."""
         with self._lock:
+            if self._registered.pop(request.address, None) is None:
+                self._listings.clear()
             self._registered[request.address] = time.monotonic()
-            return self._listing(self._first_hand(), request.known)
+            return self._listing(request.known, with_hearsay=False)
 
     def everyone(self, known: int) -> Members:
         with self._lock:
-            heard_of = {address for members in self._lists.values() for address in members.addresses or []}
-            return self._listing(self._first_hand() | heard_of, known)
+            return self._listing(known, with_hearsay=True)
 
     def close(self) -> None:
         self._scope.cancel()
 
-    def _first_hand(self) -> set[str]:
-        oldest = time.monotonic() - EXPIRY_S
-        self._registered = {address: at for address, at in self._registered.items() if at > oldest}
-        return {self.address, *self._registered} - {""}
-
-    def _listing(self, addresses: set[str], known: int) -> Members:
-        ordered = sorted(addresses)
-        checksum = zlib.crc32(" ".join(ordered).encode())
+    def _listing(self, known: int, *, with_hearsay: bool) -> Members:
+        while self._registered and next(iter(self._registered.values())) < time.monotonic() - EXPIRY_S:
+            self._registered.popitem(last=False)
+            self._listings.clear()
+        if (key := (self.address, with_hearsay)) not in self._listings:
+            lists = self._lists.values() if with_hearsay else ()
+            heard_of = {address for members in lists for address in members.addresses or []} - self._lost_seeds
+            ordered = sorted({self.address, *self._registered, *heard_of} - {""})
+            self._listings[key] = zlib.crc32(" ".join(ordered).encode()), ordered
+        checksum, ordered = self._listings[key]
         return Members(checksum, None if checksum == known else ordered, list(self._lists))
 
     def _keep_registered(self, seed: str) -> None:
         with self._lock:  # until `join` has listed the seed
-            pause_s = 0.05
+            pause_s, reached_at, has_complained = 0.05, time.monotonic(), False
         while not self._scope.cancelled.is_set():
-            with contextlib.suppress(OSError, RuntimeError):  # or no thread is left for a further seed
-                with self._pool.channel(Peer("", seed), HANDSHAKE_S, self._scope) as channel:
-                    channel.send(Register(self.address, self._lists[seed].checksum))
-                    members = channel.receive()
-                if isinstance(members, Members):
-                    if members.addresses is not None:
-                        self._lists[seed] = members
-                    for further in members.seeds:
-                        self.join(further)
-                    pause_s = REFRESH_S
+            try:
+                self._register_with(seed)
+            except OSError as error:
+                lost_s = time.monotonic() - reached_at
+                if lost_s > REFRESH_S and not (has_complained or self._scope.cancelled.is_set()):
+                    _log.warning("cannot reach %s to join its cluster, and keeps trying: %s", seed, error)
+                    has_complained = True
+                if lost_s > EXPIRY_S and seed not in self._lost_seeds:
+                    self._forget(seed)
+                pause_s = min(1.3 * pause_s, REFRESH_S)
+            else:
+                if has_complained:
+                    _log.warning("has reached %s, and joined its cluster", seed)
+                nodes = len(self._lists[seed].addresses or [])
+                pause_s = min(max(REFRESH_S, nodes / MOST_REGISTRATIONS_PER_S), EXPIRY_S / 4)
+                reached_at, has_complained = time.monotonic() + pause_s, False
             self._scope.cancelled.wait(pause_s)
-            pause_s = min(1.3 * pause_s, REFRESH_S)
+
+    def _register_with(self, seed: str) -> None:
+        with self._pool.channel(Peer("", seed), HANDSHAKE_S, self._scope) as channel:
+            channel.send(Register(self.address, self._lists[seed].checksum))
+            if not isinstance(members := channel.receive(), Members):
+                raise BadFrame(f"{type(members).__name__} came in place of the members")
+        if members.addresses is not None or seed in self._lost_seeds:
+            with self._lock:
+                self._lists[seed] = self._lists[seed] if members.addresses is None else members
+                self._lost_seeds.discard(seed)
+                self._listings.clear()
+        with contextlib.suppress(RuntimeError):  # no thread is left for a further seed
+            for further in members.seeds:
+                self.join(further)
+
+    def _forget(self, seed: str) -> None:
+        """Its last list is kept, since callers need that to find the others, unless another seed gives a fresh one."""
+        with self._lock:
+            self._lost_seeds.add(seed)
+            if any(self._lists[other].addresses for other in self._lists.keys() - self._lost_seeds - {self.address}):
+                self._lists[seed] = Members(0, [])
+            self._listings.clear()

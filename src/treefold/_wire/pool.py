@@ -7,11 +7,15 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
+from .._core.job.health import patience_under
 from .._core.messages import Peer
 from .channel import Channel
-from .handshake import Credentials, dial
+from .handshake import Connection, Credentials, dial
+from .lag import Lag
+from .protocol import Welcome
 
-IDLE_S = 120.0
+PEER_UNUSED_S, DRIVER_UNUSED_S = 120.0, 10.0
+"""How long an unused connection is kept: between nodes or for a running job, and to a driver that may be idle."""
 MOST_DIALS = 4
 """To one peer at once. Many handshakes together would all time out, and the peer would seem cut off."""
 
@@ -75,7 +79,10 @@ class Scope:
 
 
 def dial_node(peer: Peer, keys: Credentials, timeout_s: float) -> Channel:
-    connection, welcome = dial(peer.address, keys, "pull", timeout_s)
+    return channel_to(peer, *dial(peer.address, keys, "pull", timeout_s))
+
+
+def channel_to(peer: Peer, connection: Connection, welcome: Welcome) -> Channel:
     if peer.id and welcome.node != peer.id:
         connection.socket.close()
         raise ConnectionRefusedError(f"another node now answers at {peer.address}")
@@ -83,16 +90,20 @@ def dial_node(peer: Peer, keys: Credentials, timeout_s: float) -> Channel:
 
 
 class Pool:
-    def __init__(self, connect: Callable[[Peer, float], Channel]) -> None:
+    def __init__(self, connect: Callable[[Peer, float], Channel], lag: Lag | None = None) -> None:
+        self.lag = lag
         self._connect: Callable[[Peer, float], Channel] | None = connect
         self._changed = threading.Condition()
         self._idle: dict[Peer, list[tuple[Channel, float]]] = defaultdict(list)
         self._dialling: Counter[Peer] = Counter()
         self._reached_at: dict[Peer, float] = {}
 
-    @contextlib.contextmanager
-    def channel(self, peer: Peer, patience_s: float, scope: Scope) -> Iterator[Channel]:
+    def channel(self, peer: Peer, patience_s: float, scope: Scope) -> contextlib.AbstractContextManager[Channel]:
         """The block has to read all that it asked for, or raise."""
+        return self._lend(peer, max(patience_s, patience_under(self.lag.seconds) if self.lag else 0.0), scope)
+
+    @contextlib.contextmanager
+    def _lend(self, peer: Peer, patience_s: float, scope: Scope) -> Iterator[Channel]:
         channel = self._take(peer, patience_s)
         try:
             channel.set_patience(patience_s)
@@ -109,8 +120,14 @@ class Pool:
         if self._connect is None:
             self.close()
 
-    def sweep(self) -> None:
-        self._drop(lambda _, since: time.monotonic() - since > IDLE_S)
+    def sweep(self, unused_s: float = PEER_UNUSED_S) -> None:
+        oldest = time.monotonic() - unused_s
+        self._drop(lambda _, since: since < oldest)
+        with self._changed:  # or it would remember every node that there has been
+            self._dialling = +self._dialling
+            self._reached_at = {
+                peer: at for peer, at in self._reached_at.items() if at >= oldest or peer in self._dialling
+            }
 
     def close(self) -> None:
         self._connect = None
@@ -133,7 +150,8 @@ class Pool:
             self._dialling[peer] += 1
         try:
             channel = connect(peer, left_s)
-            self._reached_at[peer] = time.monotonic()
+            with self._changed:
+                self._reached_at[peer] = time.monotonic()
             return channel
         finally:
             with self._changed:

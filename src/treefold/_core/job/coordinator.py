@@ -101,6 +101,7 @@ class Coordinator:
         *,
         silent: bool = False,
         unfit: str = "",
+        lag_s: float = 0.0,
         rack: str = "",
     ) -> None:
         """A first or a renewed connection. `silent`: the last job gave up on hearing from it."""
@@ -113,7 +114,7 @@ class Coordinator:
             member.role, member.was_missing = "late" if self._started else "relay", silent
             if unfit := unfit or str(refusal(self.admit, [memory]) or ""):
                 self._roster.mark(member, Cause.UNFIT, now, unfit)
-            self._health.joined(member, now)
+            self._health.joined(member, lag_s, now)
         member = self.members[node]
         if (silent and not member.serial) or Cause.GONE in member.causes:
             self._roster.mark(member, Cause.SILENT, now)
@@ -126,6 +127,10 @@ class Coordinator:
         """Its address refuses connections, or another node answers there. A broken connection alone proves nothing."""
         if member := self.members.get(node):
             self._health.gone(member, now)
+
+    def lags(self, seconds: float) -> None:
+        """How late the driver's own event loop has lately been running."""
+        self._health.own_lag_s = seconds
 
     def named(self, names: Names) -> None:
         self._names.append(names)
@@ -282,6 +287,8 @@ class Coordinator:
         is_repeated = is_current and self.reduction.fruitless_rounds >= MOST_FRUITLESS_ROUNDS
         other = self.members.get(broken.peer)
         if not (broken.unreachable or is_repeated) or (other and not other.answers):
+            return
+        if not is_repeated and self._health.may_be_overload(member, other, now):
             return
         self._health.challenge(member, now)
         if other is None:

@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from ..._errors import NoProgress
-from ..messages import STOP_S, NodeId, Status
+from ..messages import DRIVER, STOP_S, NodeId, Status
 from .member import MOST_PATIENCE_S, PATIENCE_S, Member
 from .roster import Roster
 from .standing import Cause
@@ -17,6 +17,15 @@ FLAP_S = 10.0
 """A node flaps if two lapses in its reports are this close."""
 PROBATION_S = 60.0
 NO_DATA_S, NO_PROGRESS_S = 8.0, 120.0
+WAITING_PATIENCE_S = 10.0
+"""A node that has not admitted the job holds nothing up, so it may report seldom."""
+LAG_TIMES = 50
+"""An answer takes a loaded process many turns, and its worst delays are many times its usual ones."""
+
+
+def patience_under(lag_s: float) -> float:
+    """How long a silence can be explained by event loops that run so late."""
+    return min(LAG_TIMES * lag_s, MOST_PATIENCE_S)
 
 
 @dataclass
@@ -31,6 +40,10 @@ class _Record:
     stuck_since: float | None = None
     """When a transfer failed that had no other way to go, if none has moved since."""
     progress: object = None
+    lag_s: float = 0.0
+    flapping_since: float = 0.0
+    time_outs: dict[NodeId, tuple[float, float]] = field(default_factory=dict)
+    """When the latest series of its failed transfers from each peer began, and when the last one failed."""
 
 
 class Health:
@@ -42,6 +55,7 @@ class Health:
         self._watched: dict[Member, None] = {}  # those with a state that time alone can change
         self._awake_at, self._excused_until = now, now
         self.paused_s = 0.0
+        self.own_lag_s = 0.0
         self.error: NoProgress | None = None
 
     # Events
@@ -56,7 +70,9 @@ class Health:
                 member.heard_at = min(member.heard_at + gap_s, now)
                 member.in_force = [(orders, min(at + gap_s, now)) for orders, at in member.in_force]
 
-    def joined(self, member: Member, now: float) -> None:
+    def joined(self, member: Member, lag_s: float, now: float) -> None:
+        """`lag_s` is what the node last reported, to any job."""
+        self._records[member.id].lag_s = lag_s
         if sum(now - at < PROBATION_S for at in self._losses.get(member.address, ())) >= 2:
             self._roster.mark(member, Cause.RESTARTING, now)
             self._watched[member] = None
@@ -69,6 +85,7 @@ class Health:
 
     def heard(self, member: Member, status: Status, now: float) -> None:
         roster, record = self._roster, self._records[member.id]
+        record.lag_s = status.lag_s
         if status.ballast and member.owes_ballast:
             member.owes_ballast, record.has_echoed, record.echoed_at = False, True, now
             roster.touched.add(member.id)
@@ -85,6 +102,15 @@ class Health:
             record.progress, record.stuck_since = progress, None
         is_unstoppable = any(task.stopping_s >= STOP_S for task in status.running)
         roster.mark_while(member, Cause.UNSTOPPABLE, is_unstoppable, now)
+
+    def may_be_overload(self, member: Member, source: Member | None, now: float) -> bool:
+        """Its transfer from `source`, or from the driver, has failed. False once that has gone on for too long."""
+        record, peer = self._records[member.id], source.id if source else DRIVER
+        patience_s = patience_under(self.own_lag_s + record.lag_s + (self._records[peer].lag_s if source else 0.0))
+        first, last = record.time_outs.get(peer, (now, now))
+        first = first if now - last < 2 * MOST_PATIENCE_S else now
+        record.time_outs[peer] = first, now
+        return now - first + PATIENCE_S < patience_s
 
     def challenge(self, member: Member, now: float) -> None:
         """A transfer of its has timed out. Ballast silences it whenever its link loses large packets."""
@@ -111,7 +137,7 @@ class Health:
                 f"node {member.address} answers, but {what} has kept failing for {NO_PROGRESS_S:.0f} s, and no better"
                 " node is left. A link that loses large packets, as with a wrong MTU, has this effect"
             )
-        elif self._stuck_s(member, now) >= NO_DATA_S and not self._may_be_queued(member):
+        elif self._stuck_s(member, now) >= self._no_data_s(member) and not self._may_be_queued(member):
             if not self._roster.can_spare(member):
                 self._roster.recall(self._roster.set_aside(), now)
             if self._roster.can_spare(member):
@@ -122,6 +148,15 @@ class Health:
         in_round = [member for member in self._roster.members.values() if member.round]
         absent = [member for member in in_round if not member.status or member.status.joined_round < round_id]
         return absent if 0 < len(absent) < len(in_round) else in_round[:1]
+
+    def _no_data_s(self, member: Member) -> float:
+        """To set a node aside loses its work, so it is borne with for as long as that would take again."""
+        return max(NO_DATA_S, self._excused_s(member), min(self._roster.redo_s(member), NO_PROGRESS_S / 2))
+
+    def _excused_s(self, member: Member) -> float:
+        """For how long its silence says nothing against it."""
+        by_lag_s = patience_under(self.own_lag_s + self._records[member.id].lag_s)
+        return max(by_lag_s, WAITING_PATIENCE_S) if member.state == "waiting" else by_lag_s
 
     def _stuck_s(self, member: Member, now: float) -> float:
         since = self._records[member.id].stuck_since
@@ -136,9 +171,12 @@ class Health:
     def check(self, now: float, *, is_reducing: bool) -> None:
         members = self._roster.members.values()
         quiet = [member for member in members if now - member.quiet_since > self._lapse_s and member.answers]
+        overdue = sum(member.state != "waiting" for member in quiet)
         for member in quiet:
+            if now - member.quiet_since <= self._excused_s(member):
+                continue
             # A lapse that most nodes share is the driver's, or its link's.
-            if member.status and 2 * len(quiet) <= len(self._roster.live) + (not member.live):
+            if member.status and 2 * overdue <= len(self._roster.live) + (not member.live):
                 self._note_lapse(member)
             if now - member.quiet_since > member.patience_s:
                 member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
@@ -151,14 +189,19 @@ class Health:
         lapses = self._records[member.id].lapses
         if member.quiet_since not in lapses:
             lapses[:] = [*lapses[-1:], member.quiet_since]
+            if not member.is_flapping:
+                self._records[member.id].flapping_since = lapses[0]
             member.is_flapping = len(lapses) == 2 and lapses[1] - lapses[0] < FLAP_S
             member.lapses += 1
             member.past_causes.add(Cause.SILENT)
             self._watched[member] = None
 
     def _lose(self, member: Member, cause: Cause, now: float, detail: str = "") -> None:
-        self._records[member.id].has_echoed = False
-        if member.is_flapping and self._roster.can_spare(member):  # or each return would undo the others' repairs
+        record = self._records[member.id]
+        record.has_echoed = False
+        # Each return undoes the others' repairs. But to end that loses its work, which may cost more.
+        is_worth_it = member.is_flapping and now - record.flapping_since >= self._roster.redo_s(member)
+        if is_worth_it and self._roster.can_spare(member):
             self._roster.mark(member, Cause.FLAPPING, now)
         self._roster.mark(member, cause, now, detail)
 
