@@ -30,8 +30,9 @@ class _ClientPool(Pool):
         self._peers = peers
 
     def channel(self, peer: Peer, patience_s: float, scope: Scope) -> contextlib.AbstractContextManager[Channel]:
-        is_direct = peer.id != DRIVER and not peer.via_driver
-        return (self._peers if is_direct else super()).channel(peer, patience_s, scope)
+        if peer.id == DRIVER or peer.via_driver:
+            return super().channel(peer, patience_s, scope)
+        return self._peers.channel(peer, patience_s, scope)
 
 
 class Client:

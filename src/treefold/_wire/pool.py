@@ -125,9 +125,7 @@ class Pool:
         self._drop(lambda _, since: since < oldest)
         with self._changed:  # or it would remember every node that there has been
             self._dialling = +self._dialling
-            self._reached_at = {
-                peer: at for peer, at in self._reached_at.items() if at >= oldest or peer in self._dialling
-            }
+            self._reached_at = {peer: at for peer, at in self._reached_at.items() if at >= oldest}
 
     def close(self) -> None:
         self._connect = None

@@ -263,6 +263,8 @@ class Attempts:
 
     def _is_cheaper_elsewhere(self, merge: Attempt, untried: list[Member]) -> bool:
         """A second stall would take twice as long as the first, and nodes that can merge might map its items sooner."""
+        if merge.member.round:  # its merges move without its items
+            return False
         is_known_to_end = any(other.live and other.work.merges for other in untried)
         return is_known_to_end and self._roster.redo_s(merge.member) < 2 * merge.stalled_s
 
