@@ -4,9 +4,10 @@
    residual: a difference of some order across rows, and then of some order along the row. Eight residuals make a
    group, which is stored with as many bits each as the largest needs. Any plan gives back any bytes exactly.
 
-   payload = Plan, tiles, the bytes after the last whole word, 8 bytes of padding
-   tile    = a byte (SPARSE, and the count of low bits that are 0), a bitmap if it is sparse, batches
-   batch   = a byte (the next group's width), a group of the changes in width, up to eight groups of residuals */
+   payload = Plan, tiles, the bytes after the last whole word, PADDING
+   tile    = a byte (SPARSE, and the count of low bits that are 0), a bitmap if it is sparse, widths, groups
+   group   = a byte for each bit of its residuals, from the lowest up to its width
+   widths  = for each eight, a byte that is a width, and a group of their changes */
 
 #include "kernels.h"
 
@@ -23,14 +24,23 @@ typedef struct {
 #define MOST_ACROSS 3
 #define LONGEST_ROW 32768
 #define LONGEST_ROW_IN_COLUMNS 4096 /* eight of them have to stay in the cache */
+#define SHORTEST_ROW_IN_COLUMNS 32 /* for vector instructions */
 #define TILE_WORDS 4096
 #define SPARSE 0x80
-#define PADDING 8 /* groups are read and written eight bytes at a time */
+#define PADDING 64 /* a group is read and written as if it had the greatest width */
+#define SLACK_WORDS 64
 #define ROW_SAMPLES 32
 #define GROUP_SAMPLES 128
 
 #define INLINE static inline __attribute__((always_inline))
 #define EACH(i, n) for (long i = 0; i < (n); i++)
+#define UNROLLED(i, n) _Pragma("GCC unroll 8") EACH(i, n)
+#define APART _Pragma("GCC ivdep") /* the next loop's turns do not depend on each other */
+#ifdef __clang__
+#define SHUFFLE __builtin_shufflevector
+#else
+#define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (__typeof__(a)){__VA_ARGS__})
+#endif
 
 typedef uint64_t Unaligned64 __attribute__((aligned(1), may_alias));
 typedef uint32_t Unaligned32 __attribute__((aligned(1), may_alias));
@@ -41,11 +51,59 @@ static long tile_words(Plan plan) { return 8 * stride_of(plan) * GREATER(TILE_WO
 
 static int is_valid(Plan plan) {
     return (plan.word_bytes == 4 || plan.word_bytes == 8) && plan.along <= MOST_ALONG && plan.across <= MOST_ACROSS &&
-           plan.row >= 1 && plan.row <= (plan.in_columns ? LONGEST_ROW_IN_COLUMNS : LONGEST_ROW);
+           plan.row >= (plan.in_columns ? SHORTEST_ROW_IN_COLUMNS : 1) &&
+           plan.row <= (plan.in_columns ? LONGEST_ROW_IN_COLUMNS : LONGEST_ROW);
 }
 
-/* Two tiles of the widest words, and a width for each group. */
-static void *new_scratch(Plan plan) { return PyMem_RawMalloc(17 * (tile_words(plan) + 64)); }
+/* Three tiles, and a word and a byte for each group. */
+static void *new_scratch(Plan plan) { return aligned_alloc(64, 32 * (tile_words(plan) + SLACK_WORDS)); }
+
+static const uint8_t ONES_THEN_ZEROS[128] = {[0 ... 63] = 255};
+
+/* Bit j of byte k changes places with bit k of byte j. */
+INLINE uint64_t transpose_bytes(uint64_t bits) {
+    static const uint64_t masks[] = {0x00AA00AA00AA00AA, 0x0000CCCC0000CCCC, 0x00000000F0F0F0F0};
+    UNROLLED(stage, 3) {
+        uint64_t swapped = (bits ^ bits >> (7 << stage)) & masks[stage];
+        bits ^= swapped ^ swapped << (7 << stage);
+    }
+    return bits;
+}
+
+INLINE uint8_t *put_widths(uint8_t *widths, long count, uint8_t *changes, uint8_t *p, const uint8_t *end) {
+    long groups = (count + 7) / 8;
+    widths[-1] = 0;
+    APART EACH(i, 8 * groups) {
+        int8_t change = widths[i] - widths[i - 1];
+        changes[i] = (uint8_t)change << 1 ^ -(change < 0);
+    }
+    EACH(g, groups) ((Unaligned64 *)changes)[g] = transpose_bytes(((Unaligned64 *)changes)[g]);
+    EACH(g, groups) {
+        uint64_t planes = ((Unaligned64 *)changes)[g];
+        int width = planes ? 8 - __builtin_clzll(planes) / 8 : 0;
+        if (end - p <= width)
+            return NULL;
+        *p = width, *(Unaligned64 *)(p + 1) = planes;
+        p += 1 + width;
+    }
+    return p;
+}
+
+INLINE const uint8_t *get_widths(uint8_t *widths, long count, const uint8_t *p, const uint8_t *end) {
+    long groups = (count + 7) / 8;
+    EACH(g, groups) {
+        int width = *p;
+        if (width > 8 || end - p <= width)
+            return NULL;
+        ((Unaligned64 *)widths)[g] = *(const Unaligned64 *)(p + 1) & *(const Unaligned64 *)(ONES_THEN_ZEROS + 64 - width);
+        p += 1 + width;
+    }
+    EACH(g, groups) ((Unaligned64 *)widths)[g] = transpose_bytes(((Unaligned64 *)widths)[g]);
+    EACH(i, count) widths[i] = widths[i] >> 1 ^ -(widths[i] & 1);
+    uint8_t width = 0;
+    _Pragma("GCC unroll 8") EACH(i, count) widths[i] = width += widths[i];
+    return p;
+}
 
 /* The kth of some places below n, which are spread evenly and in step with no row. */
 static long sample(long k, long n) { return (uint64_t)(uint32_t)((k + 1) * 2654435769u) * n >> 32; }
@@ -116,7 +174,7 @@ typedef struct {
 /* The same source is built for any processor, and again for those with AVX2. Both give the same bytes. */
 BUILD(portable, )
 #ifdef __x86_64__
-BUILD(avx2, __attribute__((target("avx2,bmi,bmi2,popcnt"))))
+BUILD(avx2, __attribute__((target("avx2,bmi,bmi2,lzcnt,popcnt"))))
 #endif
 
 static const Build *build(int is_portable) {
@@ -157,7 +215,7 @@ PyObject *pack(PyObject *module, PyObject *arguments) {
         PyErr_SetString(PyExc_ValueError, "that is no plan for these bytes");
     else if (!(scratch = new_scratch(plan)))
         PyErr_NoMemory();
-    else if (out.len >= (long)sizeof plan + plan.word_bytes + PADDING) {
+    else if (out.len >= (long)sizeof plan + in.len % plan.word_bytes + PADDING) {
         long rest = (plan.nbytes = in.len) % plan.word_bytes;
         memcpy(start, &plan, sizeof plan);
         Py_BEGIN_ALLOW_THREADS;
@@ -169,7 +227,7 @@ PyObject *pack(PyObject *module, PyObject *arguments) {
             stop += rest + PADDING;
         }
     }
-    PyMem_RawFree(scratch);
+    free(scratch);
     PyBuffer_Release(&in);
     PyBuffer_Release(&out);
     return scratch ? PyLong_FromSsize_t(stop ? stop - start : 0) : NULL;
@@ -192,7 +250,7 @@ PyObject *unpack(PyObject *module, PyObject *arguments) {
             is_sound = build(is_portable)->unpack(plan, out.buf, start + sizeof plan, end, scratch) == end;
             Py_END_ALLOW_THREADS;
             memcpy((uint8_t *)out.buf + out.len - rest, end, rest);
-            PyMem_RawFree(scratch);
+            free(scratch);
         } else
             PyErr_NoMemory();
     }

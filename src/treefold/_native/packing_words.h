@@ -6,100 +6,102 @@
 #define Word JOIN(uint, BITS, _t)
 #define Signed JOIN(int, BITS, _t)
 #define Stored F(Unaligned)
-#define AT_ONCE (64 / BITS)
+
+typedef uint8_t F(Planes) __attribute__((vector_size(BITS), aligned(1), may_alias));
 
 /* Small numbers of either sign become small words. */
 INLINE Word F(zigzag)(Word value) { return value << 1 ^ (Word)((Signed)value >> (BITS - 1)); }
 
 INLINE Word F(unzigzag)(Word value) { return value >> 1 ^ -(value & 1); }
 
-/* AT_ONCE words and the odd bits before them have to fit in 64 bits, so the widest are not packed at all. */
-INLINE int F(usable)(int width) { return width > (BITS == 32 ? 30 : 57) ? BITS : width; }
+INLINE int F(width_of)(Word any) { return any ? 64 - __builtin_clzll(any) : 0; }
 
-INLINE int F(width_of)(Word any) { return F(usable)(any ? 64 - __builtin_clzll(any) : 0); }
+/* In each byte, bit j of word k changes places with bit k of word j. Returns the bits that any word had. */
+INLINE Word F(transpose_column)(Word *z, long stride) {
+    Word v[8], any = 0;
+    UNROLLED(k, 8) any |= v[k] = z[k * stride];
+    UNROLLED(stage, 3) UNROLLED(k, 8) {
+        int step = 1 << stage;
+        if (!(k & step)) {
+            Word swapped = (v[k] >> step ^ v[k + step]) & (Word)-1 / ((1 << step) + 1);
+            v[k + step] ^= swapped, v[k] ^= swapped << step;
+        }
+    }
+    UNROLLED(k, 8) z[k * stride] = v[k];
+    return any;
+}
 
-/* A group takes `width` bytes. */
-INLINE void F(put_group)(const Word *group, long stride, int width, uint8_t *p) {
-    uint64_t odd_bits = 0;
-    _Pragma("GCC unroll 8") for (int k = 0; k < 8; k += AT_ONCE) {
-        uint64_t bits = group[k * stride];
-        if (AT_ONCE == 2)
-            bits |= (uint64_t)group[(k + 1) * stride] << width;
-        int at = k * width, half = (((at & 7) + AT_ONCE * width) & ~7) / 2;
-        *(Unaligned64 *)(p + (at >> 3)) = bits = odd_bits | bits << (at & 7);
-        odd_bits = bits >> half >> half;
+/* Makes each group BITS bytes, one for each bit from the lowest up. It uses up z, and `spare` holds a tile. */
+INLINE void F(to_planes)(Word *z, long groups, long stride, uint8_t *planes, Word *any, Word *spare) {
+    if (stride == 1) {
+        APART EACH(g, groups) UNROLLED(k, 8) spare[k * groups + g] = z[8 * g + k];
+        z = spare, stride = groups;
+    }
+    for (; groups > 0; groups -= stride, z += 8 * stride, any += stride, planes += BITS * stride) {
+        long row_bytes = stride * sizeof(Word);
+        APART EACH(j, stride) any[j] = F(transpose_column)(z + j, stride);
+        APART EACH(j, row_bytes) UNROLLED(k, 8) planes[8 * j + k] = ((uint8_t *)z)[k * row_bytes + j];
     }
 }
 
-INLINE void F(get_group)(Word *group, long stride, int width, const uint8_t *p) {
-    uint64_t mask = ((uint64_t)1 << width / 2 << (width - width / 2)) - 1;
-    _Pragma("GCC unroll 8") for (int k = 0; k < 8; k += AT_ONCE) {
-        uint64_t bits = *(const Unaligned64 *)(p + (k * width >> 3)) >> (k * width & 7);
-        group[k * stride] = bits & mask;
-        if (AT_ONCE == 2)
-            group[(k + 1) * stride] = bits >> width & mask;
+INLINE void F(from_planes)(Word *out, long groups, long stride, const uint8_t *planes, Word *spare) {
+    Word *z = stride == 1 ? spare : out;
+    long row = stride == 1 ? groups : stride, row_bytes = row * sizeof(Word);
+    for (long left = groups; left > 0; left -= row, z += 8 * row, planes += BITS * row) {
+        APART EACH(j, row_bytes) UNROLLED(k, 8) ((uint8_t *)z)[k * row_bytes + j] = planes[8 * j + k];
+        APART EACH(j, row) F(transpose_column)(z + j, row);
+    }
+    if (stride == 1) {
+        APART EACH(g, groups) UNROLLED(k, 8) out[8 * g + k] = spare[k * groups + g];
     }
 }
 
-/* Returns their sum, and counts those that are not 0. */
-INLINE long F(find_widths)(const Word *z, long groups, long stride, Word *restrict any, uint8_t *widths, long *used) {
-    if (stride == 1)
-        EACH(g, groups) any[g] = z[8 * g] | z[8 * g + 1] | z[8 * g + 2] | z[8 * g + 3] | z[8 * g + 4] | z[8 * g + 5] |
-                                 z[8 * g + 6] | z[8 * g + 7];
-    else
-        for (long first = 0; first < groups; first += stride, z += 8 * stride)
-            EACH(j, stride) any[first + j] = z[j] | z[j + stride] | z[j + 2 * stride] | z[j + 3 * stride] |
-                                             z[j + 4 * stride] | z[j + 5 * stride] | z[j + 6 * stride] |
-                                             z[j + 7 * stride];
-    long sum = 0, count = 0;
-    EACH(g, groups) sum += widths[g] = F(width_of)(any[g]), count += any[g] != 0;
-    *used = count;
+/* Returns their sum. */
+INLINE long F(find_widths)(const Word *any, long groups, uint8_t *widths) {
+    long sum = 0;
+    _Pragma("GCC unroll 4") EACH(g, groups) sum += widths[g] = F(width_of)(any[g]);
+    memset(widths + groups, 0, 8);
     return sum;
 }
 
-INLINE uint8_t *F(put_batches)(const Word *z, long groups, long stride, const uint8_t *widths, uint8_t *p,
-                               const uint8_t *end) {
-    for (long first = 0, column = 0, before = 0; first < groups; first += 8) {
-        long count = LESSER(groups - first, 8), nbytes = 1;
-        Word changes[8] = {0}, any = 0;
-        EACH(g, count) {
-            any |= changes[g] = F(zigzag)(widths[first + g] - before);
-            nbytes += before = widths[first + g];
-        }
-        int width = F(width_of)(any);
-        if (end - p < nbytes + width)
-            return NULL;
-        *p++ = width;
-        F(put_group)(changes, 1, width, p);
-        p += width;
-        EACH(g, count) {
-            F(put_group)(z + column, stride, width = widths[first + g], p);
-            p += width;
-            if (++column == stride)
-                column = 0, z += 8 * stride;
-        }
+/* Each group without its top planes. Meanwhile it has the memory at `soon` brought into the cache. */
+INLINE uint8_t *F(put_groups)(const uint8_t *planes, const uint8_t *widths, long groups, uint8_t *p, const char *soon) {
+    _Pragma("GCC unroll 4") EACH(g, groups) {
+        __builtin_prefetch(soon + BITS * g, 0, 2);
+        *(F(Planes) *)p = ((const F(Planes) *)planes)[g];
+        p += widths[g];
     }
     return p;
 }
 
-INLINE const uint8_t *F(get_batches)(Word *z, long groups, long stride, const uint8_t *p, const uint8_t *end) {
-    Word width = 0, changes[8];
-    for (long first = 0, column = 0; first < groups; first += 8) {
-        if (p == end || *p > 8 || end - p < 1 + *p)
-            return NULL;
-        F(get_group)(changes, 1, LESSER(*p, 8), p + 1);
-        p += 1 + *p;
-        EACH(g, LESSER(groups - first, 8)) {
-            width += F(unzigzag)(changes[g]);
-            if (width > BITS || end - p < (long)width)
-                return NULL;
-            F(get_group)(z + column, stride, width, p);
-            p += width;
-            if (++column == stride)
-                column = 0, z += 8 * stride;
-        }
+INLINE void F(get_groups)(uint8_t *planes, const uint8_t *widths, long groups, const uint8_t *p) {
+    _Pragma("GCC unroll 4") EACH(g, groups) {
+        long width = widths[g];
+        ((F(Planes) *)planes)[g] = *(const F(Planes) *)p & *(const F(Planes) *)(ONES_THEN_ZEROS + 64 - width);
+        p += width;
     }
-    return p;
+}
+
+/* Running sums, from `*sum` on. Meanwhile it has the memory at `soon` brought into the cache. */
+INLINE void F(add_up)(Word *z, long n, Word *sum, const char *soon) {
+    typedef Word Vector __attribute__((vector_size(16), aligned(1), may_alias));
+    Vector before = *sum + (Vector){0}, zeros = {0};
+    _Pragma("GCC unroll 4") for (long i = 0; i < n; i += 16 / sizeof(Word)) {
+        if (i % (64 / sizeof(Word)) == 0)
+            __builtin_prefetch(soon + i * sizeof(Word), 1, 2);
+        Vector each = *(Vector *)(z + i);
+#if BITS == 32
+        each += SHUFFLE(each, zeros, 4, 0, 1, 2);
+        each += SHUFFLE(each, zeros, 4, 4, 0, 1);
+        *(Vector *)(z + i) = each + before;
+        before += SHUFFLE(each, zeros, 3, 3, 3, 3);
+#else
+        each += SHUFFLE(each, zeros, 2, 0);
+        *(Vector *)(z + i) = each + before;
+        before += SHUFFLE(each, zeros, 1, 1);
+#endif
+    }
+    *sum = z[n - 1];
 }
 
 /* What the rows above say that word i will be. Rows above the first count as zeros. */
@@ -127,29 +129,34 @@ INLINE Word F(guess)(const Stored *x, long i, long row, int order, int is_inside
         }                                                                                                              \
     } while (0)
 
+#define SCRATCH                                                                                                        \
+    long words = plan.nbytes / sizeof(Word), tile = tile_words(plan), room = tile + SLACK_WORDS;                       \
+    Word *z = scratch, *v = z + room, *any = v + 2 * room;                                                             \
+    uint8_t *planes = (uint8_t *)(v + room), *widths = (uint8_t *)(any + room / 8)
+
 /* Another thread may be writing to x, so no size here depends on reading it twice. */
 INLINE uint8_t *F(pack)(Plan plan, const Stored *x, uint8_t *p, const uint8_t *end, Word *scratch) {
-    long words = plan.nbytes / sizeof(Word), tile = tile_words(plan);
-    Word *restrict z = scratch, *restrict v = scratch + tile + 16, last[2] = {0};
-    uint8_t *widths = (uint8_t *)(v + tile + 16);
-    for (long start = 0; p && start < words; start += tile) {
-        long n = LESSER(words - start, tile), stride = n == tile ? stride_of(plan) : 1, groups = (n + 7) / 8, used;
+    SCRATCH;
+    Word last[2] = {0};
+    for (long start = 0; start < words; start += tile) {
+        long n = LESSER(words - start, tile), stride = n == tile ? stride_of(plan) : 1, groups = (n + 7) / 8;
         v[-2] = last[0], v[-1] = last[1];
         FOR_GUESSES(v[i] = x[start + i] - guess);
         last[0] = v[n - 2], last[1] = v[n - 1];
 
-        Word any = 0, nonzero = 0;
-#define KEEP(residual) EACH(i, n) { Word r = residual; any |= r, nonzero += r != 0, z[i] = F(zigzag)(r); }
-        if (plan.along == 0) KEEP(v[i])
-        else if (plan.along == 1) KEEP(v[i] - v[i - 1])
-        else KEEP(v[i] - 2 * v[i - 1] + v[i - 2])
-        int shift = any ? __builtin_ctzll(any) : 0;
+        Word all = 0, zeros = 0;
+#define KEEP(residual) APART EACH(i, n) { Word r = residual; all |= r, zeros += r == 0, z[i] = F(zigzag)(r); }
+        if (plan.along == 0) {
+            KEEP(v[i])
+        } else if (plan.along == 1) {
+            KEEP(v[i] - v[i - 1])
+        } else {
+            KEEP(v[i] - 2 * v[i - 1] + v[i - 2])
+        }
+        int shift = all ? __builtin_ctzll(all) : 0, is_sparse = all && (long)zeros > n / 2;
         if (shift)
             EACH(i, n) z[i] = F(zigzag)((Signed)F(unzigzag)(z[i]) >> shift);
         memset(z + n, 0, 7 * sizeof(Word));
-
-        long nbytes = F(find_widths)(z, groups, stride, v, widths, &used);
-        int is_sparse = used && groups + (long)nonzero * nbytes / used / 8 < nbytes * 7 / 8;
         if (end - p < 1 + is_sparse * groups)
             return NULL;
         *p++ = shift | is_sparse * SPARSE;
@@ -157,22 +164,30 @@ INLINE uint8_t *F(pack)(Plan plan, const Stored *x, uint8_t *p, const uint8_t *e
             long kept = 0;
             EACH(g, groups) {
                 unsigned bitmap = 0;
-                EACH(k, 8) { Word each = z[8 * g + k]; z[kept] = each, kept += each != 0, bitmap |= (each != 0) << k; }
+                UNROLLED(k, 8) {
+                    Word each = z[kept] = z[8 * g + k];
+                    kept += each != 0, bitmap |= (each != 0) << k;
+                }
                 *p++ = bitmap;
             }
             memset(z + kept, 0, 7 * sizeof(Word));
-            F(find_widths)(z, groups = (kept + 7) / 8, stride = 1, v, widths, &used);
+            groups = (kept + 7) / 8, stride = 1;
         }
-        p = F(put_batches)(z, groups, stride, widths, p, end);
+
+        F(to_planes)(z, groups, stride, planes, any, v);
+        long nbytes = F(find_widths)(any, groups, widths);
+        if (!(p = put_widths(widths, groups, (uint8_t *)v, p, end)) || end - p < nbytes)
+            return NULL;
+        p = F(put_groups)(planes, widths, groups, p, (const char *)(x + start + n));
     }
     return p;
 }
 
 INLINE const uint8_t *F(unpack)(Plan plan, Stored *x, const uint8_t *p, const uint8_t *end, Word *scratch) {
-    long words = plan.nbytes / sizeof(Word), tile = tile_words(plan);
-    Word *restrict z = scratch, *restrict kept = scratch + tile + 16, slope = 0, sum = 0;
+    SCRATCH;
+    Word sums[MOST_ALONG] = {0};
     for (long start = 0; start < words; start += tile) {
-        long n = LESSER(words - start, tile), stride = n == tile ? stride_of(plan) : 1, groups = (n + 7) / 8, count = 0;
+        long n = LESSER(words - start, tile), stride = n == tile ? stride_of(plan) : 1, groups = (n + 7) / 8, kept = 0;
         if (p == end)
             return NULL;
         int is_sparse = *p / SPARSE, shift = *p % BITS;
@@ -180,21 +195,29 @@ INLINE const uint8_t *F(unpack)(Plan plan, Stored *x, const uint8_t *p, const ui
         if (is_sparse) {
             if (end - p < groups)
                 return NULL;
-            EACH(g, groups) count += __builtin_popcount(*p++);
-        }
-        p = F(get_batches)(is_sparse ? kept : z, is_sparse ? (count + 7) / 8 : groups, is_sparse ? 1 : stride, p, end);
-        if (!p)
-            return NULL;
-        if (is_sparse) {
-            kept[count] = 0, count = 0;
-            EACH(g, groups) EACH(k, 8) { Word bit = bitmaps[g] >> k & 1; z[8 * g + k] = kept[count] & -bit, count += bit; }
+            EACH(g, groups) kept += __builtin_popcount(*p++);
+            groups = (kept + 7) / 8, stride = 1;
         }
 
+        if (!(p = get_widths(widths, groups, p, end)))
+            return NULL;
+        uint32_t nbytes = 0;
+        uint8_t widest = 0;
+        EACH(g, groups) nbytes += widths[g], widest = GREATER(widest, widths[g]);
+        if (widest > BITS || end - p < nbytes)
+            return NULL;
+        F(get_groups)(planes, widths, groups, p);
+        p += nbytes;
+        F(from_planes)(z, groups, stride, planes, v);
+
+        if (is_sparse) /* from the end, so that it can be done in place */
+            for (long g = (n + 7) / 8; g--;)
+                UNROLLED(k, 8) {
+                    Word bit = bitmaps[g] >> (7 - k) & 1;
+                    z[8 * g + 7 - k] = z[kept -= bit] & -bit;
+                }
         EACH(i, n) z[i] = F(unzigzag)(z[i]) << shift;
-        if (plan.along == 1)
-            _Pragma("GCC unroll 8") EACH(i, n) z[i] = sum += z[i];
-        else if (plan.along == 2)
-            _Pragma("GCC unroll 8") EACH(i, n) z[i] = sum += slope += z[i];
+        EACH(order, plan.along) F(add_up)(z, n, &sums[order], (const char *)(x + start));
         FOR_GUESSES(x[start + i] = z[i] + guess);
     }
     return p;
@@ -219,7 +242,7 @@ INLINE long F(estimate)(const Stored *x, long words, Plan plan) {
     if (!all)
         return 0;
     bits -= 8 * used * __builtin_ctzll(all);
-    return LESSER(bits, 8 * GROUP_SAMPLES + bits * nonzero / (8 * used));
+    return nonzero < 4 * GROUP_SAMPLES ? 8 * GROUP_SAMPLES + bits * nonzero / (8 * used) : bits;
 }
 
 /* Completes a plan that has its row, and returns its estimate. */
