@@ -110,6 +110,24 @@ def test_an_oversized_frame_is_not_sealed_and_the_next_one_still_opens():
     assert parse(cipher.seal(b"next")) == ([b"next"], False)
 
 
+@pytest.mark.parametrize("body_bytes", [0, 50_000], ids=["many records", "many bytes"])
+def test_both_ends_change_the_key_before_its_limit(monkeypatch, body_bytes):
+    def exchange(sender_limit, receiver_limit):
+        sender, receiver, body = Cipher(KEY), Cipher(KEY), memoryview(bytes([7]) * body_bytes)
+        for _ in range(3 if body_bytes else 12):
+            monkeypatch.setattr("treefold._wire.frames.KEY_BYTES", sender_limit)
+            frame = memoryview(sender.seal(b"hello", body))
+            monkeypatch.setattr("treefold._wire.frames.KEY_BYTES", receiver_limit)
+            assert receiver.open(frame[:12], frame[12:33]) == b"hello"
+            if body:
+                receiver.open_into(frame[:12], frame[33:], out := memoryview(bytearray(body_bytes)))
+                assert out == body
+
+    exchange(70_000, 70_000)
+    with pytest.raises(BadFrame):
+        exchange(70_000, 1 << 36)
+
+
 def receive(data, out):
     """Through a bulk connection that closes after `data`."""
     with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as sender:

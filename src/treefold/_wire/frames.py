@@ -2,6 +2,7 @@
 
 A frame is a header (two lengths and their CRC), a sealed message and, if the second length is not 0, a sealed body.
 Each is AES-GCM under a key of this connection and direction, with a counter as nonce and the header as associated data.
+Both ends count what a key has sealed, and derive the next key at the same point.
 """
 
 import struct
@@ -10,6 +11,7 @@ from collections.abc import Iterator
 from typing import TypeVar
 
 import msgspec
+from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -20,6 +22,9 @@ HEADER_BYTES = _LENGTHS.size + 4
 TAG_BYTES = 16
 MOST_MESSAGE_BYTES = 16 << 20
 MOST_BODY_BYTES = 4 << 20
+KEY_BYTES = 1 << 36
+"""What one key seals. TLS 1.3 allows AES-GCM 2 ** 24.5 records of 16 KiB (RFC 8446, section 5.5), or 5.7 times this."""
+LEAST_RECORD_BYTES = 16 << 10  # a smaller one counts as this, which limits their number too
 Decoded = TypeVar("Decoded")
 
 
@@ -60,8 +65,8 @@ class Cipher:
     """One direction of one connection."""
 
     def __init__(self, key: bytes) -> None:
-        self._aes = AESGCM(key)
-        self._uses = 0
+        self._key, self._aes = key, AESGCM(key)
+        self._uses = self._key_bytes = 0
         self._buffer = memoryview(bytearray())
 
     def seal(self, message: bytes, body: memoryview | None = None) -> bytes | memoryview:
@@ -70,24 +75,24 @@ class Cipher:
         if excess := _excess(len(message), body_bytes):  # not a ConnectionError, since trying again cannot help
             raise NotSerializable(f"{excess}, so it cannot be sent")
         header = _header(len(message), body_bytes)
-        start = header + self._aes.encrypt(self._nonce(), message, header)
+        start = header + self._aes_for(len(message)).encrypt(self._nonce(), message, header)
         if not body:
             return start
         frame = self.scratch(len(start) + len(body) + TAG_BYTES)
         frame[: len(start)] = start
-        self._aes.encrypt_into(self._nonce(), body, header, frame[len(start) :])
+        self._aes_for(len(body)).encrypt_into(self._nonce(), body, header, frame[len(start) :])
         return frame
 
     def open(self, header: bytes, sealed: memoryview | bytes) -> bytes:
         try:
-            return self._aes.decrypt(self._nonce(), sealed, header)
+            return self._aes_for(len(sealed) - TAG_BYTES).decrypt(self._nonce(), sealed, header)
         except InvalidTag:
             raise BadFrame("a message is damaged") from None
 
     def open_into(self, header: bytes, sealed: memoryview, out: memoryview) -> None:
         """Leaves zeros in `out` if the body is damaged."""
         try:
-            self._aes.decrypt_into(self._nonce(), sealed, header, out)
+            self._aes_for(len(out)).decrypt_into(self._nonce(), sealed, header, out)
         except InvalidTag:
             out[:] = bytes(len(out))
             raise BadFrame("a chunk is damaged") from None
@@ -96,6 +101,13 @@ class Cipher:
         if len(self._buffer) < nbytes:
             self._buffer = memoryview(bytearray(nbytes + 256))
         return self._buffer[:nbytes]
+
+    def _aes_for(self, nbytes: int) -> AESGCM:
+        if self._key_bytes >= KEY_BYTES:
+            self._key = blake3(self._key, derive_key_context="treefold next frame key").digest()
+            self._aes, self._key_bytes = AESGCM(self._key), 0
+        self._key_bytes += max(nbytes, LEAST_RECORD_BYTES)
+        return self._aes
 
     def _nonce(self) -> bytes:
         self._uses += 1
