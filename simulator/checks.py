@@ -37,9 +37,9 @@ def check_nothing_is_left(node: Node) -> None:
     """But for cached blocks."""
     scheduler, cached_bytes = node.scheduler, sum(size for _, size in node.blocks)
     left = {
-        "jobs": [*node.jobs, *scheduler.tenants],
+        "jobs": [*node.jobs, *scheduler.jobs],
         "values": node.values,
-        "workers": [*node.workers.processes, *scheduler.crew.workers],
+        "workers": [*node.workers.processes, *scheduler.workers.all],
         "drivers": node.clients,
         "bytes": node.memory.used_bytes - cached_bytes,
         "bytes in the ledger": scheduler.ledger.used_bytes - cached_bytes,

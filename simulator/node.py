@@ -11,9 +11,9 @@ from treefold._core.form import Form, Joinable
 from treefold._core.messages import DriverId, JobId, NodeId, ToNode
 from treefold._core.node import commands as do
 from treefold._core.node.commands import Task, ValueId, WorkerId
-from treefold._core.node.crew import SAMPLE_S
 from treefold._core.node.ledger import DAEMON_BYTES
 from treefold._core.node.scheduler import Scheduler
+from treefold._core.node.workers import SAMPLE_S
 from treefold._worker.leaves import LEAST_ARRAY_BYTES
 
 from .broadcast import Block
@@ -121,7 +121,7 @@ class Node(Host):
         if self.memory.used_bytes > max(self.spec.memory - DAEMON_BYTES, 0):
             largest = Counter(self.memory.users).most_common(8)
             raise Violation(f"memory: {self.id} uses {self.memory.used_bytes} of {self.spec}, most for {largest}")
-        tick_s = BUSY_TICK_S if self.scheduler.tenants else IDLE_TICK_S
+        tick_s = BUSY_TICK_S if self.scheduler.jobs else IDLE_TICK_S
         if now + tick_s < self._tick_at:
             self._tick_at = now + tick_s
             self.after(tick_s, self._tick, self._tick_at)

@@ -1,7 +1,6 @@
 """A node's worker processes, after `_node/runtime.py` and `_worker/worker.py`."""
 
 from bisect import bisect_right
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -47,8 +46,6 @@ class Worker:
     hung_at: float = 0.0
     item: int | None = None
     activity: int = 0
-    storing: bool = False
-    """It is copying its last result in the background, and says nothing of its next task before that is done."""
     result: tuple[JobSpec, int, float] | None = None
     later_bits: list[int] = field(default_factory=list)
     """The further values of a map that was stopped."""
@@ -112,7 +109,7 @@ class Workers:
                 self._scheduler.sampled(worker.id, worker.item, worker.activity, self._node.clock.now)
 
     def unload_ended_jobs(self, worker: Worker) -> None:
-        if not (worker.task or worker.storing) and worker.loaded.keys() - self._node.jobs.keys():
+        if not worker.task and worker.loaded.keys() - self._node.jobs.keys():
             worker.loaded = {job: spec for job, spec in worker.loaded.items() if job in self._node.jobs}
             self._measure(worker)
 
@@ -182,7 +179,7 @@ class Workers:
         self._node.after(max(began + seconds - self._node.clock.now, 0), self._mapped, worker, worker.mapping, seconds)
 
     def _mapped(self, worker: Worker, mapping: tuple[JobSpec, float, float, int], seconds: float) -> None:
-        if mapping is worker.mapping and self._may_reply(worker, self._mapped, mapping, seconds):
+        if mapping is worker.mapping and not worker.killed:
             (spec, _, _, end), task, worker.mapping = mapping, worker.task, None
             salt = self._node.world.salt(task.job)
             bits, *worker.later_bits = (reference(salt, *span) for span in cover(task.span[0], end, spec.count))
@@ -191,7 +188,7 @@ class Workers:
             self._computed(worker, spec, bits, seconds)
 
     def _computed(self, worker: Worker, spec: JobSpec, bits: int, seconds: float) -> None:
-        if self._may_reply(worker, self._computed, spec, bits, seconds):
+        if not worker.killed:
             self._node.world.overlaps.ended(worker)
             self._node.world.jobs_with_a_value.add(worker.task.job)
             self._measure(worker)
@@ -205,33 +202,25 @@ class Workers:
             if (on_disk := self._scheduler.place_result(worker.id, spec.partial_bytes)) is None:
                 return
             node.memory.set(task.id, 0 if on_disk else spec.partial_bytes)
-            worker.storing = self._scheduler.store_in_background(worker.id, node.clock.now)
-        worker.task = None
-        if worker.storing:
             node.after(STORE_S * node.world.random.random(), self._stored, worker, task, bits, seconds)
         else:
             self._stored(worker, task, bits, seconds)
 
     def _stored(self, worker: Worker, task: Task, bits: int, seconds: float) -> None:
-        worker.storing = False
         if not worker.killed:
+            worker.task = None
             self._node.task_done(task, worker.id, bits, seconds)
-            if worker.later_bits and (sequel := self._scheduler.sequel(worker.id)):
-                worker.task, bits = sequel, worker.later_bits.pop(0)
+            if worker.later_bits and (remainder := self._scheduler.remainder(worker.id)):
+                worker.task, bits = remainder, worker.later_bits.pop(0)
                 self._node.after(STORE_S / 4, self._computed, worker, worker.result[0], bits, 0.0)
             self.unload_ended_jobs(worker)
 
     def _raised(self, worker: Worker, exception: bytes) -> None:
-        if self._may_reply(worker, self._raised, exception):
+        if not worker.killed:
             self._node.world.overlaps.ended(worker)
             worker.task, passing = None, "OSError" * (exception == MAY_PASS)
             self._scheduler.task_raised(worker.id, worker.item, exception, passing, self._node.clock.now)
             self._node.decide_soon()
-
-    def _may_reply(self, worker: Worker, reply: Callable, *args) -> bool:
-        if worker.storing:
-            self._node.after(STORE_S / 4, reply, worker, *args)
-        return not (worker.storing or worker.killed)
 
     def _exited(self, worker: Worker) -> None:
         del self.processes[worker.id]

@@ -16,9 +16,9 @@ from treefold._core.job.attempts import Attempts
 from treefold._core.job.health import Health
 from treefold._core.job.records import Attempt
 from treefold._core.messages import Admit
+from treefold._core.node.budget import MemoryBudget
 from treefold._core.node.commands import Run
 from treefold._core.node.folding import Folding
-from treefold._core.node.room import Room
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.tree import length, parent
 
@@ -87,8 +87,8 @@ def plant_a_resend(patch):
     heard = Scheduler.heard
 
     def start_afresh_on_reconnecting(self, driver, message, now):
-        if isinstance(message, Admit) and message.job in self.tenants:
-            self._vacate(self.tenants.pop(message.job))
+        if isinstance(message, Admit) and message.job in self.jobs:
+            self._vacate(self.jobs.pop(message.job))
             self.ledger.evict(self.ledger.cached_bytes)
         heard(self, driver, message, now)
 
@@ -122,12 +122,12 @@ def plant_trust_in_heartbeats(patch):
 
 
 def plant_overspending(patch):
-    patch(Room, "free_bytes", lambda self: 1 << 60)
-    patch(Room, "stop_overflow", lambda self: None)
+    patch(MemoryBudget, "free_bytes", lambda self: 1 << 60)
+    patch(MemoryBudget, "stop_overflow", lambda self: None)
 
 
 def plant_a_leak(patch):
-    patch(Scheduler, "_vacate", lambda self, tenant: None)
+    patch(Scheduler, "_vacate", lambda self, job: None)
 
 
 @pytest.mark.parametrize(

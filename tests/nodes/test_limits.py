@@ -122,7 +122,7 @@ os.fork = fork
 @pytest.mark.parametrize(
     ("module", "name"),
     [
-        ("runtime", "FusedValue"),
+        ("values", "FusedValue"),
         ("job_transfers", "StripedRound"),
         ("striped_round", "StripedRound.serve"),
         ("job_transfers", "JobTransfers.fetch_page"),

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from treefold._core.node.folding import TRIED_PAIR_STOP
-from treefold._core.node.scheduler import MOST_OVERLAP_BYTES
+from treefold._core.node.sizing import SMALL_PARTIAL_BYTES
 from treefold._core.tree import Span, children, cover
 from treefold._fold.associativity import (
     LARGEST_TRIAL_BYTES,
@@ -189,7 +189,7 @@ class Folder:
 
     def _merge_whole(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
         """It takes one partial of the worker's memory, whether or not `op` works in place."""
-        if self._kept is None and first_large_array(stack) is not None and is_larger(stack[-1], MOST_OVERLAP_BYTES):
+        if self._kept is None and first_large_array(stack) is not None and is_larger(stack[-1], SMALL_PARTIAL_BYTES):
             return_freed_memory()  # copy-on-write pages cannot come from the heap
             self.ownership.mappings = [owner_of(first_large_array(each)) for each in stack]
         for place in self._kept or ():

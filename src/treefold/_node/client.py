@@ -54,8 +54,11 @@ class Client:
         """Its first job makes this, and fails if that does."""
         return Storage(self._memory, self._chores, for_values=True)
 
-    def trim(self, most_bytes: int) -> int:
-        return self.storage.memory.trim(most_bytes) if "storage" in vars(self) else 0
+    def trim(self, most_bytes: int, *, is_budgeted: bool) -> int:
+        if "storage" not in vars(self):
+            return 0
+        self.storage.memory.is_budgeted = is_budgeted
+        return self.storage.memory.trim(most_bytes)
 
     def reconnected(self, control: Control) -> None:
         earlier, self.control = self.control, control

@@ -223,23 +223,6 @@ class _Node:
         await control.start()
 
     def _overview(self) -> dict[str, Any]:
-        scheduler = self._runtime.scheduler
-        jobs = [
-            {
-                "id": job,
-                "owner": self._runtime.clients[tenant.driver].owner,
-                "items": tenant.admit.count,
-                "items_done": tenant.folding.work.items,
-                "running": len(scheduler.crew.working_for(tenant)),
-                "state": tenant.state,
-            }
-            for job, tenant in scheduler.tenants.items()
-        ]
-        return {
-            "workers": self._workers,
-            "memory_bytes": self._memory,
-            "memory_used_bytes": scheduler.room.used_bytes(),
-            "cache_bytes": scheduler.ledger.cached_bytes,
-            "processor": self._processor,
-            "jobs": jobs,
-        }
+        return {"workers": self._workers, "memory_bytes": self._memory, "processor": self._processor} | (
+            self._runtime.overview()
+        )

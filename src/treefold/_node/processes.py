@@ -7,24 +7,19 @@ import math
 import os
 import signal
 import socket
-import subprocess
-import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import Executor
 from typing import Any
 
 import msgspec
 
 from .._core.messages import JobId, Message
+from .._core.node.budget import NOISE_BYTES
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
-from .._core.node.room import NOISE_BYTES
 from .._fold.position import POSITION_BYTES, WORD_BYTES, item_at
-from .._libc import adopt_orphans, memfd_create
-from .._machine import THREAD_VARIABLES
+from .._libc import memfd_create
 from .._wire.protocol import Logged, Output
-from .._worker.orphans import end_all_children
 from .._worker.protocol import (
     INLINE_BYTES,
     LENGTH,
@@ -33,22 +28,16 @@ from .._worker.protocol import (
     MARK,
     Ask,
     Computed,
-    Exited,
-    Fork,
-    Forked,
     FromWorker,
-    Kill,
     Need,
-    NotForked,
     Raised,
     Stopped,
     Unloaded,
     framed,
 )
-from .._worker.tempfolder import new_parent, sweep, sweep_all
 from .arena import Segment
 from .client import Client
-from .footprint import family_bytes, own_bytes
+from .footprint import family_bytes
 
 LONGEST_LINE = 64 << 10
 TAIL_BYTES = 2000
@@ -78,8 +67,8 @@ class WorkerProcess:
         self._peak: tuple[JobId, int] = "", 0
         self._messages_since_peak = 0
         self.task: Task | None = None
-        self.storing: tuple[Task, Segment] | None = None
-        """The task whose result it is writing, and where. That may be an earlier one than `task`."""
+        self.result: Segment | None = None
+        """Where it is writing its task's result."""
         self.loaded: dict[JobId, list[Segment]] = {}
         """Holding these keeps their memory valid for as long as the worker may read it."""
         self.unloading: set[JobId] = set()
@@ -175,7 +164,7 @@ class WorkerProcess:
         for fd in (self._socket.detach(), self._logs.detach(), *self._pipes.values()):
             self._loop.remove_reader(fd)
             os.close(fd)
-        self.storing, self.loaded, self.last_item = None, {}, self.item()
+        self.result, self.loaded, self.last_item = None, {}, self.item()
         os.close(self._position)
         how = f"exited with status {code}" if code >= 0 else f"died of signal {-code} ({signal.strsignal(-code)})"
         if self._offence:
@@ -228,11 +217,9 @@ class WorkerProcess:
             return self.task is not None and message.job in self.loaded
         if isinstance(message, Computed) and not 0 <= message.seconds < float("inf"):
             return False
-        if isinstance(message, Computed) and self.storing:
-            return message.inline is None and message.form.nbytes == len(self.storing[1].view)
-        if isinstance(message, Raised) and self.storing and self.storing[0] is self.task:
-            return self.storing[0].kind == "merge"  # it may call `op` as it stores
-        if self.task is None or self.storing or self.task is self._needs:
+        if isinstance(message, Computed) and self.result:
+            return message.inline is None and message.form.nbytes == len(self.result.view)
+        if self.task is None or self.result or self.task is self._needs:
             return False
         if isinstance(message, Stopped):  # also unasked, if it has no room for another leaf
             most, self._is_cut = self.task.span[1] - (not self._is_cut), False
@@ -274,99 +261,3 @@ class WorkerProcess:
         self._unfinished_lines[stream] = data[cut:]
         if cut:
             self.client.forward(Output(stream, data[:cut].decode(errors="replace").removesuffix("\n") + "\n"))
-
-
-class Nursery:
-    """Starts and kills workers through the zygote, and replaces a dead zygote when the next worker is needed."""
-
-    def __init__(
-        self,
-        block_fds: list[int],
-        chores: Executor,
-        on_exit: Callable[[WorkerProcess, str], None],
-        on_refused: Callable[[WorkerProcess, OSError], None],
-    ) -> None:
-        self._block_fds, self._chores, self._on_exit, self._on_refused = block_fds, chores, on_exit, on_refused
-        self._loop = asyncio.get_running_loop()
-        self.processes: dict[WorkerId, WorkerProcess] = {}
-        adopt_orphans()
-        self._start_zygote()
-
-    def start(self, process: WorkerProcess) -> None:
-        try:
-            if self._zygote.returncode is not None:
-                self._start_zygote()
-            self._tell(Fork(process.id), [*process.its_fds, *self._block_fds, *process.client.storage.fds])
-        except OSError:
-            process.close(0)
-            raise
-        finally:
-            for fd in process.its_fds:
-                os.close(fd)
-        self.processes[process.id] = process
-
-    def kill(self, worker: WorkerId) -> None:
-        self._tell(Kill(worker), [])
-
-    def close(self) -> None:
-        """The zygote ends its workers when its socket closes."""
-        if self._zygote.returncode is None:
-            self._loop.remove_reader(self._socket)
-            self._socket.close()
-            self._zygote.wait()
-
-    def _start_zygote(self) -> None:
-        # Thread counts and the order of sets change results' bits, so they are the same in every worker.
-        pinned = dict.fromkeys(THREAD_VARIABLES, "1") | {"PYTHONHASHSEED": "0"}
-        environment = {name: value for name, value in os.environ.items() if name != "TREEFOLD_KEY"} | pinned
-        self._socket, its_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with its_socket, contextlib.ExitStack() as undo:
-            undo.enter_context(self._socket)
-            self._folder = new_parent()
-            undo.callback(sweep_all, self._folder)
-            self._zygote = subprocess.Popen(
-                [sys.executable, "-P", "-m", "treefold._worker.zygote", str(its_socket.fileno()), self._folder],
-                env=environment,
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                pass_fds=[its_socket.fileno()],
-                start_new_session=True,
-            )
-            undo.pop_all()
-        self._loop.add_reader(self._socket, self._read)
-
-    def _tell(self, message: Fork | Kill, fds: list[int]) -> None:
-        with contextlib.suppress(ConnectionError):  # `_read` deals with a dead zygote
-            socket.send_fds(self._socket, [msgspec.msgpack.encode(message)], fds)
-
-    def _read(self) -> None:
-        try:
-            data = self._socket.recv(256)
-        except ConnectionError:
-            data = b""
-        if not data:
-            self._zygote_died()
-            return
-        message = msgspec.msgpack.decode(data, type=Forked | NotForked | Exited)
-        if isinstance(message, Forked):
-            process = self.processes[message.worker]
-            process.pid, process.inherited_bytes = message.pid, own_bytes(self._zygote.pid)
-        elif isinstance(message, NotForked):
-            process = self.processes.pop(message.worker)
-            process.close(0)
-            self._on_refused(process, OSError(message.errno, os.strerror(message.errno)))
-        else:
-            self._exited(message.worker, message.code)
-
-    def _zygote_died(self) -> None:
-        self.close()
-        end_all_children()  # until its workers are gone, they may still write to their results
-        for worker in list(self.processes):
-            self._exited(worker, -signal.SIGKILL)
-        self._chores.submit(sweep_all, self._folder)
-
-    def _exited(self, worker: WorkerId, code: int) -> None:
-        process = self.processes.pop(worker)
-        self._on_exit(process, process.close(code))
-        # Not in the zygote, where a busy disk would hold up the killing of a worker that is filling the memory.
-        self._chores.submit(sweep, f"{self._folder}/{worker}")

@@ -52,7 +52,6 @@ class Store(Message):
     """It may be longer than the result."""
     serial: int
     is_fresh: bool
-    in_background: bool
 
 
 class Unload(Message):

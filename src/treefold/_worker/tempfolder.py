@@ -52,8 +52,8 @@ class TempFolder:
         return now != self._before and any(names - self._before.get(path, names) for path, names in now.items())
 
     def keep(self) -> None:
-        """The task has finished. This goes by what `has_grown` saw."""
-        if any(listing.names for listing in self._listings.values()):
+        """The task has finished."""
+        if any(self._look().values()):
             self._record(_FINISHED)
 
     def _record(self, state: bytes, names: bytes = b"") -> None:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from .. import ranges
 from ..messages import Admit
-from ..node.folding import MOST_PAGE_FETCHES
+from ..node.pages import MOST_PAGE_FETCHES
 from ..ranges import Ranges
 from ..tree import Span
 from .attempts import Attempts

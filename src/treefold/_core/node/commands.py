@@ -27,6 +27,8 @@ class Task:
     """The operand that an add overwrites, if one is dense."""
     most_held_bytes: int = 0
     """What a map's leaves may take while they wait to be folded in one pass."""
+    signature: bytes = b""
+    """That of an add's operands."""
 
     def describe(self) -> str:
         start, stop = self.span

@@ -1,11 +1,11 @@
-"""One job's stay on one node."""
+"""One job as one node knows it."""
 
 from dataclasses import dataclass, field
 from typing import Literal
 
 from .. import ranges
 from ..blocks import DIGEST_BYTES, BlockKey
-from ..messages import STOP_S, Admit, Broken, DriverId, Failure, Names, Orders, Running, Status, Traffic
+from ..messages import STOP_S, Admit, Broken, DriverId, Failure, JobId, Names, Orders, Running, Status, Traffic
 from ..tree import Span, length
 from .backlog import MOST_UNACKNOWLEDGED
 from .folding import Folding
@@ -13,7 +13,7 @@ from .ledger import least_bytes
 
 
 @dataclass(eq=False)
-class Tenant:
+class NodeJob:
     driver: DriverId
     admit: Admit
     block_sizes: list[int]
@@ -34,9 +34,17 @@ class Tenant:
     failure: Failure | None = None
     broken: list[Broken] = field(default_factory=list)
     traffic: Traffic = field(default_factory=Traffic)
+    most_workers: int = 0
+    """A limit, once the system has refused it something."""
+    refused_at: float = float("inf")
+    """When that first happened with one worker."""
     served_at: float = float("-inf")
     reported_at: float = float("-inf")
     reported: object = None
+
+    @property
+    def id(self) -> JobId:
+        return self.admit.job
 
     @property
     def admitted(self) -> bool:
@@ -93,7 +101,7 @@ class Tenant:
             mapping=ranges.subtract(mapping, ranges.union(task.span for task in running if task.stopping_s >= STOP_S)),
             done=folding.done() if self.admitted else [],
             running=running,
-            item_s=max(folding.item_s, so_far_s),
+            item_s=max(folding.sizing.item_s, so_far_s),
             quiet_s=now - self.progress_at
             if self.state == "ready" and (running or backlog.unstarted or backlog.queue)
             else 0.0,

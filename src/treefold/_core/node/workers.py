@@ -7,7 +7,7 @@ from math import inf
 
 from ..messages import DriverId, Running
 from .commands import Command, EndWorker, Task, WorkerId
-from .tenant import Tenant
+from .job import NodeJob
 
 SAMPLE_S = 1.0
 """How often a busy worker is looked at for signs of work."""
@@ -21,9 +21,7 @@ class Worker:
     since: float
     """When its task began, or its last one ended."""
     task: Task | None = None
-    tenant: Tenant | None = None
-    storing: tuple[Tenant, Task, float] | None = None
-    """An earlier task whose result it is still copying to shared memory, and since when."""
+    job: NodeJob | None = None
     private_bytes: int = 0
     growth_bytes: int = 0
     """From one recent measurement to the next, beyond what it was promised."""
@@ -57,45 +55,42 @@ class Worker:
 
     @property
     def expected_bytes(self) -> int:
-        return max(self.private_bytes, self.tenant.worker_bytes if self.tenant and not self.ending else 0)
+        return max(self.private_bytes, self.job.worker_bytes if self.job and not self.ending else 0)
 
 
-class Crew:
+class WorkerTable:
     def __init__(self, most_idle: int, commands: list[Command]) -> None:
         self._most_idle = most_idle
         self._commands = commands
         self._ids = count(1)
-        self.workers: dict[WorkerId, Worker] = {}
+        self.all: dict[WorkerId, Worker] = {}
         self.busy: dict[WorkerId, Worker] = {}
 
-    def working_for(self, tenant: Tenant) -> list[Worker]:
-        return [worker for worker in self.busy.values() if worker.tenant is tenant]
+    def working_for(self, job: NodeJob) -> list[Worker]:
+        return [worker for worker in self.busy.values() if worker.job is job]
 
     def idle(self) -> Iterator[Worker]:
-        return (worker for worker in self.workers.values() if not worker.task and not worker.ending)
+        return (worker for worker in self.all.values() if not worker.task and not worker.ending)
 
-    def dispensable(self) -> Iterator[Worker]:
-        return (worker for worker in self.idle() if not worker.storing)
-
-    def warm_for(self, tenant: Tenant) -> Worker | None:
-        suitable = (w for w in self.idle() if w.driver == tenant.driver and w.environment == tenant.admit.environment)
+    def warm_for(self, job: NodeJob) -> Worker | None:
+        suitable = (w for w in self.idle() if w.driver == job.driver and w.environment == job.admit.environment)
         return max(suitable, key=lambda worker: worker.since, default=None)
 
-    def assign(self, tenant: Tenant, task: Task, now: float) -> Worker:
-        worker = self.warm_for(tenant)
+    def assign(self, job: NodeJob, task: Task, now: float) -> Worker:
+        worker = self.warm_for(job)
         if worker is None:
-            for surplus in sorted(self.dispensable(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
+            for surplus in sorted(self.idle(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
                 self.end(surplus)
-            worker = Worker(next(self._ids), tenant.driver, tenant.admit.environment, now)
-        worker.stop_at = now + tenant.folding.longest_s(task)
-        worker.task, worker.tenant, worker.since, worker.bytes_before_task = task, tenant, now, worker.private_bytes
+            worker = Worker(next(self._ids), job.driver, job.admit.environment, now)
+        worker.stop_at = now + job.folding.sizing.longest_s(task)
+        worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes = worker.expected_bytes, 0
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
-        self.workers[worker.id] = self.busy[worker.id] = worker
+        self.all[worker.id] = self.busy[worker.id] = worker
         return worker
 
     def rest(self, worker: Worker, now: float) -> None:
-        worker.task, worker.tenant, worker.since, worker.waits_until = None, None, now, None
+        worker.task, worker.job, worker.since, worker.waits_until = None, None, now, None
         self.busy.pop(worker.id, None)
 
     def end(self, worker: Worker) -> None:
@@ -105,5 +100,5 @@ class Crew:
             self._commands.append(EndWorker(worker.id))
 
     def end_all(self, chosen: Callable[[Worker], bool]) -> None:
-        for worker in filter(chosen, self.workers.values()):
+        for worker in filter(chosen, self.all.values()):
             self.end(worker)

@@ -1,0 +1,173 @@
+"""Keeps a node within its memory.
+
+When memory is short it evicts cached blocks, ends idle workers, waits for running tasks, and last spills to disk.
+"""
+
+from collections.abc import Collection
+
+from ..._sizes import format_size
+from ..blocks import BlockKey
+from ..messages import JobId
+from .commands import Task, ValueId
+from .job import NodeJob
+from .ledger import HEADROOM, Ledger
+from .workers import Worker, WorkerTable
+
+ALLOCATION_RATE = 8e9  # bytes a second: about the most that one worker can touch
+STOPPING_TICKS = 3  # measurements from the last one that looks safe until a stopped worker's memory is back
+MOST_STOPPING_BYTES = 128 << 20
+NOISE_BYTES = 1 << 20
+SHORT_SHARE = 0.25
+
+
+class MemoryBudget:
+    def __init__(self, usable: int, ledger: Ledger, workers: WorkerTable, jobs: dict[JobId, NodeJob]) -> None:
+        self._usable, self._ledger, self._workers, self._jobs = usable, ledger, workers, jobs
+        self.spills = 0
+        """How many are under way. The ledger has counted them already, so nothing may start meanwhile."""
+
+    def used_bytes(self) -> int:
+        return self._ledger.used_bytes + sum(worker.private_bytes for worker in self._workers.all.values())
+
+    def free_bytes(self) -> int:
+        """What is neither used nor promised."""
+        unnamed = sum(job.unnamed_bytes for job in self._jobs.values() if job.state == "fetching")
+        in_workers = sum(worker.expected_bytes for worker in self._workers.all.values())
+        return self._usable - self._ledger.used_bytes - unnamed - in_workers
+
+    def is_short(self) -> bool:
+        return self.free_bytes() + self._ledger.cached_bytes < SHORT_SHARE * self._usable
+
+    def unreserve(self, value: ValueId) -> None:
+        self._ledger.resize(value, 0, on_disk=False)
+
+    def owed_bytes(self, worker: Worker) -> int:
+        """What its result will take beyond its reservation, which was made when less was known."""
+        job, task = worker.job, worker.task
+        if worker.ending or job is None or task is None or task.id not in job.folding.running:
+            return 0
+        foreseen = worker.unplaced_bytes or job.folding.output_bytes(job.folding.running[task.id])
+        return max(foreseen - self._ledger.in_memory(task.id), 0)
+
+    def may_free_more(self) -> bool:
+        workers = self._workers.all.values()
+        steps = (step for job in self._jobs.values() for step in job.folding.running.values())
+        is_adding = any(step.kind == "add" for step in steps)
+        return is_adding or any(w.ending or (w.task and not w.unplaced_bytes) for w in workers)
+
+    def measure_in_s(self) -> float:
+        """Soon enough to see the workers coming before they could fill the memory."""
+        rate = ALLOCATION_RATE * max(len(self._workers.busy), 1)
+        return (self._usable - self.used_bytes()) / rate / STOPPING_TICKS
+
+    def make(self, nbytes: int, job: NodeJob, silent: list[NodeJob], warm: Worker | None = None) -> bool:
+        """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
+        if self.spills:
+            return False
+        if self.free_bytes() >= nbytes or self.reclaim(nbytes - self.free_bytes(), set(job.keys), warm):
+            return True
+        if any(worker.ending for worker in self._workers.all.values()):
+            return False
+        at_rest = not any(other.folding.running for other in self._jobs.values()) and not self._workers.busy
+        if warm and at_rest:
+            self._workers.end(warm)
+            return False
+        resting = [
+            other
+            for other in (self._jobs.values() if at_rest else silent)
+            if other.admitted and not other.folding.running
+        ]
+        # With nothing running and nothing left to spill, only trying can tell.
+        return not self._spill(nbytes - self.free_bytes(), resting, job) and at_rest
+
+    def reclaim(self, nbytes: int, keep: Collection[BlockKey] = (), warm: Worker | None = None) -> bool:
+        """Give up what nothing is using. True if that has freed `nbytes` already."""
+        target = self._ledger.used_bytes - nbytes
+        self._ledger.evict(nbytes, keep)
+        short = self._ledger.used_bytes - target
+        leaving = self._leaving_bytes()
+        for worker in sorted(self._workers.idle(), key=lambda worker: worker.since):
+            if leaving < short and worker is not warm:
+                self._workers.end(worker)
+                leaving += worker.private_bytes
+        return short <= 0
+
+    def halve_workers(self, job: NodeJob) -> bool:
+        """The system has refused a job something, so it goes on with half its workers. False if it has only one."""
+        busy = len(self._workers.working_for(job))
+        job.most_workers = max(min(busy // 2, job.most_workers or busy), 1)
+        self.end_idle_workers()
+        return busy > 1
+
+    def end_idle_workers(self) -> None:
+        for worker in self._workers.idle():
+            self._workers.end(worker)
+
+    def stop_overflow(self) -> tuple[NodeJob, str] | None:
+        """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
+        if max(self._overflow(), self._overshoot()) <= 0:
+            return None
+        self.reclaim(self._overflow())
+        running = [worker for worker in self._workers.busy.values() if not worker.ending]
+        # A task that keeps to its estimate is not made to pay for one that does not.
+        running.sort(key=lambda worker: (worker.private_bytes - worker.promised_bytes, worker.private_bytes))
+        while running and self._overflow() > 0:
+            if hopeless := self._stop(running.pop(), running):
+                return hopeless
+        # Dying takes a while, in which the others must not outgrow the headroom.
+        running.sort(key=lambda worker: worker.growth_bytes)
+        while running and running[-1].growth_bytes > NOISE_BYTES and self._overshoot() > 0:
+            if hopeless := self._stop(running.pop(), running):
+                return hopeless
+        return None
+
+    def _stop(self, culprit: Worker, others: list[Worker]) -> tuple[NodeJob, str] | None:
+        self._workers.end(culprit)
+        job, grown = culprit.job, culprit.private_bytes - culprit.bytes_before_task
+        assert job is not None and culprit.task is not None
+        had_it_all = not (others or culprit.bytes_before_task) and self._leaving_bytes() == culprit.private_bytes
+        if (had_it_all and culprit.promised_bytes >= self._usable) or sum(
+            job.admit.buffer_sizes
+        ) + grown > self._usable:
+            return job, self.explain(job, culprit.task, grown + self._shared_bytes(job, culprit.task))
+        if had_it_all:
+            job.worker_bytes = self._usable  # so that all else is spilled before its last try
+        elif all(other.job is not job for other in others):  # else those will show what it needs
+            job.worker_bytes = max(job.worker_bytes, int(1.5 * grown))
+        return None
+
+    def _shared_bytes(self, job: NodeJob, task: Task) -> int:
+        """What is reserved for its result."""
+        return self._ledger.in_memory(task.id) if task.id in job.folding.running else 0
+
+    def explain(self, job: NodeJob, task: Task, nbytes: int) -> str:
+        return (
+            f"{task.describe()} needs {format_size(nbytes)} or more beside"
+            f" {format_size(sum(job.admit.buffer_sizes))} of inputs,"
+            f" and the node has {format_size(self._usable)} for jobs"
+        )
+
+    def _overflow(self) -> int:
+        """What is too much even once the workers that are ending have gone."""
+        return self.used_bytes() + self._stopping_bytes() - self._leaving_bytes() - self._usable
+
+    def _overshoot(self) -> int:
+        """What is too much until then."""
+        return self.used_bytes() + self._stopping_bytes() - int((1 + HEADROOM / 2) * self._usable)
+
+    def _leaving_bytes(self) -> int:
+        return sum(worker.private_bytes for worker in self._workers.all.values() if worker.ending)
+
+    def _stopping_bytes(self) -> int:
+        """What growing workers may yet take before they can be stopped."""
+        growth = [worker.growth_bytes for worker in self._workers.busy.values() if not worker.ending]
+        ahead = [min(STOPPING_TICKS * nbytes, MOST_STOPPING_BYTES) for nbytes in growth]
+        # The headroom covers one of them, so a task that runs alone is judged by its real size.
+        return sum(ahead) - min(ahead, default=0)
+
+    def _spill(self, nbytes: int, resting: list[NodeJob], needy: NodeJob) -> bool:
+        values = [value for job in resting for value in job.folding.resting_values()]
+        others = {job.id for job in resting if job is not needy}
+        spilling = self._ledger.spill(nbytes, values, others, needy.admit.job)
+        self.spills += spilling
+        return spilling

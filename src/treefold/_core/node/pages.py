@@ -1,0 +1,53 @@
+"""The pages of a job's items that a node has at hand."""
+
+from collections.abc import Iterable
+
+from ..messages import Admit
+from ..ranges import Ranges
+from ..tree import Span
+from .commands import Command, FetchPage, ValueId
+from .ledger import Ledger
+
+PAGES_AHEAD_BYTES = 64 << 20
+MOST_PAGE_FETCHES = 4
+
+
+class Pages:
+    def __init__(self, admit: Admit, slots: int, spare_bytes: int, ledger: Ledger, commands: list[Command]) -> None:
+        self._admit, self._ledger, self._commands = admit, ledger, commands
+        room = min(spare_bytes, max(PAGES_AHEAD_BYTES, slots * admit.page_bytes))
+        self._most_ahead = min(max(room // max(admit.page_bytes, 1), 1), 2 * slots)
+        self._values: dict[int, ValueId] = {}
+        self.fetching: set[ValueId] = set()
+
+    def lacks(self, item: int) -> bool:
+        if not self._admit.page_items:
+            return False
+        value = self._values.get(item // self._admit.page_items)
+        return value is None or value in self.fetching
+
+    def operands(self, span: Span) -> tuple[ValueId, ...]:
+        """The page of a map, if the job has pages."""
+        return (self._values[span[0] // self._admit.page_items],) if self._admit.page_items else ()
+
+    def arrived(self) -> list[ValueId]:
+        return [value for value in self._values.values() if value not in self.fetching]
+
+    def stream(self, queue: Ranges, mapping: Iterable[Span]) -> None:
+        """Keep the pages of the next items at hand, and no others."""
+        per_page = self._admit.page_items
+        if not per_page:
+            return
+        ahead: dict[int, None] = {}
+        for start, stop in queue:
+            pages = range(start // per_page, (stop - 1) // per_page + 1)
+            ahead.update(dict.fromkeys(pages[: self._most_ahead - len(ahead)]))
+        in_use = {start // per_page for start, _ in mapping}
+        for page, value in list(self._values.items()):
+            if page not in ahead and page not in in_use and value not in self.fetching:
+                self._ledger.discard(self._values.pop(page))
+        for page in ahead:
+            if page not in self._values and len(self.fetching) < MOST_PAGE_FETCHES:
+                self._values[page] = value = self._ledger.reserve(self._admit.job, self._admit.page_bytes)
+                self.fetching.add(value)
+                self._commands.append(FetchPage(self._admit.job, page, value))

@@ -1,0 +1,76 @@
+"""How many items go into one task, and how much memory its worker may hold, from what earlier ones took."""
+
+from math import inf, sqrt
+
+from ..form import Form
+from ..messages import Admit, Work
+from ..tree import Span, floor_power_of_two, length
+from .commands import Task
+
+TASK_S = 0.25  # long enough to hide the cost of a task and of its merge, short enough to move work
+TURN_S = 0.05  # instead, while others wait for a core or for items
+NODE_S = 0.003  # about what a map and its merge take of the node's one thread, while workers have all the cores
+OVERRUN = 3  # a map that takes so many times as long as foreseen hands back the items that it has not begun
+LONG_PAGE_ITEMS = 4096
+LEAST_LONG_PAGE_TASK_S = 0.125  # several times what it takes to unpickle such a page
+PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
+SMALL_PARTIAL_BYTES = 64_000_000  # a worker holds at most two larger ones
+MOST_HELD_LEAVES = 64
+COSTLY_RATE = 250e6  # bytes a second; storing leaves that come faster takes a tenth of a worker's time or more
+HELD_COSTLY_LEAVES = 8
+
+
+class Sizing:
+    def __init__(self, admit: Admit, slots: int, spare_bytes: int, work: Work) -> None:
+        self._admit, self._slots, self._spare_bytes, self._work = admit, slots, spare_bytes, work
+        self.item_s = 0.0
+        self.mapped_bytes = 0
+        """What the result of a map has lately taken."""
+        self.leaf_bytes = 0
+        self._longest_span = 0
+
+    def measure(self, span: Span, form: Form, seconds: float) -> None:
+        item_s = max(seconds / length(span), 1e-9)
+        weight = min(1.0, max(0.3, length(span) / (self._longest_span or 1) - 1)) if self.item_s else 1.0
+        self.item_s += weight * (item_s - self.item_s)
+        self._longest_span = max(self._longest_span, length(span))
+        self.mapped_bytes = max(form.nbytes, self.mapped_bytes // 2)
+        self.leaf_bytes = form.leaf_bytes and max(form.leaf_bytes, self.leaf_bytes // 2)
+        self._work.longest_item_s = max(self._work.longest_item_s, item_s)
+
+    def longest_s(self, task: Task) -> float:
+        """Spans are sized by what earlier items cost, and the next ones may cost far more."""
+        is_divisible = task.kind == "map" and length(task.span) > 1
+        return max(OVERRUN * length(task.span) * self.item_s, TURN_S) if is_divisible else inf
+
+    def most_items(self, task_s: float, unstarted: int) -> int:
+        items = self._items_in(task_s, unstarted)
+        if self.leaf_bytes:
+            if self.leaf_bytes > COSTLY_RATE * self.item_s:
+                items = max(items, min(HELD_COSTLY_LEAVES, unstarted / self._slots + 1))
+            most = min(self.most_held_bytes() // self.leaf_bytes, MOST_HELD_LEAVES)
+        else:  # folding 2**k items holds k + 1 partials, and one more while the result is stored
+            most = 1 << min(max(self.most_held_bytes() // max(self.mapped_bytes, 1) - 3, 0), 40)
+        return floor_power_of_two(min(items, most, 64 * self._longest_span, self._admit.page_items or inf))
+
+    def most_held_bytes(self) -> int:
+        share, dense_bytes = self._spare_bytes // self._slots, self._work.dense_bytes
+        if not self.has_large_leaves():
+            return min(PRIVATE_PARTIAL_BYTES, share)
+        if self.leaf_bytes <= COSTLY_RATE * self.item_s:
+            return min(PRIVATE_PARTIAL_BYTES, share, dense_bytes)
+        return min(max(PRIVATE_PARTIAL_BYTES, HELD_COSTLY_LEAVES * self.leaf_bytes), 2 * share, 2 * dense_bytes)
+
+    def has_large_leaves(self) -> bool:
+        return bool(self.leaf_bytes) and self._work.dense_bytes >= SMALL_PARTIAL_BYTES
+
+    def _items_in(self, task_s: float, unstarted: int) -> float:
+        if not 0 < self.item_s < TURN_S:  # such an item hides the cost of a task by itself
+            return 1
+        left_s = unstarted * self.item_s
+        # The rest in n tasks takes left_s / n of a worker and n * NODE_S of the node, so shorter ones would not help.
+        seconds = min(max(left_s / self._slots, sqrt(left_s * NODE_S)), task_s)
+        if self._admit.page_items >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page unpickles all of it
+            seconds = max(seconds, LEAST_LONG_PAGE_TASK_S)
+        # A few items tell little of the others.
+        return min(seconds / self.item_s, self._admit.count / (2 * self._slots))

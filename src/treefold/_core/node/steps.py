@@ -1,0 +1,37 @@
+"""The partials of a job inside a node, and the tasks that could make more."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from ..form import Form
+from ..tree import Span
+from .commands import ValueId
+
+
+@dataclass(frozen=True)
+class Partial:
+    span: Span
+    value: ValueId
+    form: Form
+
+
+@dataclass(frozen=True)
+class Step:
+    """A task that could start."""
+
+    kind: Literal["map", "merge", "add"]
+    span: Span
+    operands: tuple[Partial, ...] = ()
+    for_round: bool = False
+    is_probe: bool = False
+    is_remainder: bool = False
+    """A map that was stopped has a value for each span of its items. It gives the first, and then this remainder."""
+
+    @property
+    def into(self) -> ValueId | None:
+        dense = (operand.value for operand in self.operands if not (operand.form.sparse or operand.form.side_bytes))
+        return next(dense, None) if self.kind == "add" else None
+
+
+def side_bytes(partials: tuple[Partial, ...]) -> int:
+    return sum(partial.form.side_bytes for partial in partials)

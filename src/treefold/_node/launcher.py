@@ -1,0 +1,124 @@
+"""The node's end of its zygote."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import Callable
+from concurrent.futures import Executor
+
+import msgspec
+
+from .._core.node.commands import WorkerId
+from .._libc import adopt_orphans
+from .._machine import THREAD_VARIABLES
+from .._worker.orphans import end_all_children
+from .._worker.protocol import (
+    Exited,
+    Fork,
+    Forked,
+    Kill,
+    NotForked,
+)
+from .._worker.tempfolder import new_parent, sweep, sweep_all
+from .footprint import own_bytes
+from .processes import WorkerProcess
+
+
+class Launcher:
+    """Starts and kills workers through the zygote, and replaces a dead zygote when the next worker is needed."""
+
+    def __init__(
+        self,
+        block_fds: list[int],
+        chores: Executor,
+        on_exit: Callable[[WorkerProcess, str], None],
+        on_refused: Callable[[WorkerProcess, OSError], None],
+    ) -> None:
+        self._block_fds, self._chores, self._on_exit, self._on_refused = block_fds, chores, on_exit, on_refused
+        self._loop = asyncio.get_running_loop()
+        self.processes: dict[WorkerId, WorkerProcess] = {}
+        adopt_orphans()
+        self._start_zygote()
+
+    def start(self, process: WorkerProcess) -> None:
+        try:
+            if self._zygote.returncode is not None:
+                self._start_zygote()
+            self._tell(Fork(process.id), [*process.its_fds, *self._block_fds, *process.client.storage.fds])
+        except OSError:
+            process.close(0)
+            raise
+        finally:
+            for fd in process.its_fds:
+                os.close(fd)
+        self.processes[process.id] = process
+
+    def kill(self, worker: WorkerId) -> None:
+        self._tell(Kill(worker), [])
+
+    def close(self) -> None:
+        """The zygote ends its workers when its socket closes."""
+        if self._zygote.returncode is None:
+            self._loop.remove_reader(self._socket)
+            self._socket.close()
+            self._zygote.wait()
+
+    def _start_zygote(self) -> None:
+        # Thread counts and the order of sets change results' bits, so they are the same in every worker.
+        pinned = dict.fromkeys(THREAD_VARIABLES, "1") | {"PYTHONHASHSEED": "0"}
+        environment = {name: value for name, value in os.environ.items() if name != "TREEFOLD_KEY"} | pinned
+        self._socket, its_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with its_socket, contextlib.ExitStack() as undo:
+            undo.enter_context(self._socket)
+            self._folder = new_parent()
+            undo.callback(sweep_all, self._folder)
+            self._zygote = subprocess.Popen(
+                [sys.executable, "-P", "-m", "treefold._worker.zygote", str(its_socket.fileno()), self._folder],
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                pass_fds=[its_socket.fileno()],
+                start_new_session=True,
+            )
+            undo.pop_all()
+        self._loop.add_reader(self._socket, self._read)
+
+    def _tell(self, message: Fork | Kill, fds: list[int]) -> None:
+        with contextlib.suppress(ConnectionError):  # `_read` deals with a dead zygote
+            socket.send_fds(self._socket, [msgspec.msgpack.encode(message)], fds)
+
+    def _read(self) -> None:
+        try:
+            data = self._socket.recv(256)
+        except ConnectionError:
+            data = b""
+        if not data:
+            self._zygote_died()
+            return
+        message = msgspec.msgpack.decode(data, type=Forked | NotForked | Exited)
+        if isinstance(message, Forked):
+            process = self.processes[message.worker]
+            process.pid, process.inherited_bytes = message.pid, own_bytes(self._zygote.pid)
+        elif isinstance(message, NotForked):
+            process = self.processes.pop(message.worker)
+            process.close(0)
+            self._on_refused(process, OSError(message.errno, os.strerror(message.errno)))
+        else:
+            self._exited(message.worker, message.code)
+
+    def _zygote_died(self) -> None:
+        self.close()
+        end_all_children()  # until its workers are gone, they may still write to their results
+        for worker in list(self.processes):
+            self._exited(worker, -signal.SIGKILL)
+        self._chores.submit(sweep_all, self._folder)
+
+    def _exited(self, worker: WorkerId, code: int) -> None:
+        process = self.processes.pop(worker)
+        self._on_exit(process, process.close(code))
+        # Not in the zygote, where a busy disk would hold up the killing of a worker that is filling the memory.
+        self._chores.submit(sweep, f"{self._folder}/{worker}")

@@ -1,0 +1,191 @@
+"""Hands tasks to a node's workers, and takes their results."""
+
+import time
+
+from .._core.messages import DriverId, Failure, JobId
+from .._core.node.commands import Task, WorkerId
+from .._core.node.scheduler import Scheduler
+from .._core.node.workers import SAMPLE_S
+from .._wire.protocol import ClearCache
+from .._worker.protocol import (
+    Answer,
+    Ask,
+    Compute,
+    Computed,
+    FromWorker,
+    Need,
+    Raised,
+    Stopped,
+    Store,
+    Unload,
+    Unloaded,
+)
+from .arena import NoRoom, Segment, parts_of
+from .footprint import activity
+from .job_transfers import JobTransfers
+from .launcher import Launcher
+from .owners import Owners
+from .processes import WorkerProcess
+from .threads import Threads
+from .values import Values
+
+
+class Tasks:
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        owners: Owners,
+        values: Values,
+        jobs: dict[JobId, JobTransfers],
+        block_fds: list[int],
+    ) -> None:
+        self._scheduler, self._owners, self._values, self._jobs = scheduler, owners, values, jobs
+        sweeper = Threads(2, "treefold-sweep")  # a slow disk must not hold up the giving back of memory
+        self._launcher = Launcher(block_fds, sweeper, self._worker_exited, self._worker_refused)
+        self._processes = self._launcher.processes
+        self._sample_at = 0.0
+
+    def close(self) -> None:
+        self._launcher.close()
+
+    def run(self, task: Task, worker: WorkerId) -> None:
+        job = self._jobs[task.job]
+        if worker not in self._processes:
+            try:
+                self._launcher.start(WorkerProcess(worker, job.client, self._worker_said, self._launcher.kill))
+            except OSError as error:
+                self._owners.refused(task.job, _no_worker(error), worker)
+                return
+        process = self._processes[worker]
+        if task.job not in process.loaded:
+            load, process.loaded[task.job] = job.load()
+            process.send(load)
+        process.task, process.began_at = task, time.monotonic()
+        process.set_stop(False)
+        operands = [parts_of(operand, self._values.segments) for operand in task.operands]
+        places = [[part.extent or bytearray(part.view) for part in parts] for parts in operands]
+        process.send(Compute(task.job, task.span, places, task.most_held_bytes, task.spans))
+
+    def stop(self, worker: WorkerId) -> None:
+        if process := self._processes.get(worker):
+            process.set_stop(True)
+
+    def end(self, worker: WorkerId) -> None:
+        if worker in self._processes:
+            self._launcher.kill(worker)
+        elif worker in self._scheduler.workers.all:
+            self._scheduler.worker_exited(worker, None, "never started", time.monotonic())
+            self._owners.decide_soon()
+
+    def place_result(self, worker: WorkerId, task: Task, nbytes: int) -> None:
+        if (on_disk := self._scheduler.place_result(worker, nbytes)) is None:
+            return
+        process = self._processes[worker]
+
+        def allocate() -> Segment | None:
+            try:
+                return process.client.storage.allocate_value(nbytes, on_disk)
+            except NoRoom as error:
+                failure = Failure("memory", f"there is no room for the value of {task.describe()}: {error}")
+                self._owners.post(task.job, lambda: self._owners.refused(task.job, failure, worker))
+                return None
+
+        def store(result: Segment) -> None:
+            assert result.extent
+            process.result = result
+            process.send(Store((*result.extent[:2], result.range_bytes), result.serial, result.is_fresh))
+
+        def allocate_on_disk() -> None:
+            if result := allocate():
+                self._owners.post(task.job, lambda: store(result))
+
+        if on_disk:  # while the loop waited for a disk, nobody would stop a growing worker
+            self._owners.start(task.job, allocate_on_disk)
+        elif result := allocate():
+            store(result)
+
+    def measure(self) -> None:
+        scheduler, now = self._scheduler, time.monotonic()
+        for process in self._processes.values():
+            scheduler.measured(process.id, process.private_bytes())
+            if reached := process.cut():
+                process.task = scheduler.task_stopped(process.id, reached)
+        if now >= self._sample_at:
+            self._sample_at = now + SAMPLE_S
+            for process in self._processes.values():
+                if process.task and process.pid:
+                    scheduler.sampled(process.id, process.item(), activity(process.pid), time.monotonic())
+
+    def clear_cache(self, driver: DriverId, message: ClearCache) -> None:
+        for process in self._processes.values():
+            if process.client.id == driver:
+                process.send(message)
+
+    def unload_ended_jobs(self) -> None:
+        for process in self._processes.values():
+            self._unload_ended_jobs(process)
+
+    def _worker_said(self, process: WorkerProcess, message: FromWorker) -> None:
+        if process.may_have_changed_size():
+            self._scheduler.measured(process.id, process.private_bytes())
+        if isinstance(message, Unloaded):
+            process.unloading.remove(message.job)
+            if message.released:
+                del process.loaded[message.job]
+            else:
+                self._scheduler.retire(process.id)
+        else:
+            task = process.task
+            assert task
+            with self._owners.owned_by(task.job):
+                if isinstance(message, Ask):
+                    self._pass_on(process, message)
+                elif isinstance(message, Stopped):
+                    process.task = self._scheduler.task_stopped(process.id, message.reached)
+                elif isinstance(message, Need):
+                    self.place_result(process.id, task, message.nbytes)
+                else:
+                    self._task_ended(process, task, message)
+        self._owners.decide_soon()
+
+    def _pass_on(self, process: WorkerProcess, ask: Ask) -> None:
+        def reply(answer: Segment) -> None:
+            if process.id in self._processes:
+                process.send(Answer(answer.extent or bytearray(answer.view)))
+
+        if job := self._jobs.get(ask.job):  # otherwise the worker is being ended
+            answer = job.ask_the_driver(ask.question, ask.note)
+            answer.add_done_callback(lambda done: self._owners.post(ask.job, lambda: reply(done.result())))
+
+    def _task_ended(self, process: WorkerProcess, task: Task, message: Computed | Raised) -> None:
+        process.flush_output()
+        process.forget_output()
+        result, process.result, process.task = process.result, None, None
+        if isinstance(message, Raised):
+            now = time.monotonic()
+            self._scheduler.task_raised(process.id, process.item(), message.exception, message.passing, now)
+            if message.left_files:  # they go with the worker, whose libraries may count on them
+                self._scheduler.retire(process.id)
+        else:
+            result = result or Segment(memoryview(message.inline or b""))
+            self._values.task_done(task, process.id, result, message.form, message.seconds)
+            process.task = self._scheduler.remainder(process.id)
+        self._unload_ended_jobs(process)
+
+    def _unload_ended_jobs(self, process: WorkerProcess) -> None:
+        if not process.task:
+            for job in process.loaded.keys() - self._jobs.keys() - process.unloading:
+                process.unloading.add(job)
+                process.send(Unload(job))
+
+    def _worker_exited(self, process: WorkerProcess, how: str) -> None:
+        self._scheduler.worker_exited(process.id, process.last_item, how, time.monotonic())
+        self._owners.decide_soon()
+
+    def _worker_refused(self, process: WorkerProcess, error: OSError) -> None:
+        assert process.task
+        self._owners.refused(process.task.job, _no_worker(error), process.id)
+
+
+def _no_worker(error: OSError) -> Failure:
+    return Failure("broken", f"it cannot start a worker ({error.strerror}): see `ulimit -u` and `ulimit -n`")
