@@ -58,6 +58,9 @@ class Node(Host):
         self.workers = Workers(self)
         self.model_received: dict[DriverId, Counter[JobId]] = defaultdict(Counter)
         self.blocks_changed, self.pieces_changed = Signal(), Signal()
+        self.stalled: set[str] = set()
+        """The kinds of its own threads that hang, as on a dead disk: "add", "spill" or "round"."""
+        self._held: list[tuple] = []
         self._due = False
         self._tick_at, self._sample_at = float("inf"), 0.0
         self.decide_soon()
@@ -84,6 +87,17 @@ class Node(Host):
     def post(self, event: Callable, *args) -> None:
         self.after(0, event, *args)
         self.decide_soon()
+
+    def on_thread(self, kind: str, work: Callable, *args) -> None:
+        if kind in self.stalled:
+            self._held.append((work, *args))
+        else:
+            work(*args)
+
+    def release_stalled(self) -> None:
+        self.stalled.clear()
+        while self._held:
+            self.post(*self._held.pop(0))
 
     def inputs_ready(self, job: JobId) -> None:
         self.scheduler.inputs_ready(job, self.clock.now)
@@ -179,7 +193,7 @@ class Node(Host):
             case do.Spill(values, blocks):
                 for user in [*(value for _, value in values), *blocks]:
                     self.memory.set(user, 0)
-                self.after(SPILL_S, self.post, self.scheduler.spilled)
+                self.after(SPILL_S, self.on_thread, "spill", self.post, self.scheduler.spilled)
             case do.Close(job):
                 self.jobs.pop(job).close()
                 for worker in self.workers.processes.values():
@@ -209,4 +223,4 @@ class Node(Host):
             if self.task_done(task, None, self.values.get(task.into, bits), seconds) and task.into is not None:
                 self.memory.set(task.id, self.memory.users.get(task.into, 0))
 
-        self.after(seconds, done)
+        self.after(seconds, self.on_thread, "add", done)

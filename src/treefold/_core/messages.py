@@ -47,6 +47,8 @@ class Admit(Message):
     threads: int = 1
     beat_s: float = 0.2
     log_levels: dict[str, int] = field(default_factory=dict)
+    user: str = ""
+    """A node shares its cores equally among users. If it is empty, the driver is one of its own."""
 
 
 class Names(Message):
@@ -79,6 +81,8 @@ class Round(Struct, array_like=True):
     merges: list[Span] = field(default_factory=list)
     inbound: list[Flow] = field(default_factory=list)
     outbound: list[Flow] = field(default_factory=list)
+    buffer_bytes: int = 0
+    """What the node's own process allocates for it."""
 
 
 class Probe(Struct, frozen=True, array_like=True):
@@ -115,6 +119,12 @@ class Orders(Message):
     round: Round | None
     ballast: bytes = b""
     """To be sent back, which shows that full-size packets pass both ways."""
+    place: float = 0.0
+    """Where this node comes in the user's order of the nodes, from 0 to 1. Crowded nodes admit only low places."""
+    nodes: int = 1
+    """How many nodes the job has."""
+    order: list[Span] = field(default_factory=list)
+    """Wanted items go in this order, and those that it leaves out go last."""
 
 
 class End(Message):
@@ -167,6 +177,10 @@ class Work(Struct, array_like=True):
     merges: int = 0
     last_mapped: int = 0
     """The highest number of a map task that has succeeded. A node numbers its tasks as they begin."""
+    for_memory_s: float = 0.0
+    for_items_s: float = 0.0
+    for_other_jobs_s: float = 0.0
+    """These three are the seconds that its slots have waited while it had items to begin, by cause."""
 
 
 class Running(Struct, frozen=True, array_like=True):
@@ -245,6 +259,10 @@ class Status(Message):
     most_jobs: int = 0
     """How many of this driver's jobs it would have at once."""
     ballast: bytes = b""
+    timings: list[tuple[int, int, float]] = field(default_factory=list)
+    """The start, stop and seconds of the maps since the last status. They are hints, and are not said again."""
+    cores: float = 0.0
+    """How many of the job's tasks it would run at once, if the job had endless items."""
     own_work_s: float = 0.0
     """The age of the oldest add, spill or allocation that the node's own threads are at for this job."""
     joined_round: int = 0

@@ -1,5 +1,8 @@
 """Which of its items a node maps next, and what it leaves alone because an attempt has failed."""
 
+from bisect import bisect_left, bisect_right
+from operator import itemgetter
+
 from .. import ranges
 from ..messages import FailedAttempt, Orders, Rulings
 from ..ranges import Ranges
@@ -20,11 +23,13 @@ class Backlog:
         self.changes = 0
         """How often something has happened that the driver may be waiting to hear."""
         self._offered: Ranges = []
+        self._order: list[Span] = []
         self._interrupted: set[Span] = set()
 
     def obey(self, orders: Orders) -> None:
         self.changes += bool(ranges.subtract(self.wanted, orders.wanted) or orders.offered or orders.rulings.held)
         self.wanted, self._offered, self.rulings = orders.wanted, orders.offered, orders.rulings
+        self._order = orders.order
         self.failed = [attempt for attempt in self.failed if attempt.serial > self.rulings.acknowledged]
 
     def interrupted(self, span: Span | None, failure: FailedAttempt | None) -> None:
@@ -40,7 +45,7 @@ class Backlog:
         self.unstarted = ranges.subtract(self.wanted, ranges.union(begun, parked))
         free = ranges.subtract(self.unstarted, self._offered)
         retried = ranges.intersect(ranges.union(self.rulings.retried), free)
-        self.queue = retried + ([] if self.rulings.only_retried else ranges.subtract(free, retried))
+        self.queue = retried + ([] if self.rulings.only_retried else self._in_order(ranges.subtract(free, retried)))
         if probe and not (self.queue or self.failed):
             self.queue = [probe]
         if len(self.failed) >= MOST_UNACKNOWLEDGED:
@@ -60,3 +65,13 @@ class Backlog:
 
     def holds_back(self, merge: Span) -> bool:
         return merge in self.rulings.held or any(attempt.span == merge for attempt in self.failed)
+
+    def _in_order(self, items: Ranges) -> Ranges:
+        """A span that the order names twice goes at its first place."""
+        ordered: Ranges = []
+        for span in self._order:
+            first = bisect_right(items, span[0], key=itemgetter(1))
+            near = slice(first, bisect_left(items, span[1], first, key=itemgetter(0)))
+            ordered += ranges.intersect(items[near], [span])
+            items[near] = ranges.subtract(items[near], [span])
+        return ordered + items

@@ -81,7 +81,7 @@ class Dispatch:
 
     def _start(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float) -> bool:
         if step.kind == "add":
-            return self._start_add(job, step, silent)
+            return self._start_add(job, step, silent, now)
         if job.most_workers and len(self._workers.working_for(job)) >= job.most_workers:
             return False
         warm = self._workers.warm_for(job)
@@ -89,16 +89,16 @@ class Dispatch:
         owed = sum(map(self._budget.owed_bytes, self._workers.busy.values()))
         if not self._budget.make(owed + private + job.folding.output_bytes(step), job, silent, warm):
             return False
-        task = job.folding.start(step)
+        task = job.folding.start(step, now)
         job.served_at = now
         self._commands.append(Run(task, self._workers.assign(job, task, now).id))
         return True
 
-    def _start_add(self, job: NodeJob, step: Step, silent: list[NodeJob]) -> bool:
+    def _start_add(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float) -> bool:
         nbytes = job.folding.output_bytes(step)
         if self._budget.spills or (nbytes and not self._budget.make(nbytes, job, silent)):
             return False
-        free, task = self._budget.free_bytes(), job.folding.start(step)
+        free, task = self._budget.free_bytes(), job.folding.start(step, now)
         if nbytes > free:  # once its size is known, it goes to disk if need be
             self._budget.unreserve(task.id)
         self._commands.append(Run(task, None))

@@ -46,6 +46,8 @@ class Folding:
         self._most_side_bytes = SIDE_BYTES
         self._holds_two = False
         self._probe: Span | None = None
+        self._round_buffers: list[ValueId] = []
+        self.timings: list[tuple[int, int, float]] = []
 
     # Events
 
@@ -83,6 +85,7 @@ class Folding:
         if step.kind == "map":
             if not step.is_remainder:
                 self.sizing.measure(step.span, form, seconds)
+                self.timings += [] if step.is_probe else [(*step.span, seconds)]
                 self.work.last_mapped = max(self.work.last_mapped, task.id)
             if self.has_a_remainder(task):
                 step = replace(step, span=self._first_span(task))
@@ -178,7 +181,7 @@ class Folding:
         most = step.operands[0].form.dense_bytes + side_bytes(step.operands)
         return min(2 * sum(sizes), most) if step.into is None else 0
 
-    def start(self, step: Step) -> Task:
+    def start(self, step: Step, now: float) -> Task:
         operands = tuple(operand.value for operand in step.operands)
         if step.kind == "map":
             self.backlog.begin(step.span)
@@ -191,7 +194,7 @@ class Folding:
         elif not step.for_round:
             del self._merges[next(at for at in reversed(range(len(self._merges))) if self._merges[at] is step)]
         value = self._ledger.reserve(self._admit.job, self.output_bytes(step))
-        self.running[value] = step
+        self.running[value] = replace(step, began_at=now)
         spans = tuple(operand.span for operand in step.operands)
         signature = step.operands[0].form.signature if step.kind == "add" else b""
         held_bytes = self.sizing.most_held_bytes()
@@ -284,7 +287,8 @@ class Folding:
 
     def _set_round(self, plan: Round | None) -> None:
         self.round = plan
-        self._ledger.discard(*self._fetching)
+        self._ledger.discard(*self._fetching, *self._round_buffers)
+        self._round_buffers = [self._ledger.reserve(self._admit.job, plan.buffer_bytes)] if plan else []
         self._fetching.clear()
         self._commands.append(SetRound(self._admit.job, plan))
         if plan and not plan.chunk_bytes:

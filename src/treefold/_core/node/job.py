@@ -83,7 +83,7 @@ class NodeJob:
             self.state == "ready" and not folding.running,
         )
 
-    def status(self, running: list[Running], most_jobs: int, now: float) -> Status:
+    def status(self, running: list[Running], most_jobs: int, spilling_s: float, now: float) -> Status:
         folding, backlog = self.folding, self.folding.backlog
         # Items that are still running cost at least what they have taken so far.
         so_far_s = sum(task.age_s / length(task.span) for task in running) / len(running) if running else 0.0
@@ -91,6 +91,7 @@ class NodeJob:
             (step.span for step in folding.running.values() if step.kind == "map"),
             (task.span for task in running if task.is_map),
         )
+        adds_s = [now - step.began_at for step in folding.running.values() if step.kind == "add"]
         return Status(
             job=self.admit.job,
             serial=self.orders.serial if self.orders else 0,
@@ -111,7 +112,9 @@ class NodeJob:
             traffic=self.traffic,
             work=folding.work,
             awaits_items=folding.awaits_items(),
-            is_adding=any(step.kind == "add" for step in folding.running.values()),
+            is_adding=bool(adds_s),
+            own_work_s=max([spilling_s, *adds_s]),
+            timings=folding.timings,
             most_jobs=most_jobs,
             ballast=self.ballast,
         )

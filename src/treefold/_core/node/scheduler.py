@@ -1,6 +1,7 @@
 """A node as it serves many jobs. Tell it what happened, then call `decide` and carry out the commands."""
 
 from itertools import count
+from math import inf
 
 from ..blocks import all_block_sizes
 from ..form import Form
@@ -49,12 +50,15 @@ class Scheduler:
         self._dispatch = Dispatch(workers, self.workers, self.budget, self._commands)
         self._heard_at: dict[DriverId, float] = {}
         self._forget_at: dict[DriverId, float] = {}
+        self._lost_at: dict[DriverId, float] = {}
+        self._spilling_since = inf
         self._broken_serials = count(1)
 
     # Events from drivers
 
     def driver_connected(self, driver: DriverId, now: float) -> None:
         self._heard_at[driver], self._forget_at[driver] = now, now + FORGET_S
+        self._lost_at.pop(driver, None)
 
     def heard(self, driver: DriverId, message: ToNode, now: float) -> None:
         self.driver_connected(driver, now)
@@ -70,7 +74,11 @@ class Scheduler:
             self._enqueue(driver, message, now)
 
     def driver_closed(self, driver: DriverId, now: float) -> None:
-        self._forget_at[driver] = min(self._forget_at.get(driver, now + RECONNECT_S), now + RECONNECT_S)
+        """It may be dead, or a firewall may be resetting it. Its jobs stop, and are kept for as long as they took."""
+        if driver in self._forget_at and driver not in self._lost_at:
+            ages_s = [now - job.asked_at for job in self.jobs.values() if job.driver == driver and job.folding.done()]
+            self._lost_at[driver] = now + RECONNECT_S
+            self._forget_at[driver] = min(self._forget_at[driver], now + max([RECONNECT_S, *ages_s]))
 
     # Events from transfers
 
@@ -195,7 +203,10 @@ class Scheduler:
                 job.folding.interrupted(task)
             else:
                 job.progress_at = now
-                job.folding.failed(task, item, "crashed", f"killed its worker, which {how}")
+                text = f"killed its worker, which {how}"
+                if task.kind == "map" and item is None:
+                    text = f"lost its worker outside fn, as in setup, an import or pickling. The worker {how}"
+                job.folding.failed(task, item, "crashed", text)
 
     # Decisions
 
@@ -205,15 +216,18 @@ class Scheduler:
         if hopeless := self.budget.stop_overflow():
             self.job_failed(hopeless[0].id, Failure("memory", hopeless[1]))
         self._dispatch.place_results(now)
-        silent = [job for job in self.jobs.values() if now - self._heard_at[job.driver] > SILENT_S]
+        if lost := {driver for driver, at in self._lost_at.items() if at <= now}:
+            self.workers.end_all(lambda worker: worker.driver in lost)
+        silent = [j for j in self.jobs.values() if j.driver in lost or now - self._heard_at[j.driver] > SILENT_S]
         needs_room = self._admission.admit_in_turn(list(self.jobs.values()), silent, self._admit)
         # A job that was forgotten and is back waits until its earlier tasks have stopped.
         stopping = {w.task.job for w in self.workers.busy.values() if w.task and w.job and not w.job.admitted}
-        ready = [job for job in self.jobs.values() if job.state == "ready" and job.id not in stopping]
+        ready = [j for j in self.jobs.values() if j.state == "ready" and j.id not in stopping and j.driver not in lost]
         self._dispatch.start_merges(ready, silent, now)
         if not needs_room:
             self._dispatch.share_cores(ready, silent, now)
         self._dispatch.stop_maps(ready, now)
+        self._spilling_since = min(self._spilling_since, now) if self.budget.spills else inf
         for job in self.jobs.values():
             if job.admitted:
                 job.folding.stream_items()
@@ -297,6 +311,7 @@ class Scheduler:
             del self.jobs[job.id]
         self.workers.end_all(lambda worker: worker.driver == driver)
         self._heard_at.pop(driver, None)
+        self._lost_at.pop(driver, None)
         del self._forget_at[driver]
         self._commands.append(ForgetDriver(driver))
 
@@ -304,14 +319,14 @@ class Scheduler:
         work = job.folding.work
         work.peak_memory = max(work.peak_memory, self.budget.used_bytes())
         self._commands.append(Report(job.driver, self.status(job, now)))
-        job.ballast = b""
+        job.ballast, job.folding.timings = b"", []
         job.reported, job.reported_at = job.news(), now
 
     def status(self, job: NodeJob, now: float) -> Status:
         running = [w.running(w.task, now) for w in self.workers.busy.values() if w.task and w.task.job == job.id]
         if blocked := job.blocked_merge():  # to the driver it is as good as hung
             running.append(Running(blocked, now - job.progress_at, is_map=False))
-        return job.status(running, self._most_jobs(job.driver), now)
+        return job.status(running, self._most_jobs(job.driver), now - min(self._spilling_since, now), now)
 
     def _most_jobs(self, driver: DriverId) -> int:
         """Those that it has here, and its share of the vacancies, which all drivers may take up at once."""

@@ -26,6 +26,7 @@ class Step:
     is_probe: bool = False
     is_remainder: bool = False
     """A map that was stopped has a value for each span of its items. It gives the first, and then this remainder."""
+    began_at: float = 0.0
 
     @property
     def into(self) -> ValueId | None:
