@@ -151,6 +151,8 @@ class Node(Host):
     def _carry_out(self, command: do.Command) -> None:
         match command:
             case do.Report(driver, status):
+                if job_here := self.jobs.get(status.job):
+                    status.joined_round = job_here.joined_round
                 if control := self.clients.get(driver):
                     control.send(status)
             case do.Run(task, None):

@@ -28,5 +28,3 @@ class Form(Struct, frozen=True, array_like=True):
     """None if its merge cannot be left to the caller."""
     side_bytes: int = 0
     """What rides behind its arrays, for a worker or the caller to combine. It is part of `nbytes`."""
-    in_chunks: bool = False
-    """It has no signature, but a worker can merge several such in one pass."""

@@ -261,6 +261,8 @@ class Status(Message):
     ballast: bytes = b""
     timings: list[tuple[int, int, float]] = field(default_factory=list)
     """The start, stop and seconds of the maps since the last status. They are hints, and are not said again."""
+    notes: list[bytes] = field(default_factory=list)
+    """All that its workers have told. A status that shows a piece has those told before the piece was made."""
     cores: float = 0.0
     """How many of the job's tasks it would run at once, if the job had endless items."""
     own_work_s: float = 0.0

@@ -32,6 +32,7 @@ from .._worker.protocol import (
     Need,
     Raised,
     Stopped,
+    Tell,
     Unloaded,
     framed,
 )
@@ -213,7 +214,7 @@ class WorkerProcess:
     def _is_in_turn(self, message: FromWorker) -> bool:
         if isinstance(message, Unloaded):
             return message.job in self.unloading
-        if isinstance(message, Ask):
+        if isinstance(message, Ask | Tell):
             return self.task is not None and message.job in self.loaded
         if isinstance(message, Computed) and not 0 <= message.seconds < float("inf"):
             return False

@@ -154,8 +154,6 @@ class Runtime:
         self._timer = self._loop.call_later(self._tick_s(), self._tick)
         self._tasks.measure()
         self._decide()
-        for client in self.clients.values():
-            client.pool.sweep()
         if self._loop.time() >= self._trim_at:
             self._trim_at = self._loop.time() + TRIM_S
             self.chores.submit(return_freed_memory)
@@ -164,7 +162,7 @@ class Runtime:
         match command:
             case do.Report(driver, status):
                 if job_here := self._jobs.get(status.job):
-                    status.root = job_here.tiny_root()
+                    status.root, status.joined_round = job_here.tiny_root(), job_here.joined_round
                 if client := self.clients.get(driver):
                     client.send(status)
             case do.Run(task, None):

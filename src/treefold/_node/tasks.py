@@ -17,6 +17,7 @@ from .._worker.protocol import (
     Raised,
     Stopped,
     Store,
+    Tell,
     Unload,
     Unloaded,
 )
@@ -140,6 +141,8 @@ class Tasks:
             with self._owners.owned_by(task.job):
                 if isinstance(message, Ask):
                     self._pass_on(process, message)
+                elif isinstance(message, Tell):
+                    self._scheduler.told(message.job, message.note)
                 elif isinstance(message, Stopped):
                     process.task = self._scheduler.task_stopped(process.id, message.reached)
                 elif isinstance(message, Need):

@@ -70,6 +70,13 @@ class Ask(Message):
     note: bytes
 
 
+class Tell(Message):
+    """A note for the job's driver, which needs no answer."""
+
+    job: JobId
+    note: bytes
+
+
 class Stopped(Message):
     """It has mapped only the items before this one. A result follows for each of the spans that cover those."""
 
@@ -100,7 +107,7 @@ class Unloaded(Message):
 
 
 ToWorker = Load | Compute | Store | Unload | Answer | ClearCache
-FromWorker = Ask | Stopped | Need | Computed | Raised | Unloaded
+FromWorker = Ask | Tell | Stopped | Need | Computed | Raised | Unloaded
 
 
 class Fork(Message):

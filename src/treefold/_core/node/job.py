@@ -34,6 +34,8 @@ class NodeJob:
     failure: Failure | None = None
     broken: list[Broken] = field(default_factory=list)
     traffic: Traffic = field(default_factory=Traffic)
+    notes: dict[bytes, None] = field(default_factory=dict)
+    """What its workers have had to tell the driver, each once."""
     most_workers: int = 0
     """A limit, once the system has refused it something."""
     refused_at: float = float("inf")
@@ -115,6 +117,8 @@ class NodeJob:
             is_adding=bool(adds_s),
             own_work_s=max([spilling_s, *adds_s]),
             timings=folding.timings,
+            since=self.asked_at,
+            notes=list(self.notes),
             most_jobs=most_jobs,
             ballast=self.ballast,
         )

@@ -125,6 +125,10 @@ class Scheduler:
     def sampled(self, worker_id: WorkerId, item: int | None, activity: int, now: float) -> None:
         self.workers.all[worker_id].sample(item, activity, now)
 
+    def told(self, job_id: JobId, note: bytes) -> None:
+        if job := self.jobs.get(job_id):
+            job.notes[note] = None
+
     def place_result(self, worker_id: WorkerId, nbytes: int) -> bool | None:
         """A worker has a result to store. Says whether that goes on disk, or None if it is not to be stored now."""
         worker = self.workers.all[worker_id]
