@@ -1,7 +1,4 @@
-"""The full-size job, as a driver for a running cluster of separate machines. The key is $TREEFOLD_KEY.
-
-Only exactly rounded float operations are used, so the digest is the same on any processor.
-"""
+"""The full-size job, as a driver for a running cluster of separate machines. The key is $TREEFOLD_KEY."""
 
 from __future__ import annotations
 
@@ -10,49 +7,19 @@ import functools
 import math
 import operator
 import time
-from dataclasses import dataclass
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 
 import treefold
 from benchmarks.figures import floor_seconds, overhead_line, positive, report_lines, save, summarise_report
-from benchmarks.job import MB, digest, make_model, model_slice, weight
+from benchmarks.job import MB, digest
+from benchmarks.models import KINDS, make_model
+from benchmarks.survey_job import DEPTH, Survey, tree_image
 
-DEPTH = 100
-APERTURE = 16
-
-
-@dataclass(frozen=True)
-class Survey:
-    """Shots in rows over a square image, each lighting the whole depth under its aperture."""
-
-    shots: int
-    side: int
-    seconds: float
-
-    @property
-    def shape(self) -> tuple[int, int, int]:
-        return self.side, self.side, DEPTH
-
-    def windowed_shot(self, model: np.ndarray, i: int) -> treefold.Window:
-        rows = math.isqrt(self.shots)
-        width = min(max(APERTURE, 2 * self.side // rows + 4), self.side)  # few shots need wide apertures to cover it
-        row, along = divmod(i * rows, self.shots)
-        centre = (2 * row + 1) * self.side // (2 * rows), along * self.side // self.shots
-        x, y = (min(max(c - width // 2, 0), self.side - width) for c in centre)
-        length = width * width * DEPTH
-        start = i * 2654435761 % (len(model) - length + 1)
-        data = self._migrate(model[start : start + length], i).reshape(width, width, DEPTH)
-        return treefold.Window(data, offset=(x, y, 0), shape=self.shape)
-
-    def dense_shot(self, model: np.ndarray, i: int) -> np.ndarray:
-        return self._migrate(model_slice(model, math.prod(self.shape), i), i).reshape(self.shape)
-
-    def _migrate(self, velocities: np.ndarray, i: int) -> np.ndarray:
-        if self.seconds:
-            time.sleep(self.seconds)
-        return velocities * weight(i)
+APERTURE = 32
+STEP = np.float32(1 / 64)
 
 
 class PhasePrinter:
@@ -73,20 +40,21 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.target_job", description=__doc__)
     where = parser.add_mutually_exclusive_group(required=True)
     where.add_argument("--cluster", metavar="ADDRESS", help="HOST:PORT of a node")
-    where.add_argument("--local", action="store_true", help="use this machine alone, for its digest")
+    where.add_argument("--digests", action="store_true", help="print the right digests, computed without treefold")
     option = parser.add_argument
     option("--nodes", type=positive, help="wait for this many nodes")
     option("--mbit", type=positive, help="the links' rate, for the wire floor")
+    option("--model", choices=KINDS, default="smooth", help="(smooth)")
     option("--model-mb", type=positive, default=2000, help="(2000)")
     option("--image-mb", type=positive, default=400, help="(400)")
-    option("--shots", type=positive, help="(1200000, or 256 with --dense)")
-    option("--seconds", type=float, default=0, help="each shot's sleep (0)")
+    option("--shots", type=positive, default=1_200_000, help="(1200000)")
+    option("--seconds", type=float, default=0.042, help="of processor time for an ordinary shot (0.042)")
+    option("--even", action="store_true", help="leave out the twentieth of the shots that cost ten times as much")
     option("--dense", action="store_true", help="each shot returns a whole image, not a window")
     option("--seed", type=positive, default=1, help="of the model; nodes keep a model that they have seen (1)")
-    option("--runs", type=positive, default=1, help="each with the next seed (1)")
-    option("--no-warm-up", action="store_true", help="count the start of the workers in the first run")
+    option("--runs", type=positive, default=1, help="each changes every cell of the model a little (1)")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
-    option("--reports", type=Path, metavar="FOLDER", help="save each run's whole report there, as SEED.json")
+    option("--reports", type=Path, metavar="FOLDER", help="save each run's whole report there")
     args = parser.parse_args()
     if args.cluster and not (args.nodes and args.mbit):
         parser.error("--cluster needs --nodes and --mbit")
@@ -96,65 +64,78 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--seconds must be zero or more")
     if args.reports and not args.reports.is_dir():
         parser.error(f"--reports: {args.reports} is not a folder")
-    args.shots = args.shots or (256 if args.dense else 1_200_000)
     return args
 
 
-def migrate(cluster: treefold.Cluster, survey: Survey, model: np.ndarray, dense: bool, **options) -> np.ndarray:
-    shot = functools.partial(survey.dense_shot if dense else survey.windowed_shot, model)
-    return cluster.map_reduce(shot, operator.add, range(survey.shots), **options)
+def iterations(args: argparse.Namespace) -> Iterator[np.ndarray]:
+    """As in an inversion, each model is the last one moved a step towards another."""
+    model = make_model(args.model, args.model_mb * MB, args.seed)
+    yield model
+    for run in range(1, args.runs):
+        other = make_model(args.model, args.model_mb * MB, args.seed + 1000 * run)
+        model = other if args.model == "noise" else model + (other - model) * STEP
+        yield model
+
+
+def shot_image(survey: Survey, model: np.ndarray, shot: int) -> np.ndarray | treefold.Window:
+    data, x, y = survey.migrate(model, shot)
+    return data if data.shape == survey.shape else treefold.Window(data, offset=(x, y, 0), shape=survey.shape)
+
+
+def migrate(cluster: treefold.Cluster, survey: Survey, model: np.ndarray, **options) -> np.ndarray:
+    return cluster.map_reduce(
+        functools.partial(shot_image, survey, model), operator.add, range(survey.shots), **options
+    )
 
 
 def warm_up(cluster: treefold.Cluster) -> None:
     workers = sum(node["workers"] for node in cluster.status())
-    migrate(cluster, Survey(4 * workers, APERTURE, 0.25), make_model(MB, 0), dense=True, progress=False)
+    migrate(cluster, Survey(4 * workers, 8, 8, 0.25, is_even=True), make_model("noise", MB, 0), progress=False)
 
 
-def run(cluster: treefold.Cluster, args: argparse.Namespace, seed: int) -> None:
-    survey = Survey(args.shots, math.isqrt(args.image_mb * MB // (4 * DEPTH)), args.seconds)
-    model = make_model(args.model_mb * MB, seed)
-    print(f"{time.time():.2f} call: seed {seed}, {survey.shots} shots, image {survey.shape}", flush=True)
+def run(cluster: treefold.Cluster, args: argparse.Namespace, survey: Survey, model: np.ndarray, number: int) -> None:
+    print(f"{time.time():.2f} call {number}: {survey.shots} shots, image {survey.shape}", flush=True)
     start = time.monotonic()
-    image = migrate(cluster, survey, model, args.dense, progress=PhasePrinter())
+    image = migrate(cluster, survey, model, progress=PhasePrinter())
     wall = time.monotonic() - start
     report = cluster.last_report
     if args.reports:
-        report.save(args.reports / f"{seed}.json")
+        report.save(args.reports / f"{args.seed}-{number}.json")
     if image.shape != survey.shape or not image.min() >= 1:
         raise AssertionError("the shots did not cover the image")
 
-    row = {"seed": seed, "digest": digest(image), "wall_s": wall, **summarise_report(report)}
+    row = {"call": number, "digest": digest(image), "wall_s": wall, **summarise_report(report)}
     row["driver_sent_mb"] = (report.driver_model_bytes_sent + report.driver_item_bytes_sent) / MB
     row["driver_received_mb"] = report.driver_partial_bytes_received / MB
     row["driver_relayed_mb"] = report.driver_bytes_relayed / MB
-    print(f"digest {row['digest']}", f"wall {wall:.2f} s", *report_lines(row), sep="\n")
+    row["workers"] = sum(node.workers for node in report.nodes)
+    row["ideal_s"] = survey.ideal_seconds(row["workers"])
+    row["busy"] = sum(node.busy_s for node in report.nodes) / row["workers"] / report.phases_s["map"]
+    row["overhead_s"] = wall - row["ideal_s"]
+    row["times_floor"] = row["overhead_s"] / floor_seconds(model.nbytes, image.nbytes, args.mbit)
+    print(f"digest {row['digest']}", *report_lines(row), sep="\n")
+    print("wall {wall_s:.2f} s, ideal math {ideal_s:.2f} s, {busy:.1%} of the map's core-seconds busy".format(**row))
     print("driver: sent {driver_sent_mb:.1f} MB, received {driver_received_mb:.1f} MB,".format(**row), end=" ")
     print(f"relayed {row['driver_relayed_mb']:.1f} MB")
-    for node in report.nodes:
-        if node.outcome != "ok":
-            print(f"{node.address} {node.outcome}: {node.note}")
-    if args.cluster:
-        # Only the sleep counts as math, so the shots' arithmetic is charged to the overhead.
-        workers = sum(node.workers for node in report.nodes)
-        row["overhead_s"] = wall - max(survey.shots / workers, 1) * survey.seconds
-        row["times_floor"] = row["overhead_s"] / floor_seconds(model.nbytes, image.nbytes, args.mbit)
-        print(overhead_line(row["overhead_s"], row["times_floor"]), flush=True)
-    options = ("nodes", "mbit", "model_mb", "image_mb", "shots", "seconds", "dense")
+    for address, outcome, note in row["notes"][:10]:
+        print(f"{address} {outcome}: {note}")
+    print(overhead_line(row["overhead_s"], row["times_floor"]), flush=True)
+    options = ("nodes", "mbit", "model", "model_mb", "image_mb", "shots", "seconds", "even", "dense", "seed")
     save(args.save, {**{key: getattr(args, key) for key in options}, **row})
 
 
 def main() -> None:
     args = parse_arguments()
-    cluster = (
-        treefold.Cluster.local()
-        if args.local
-        else treefold.Cluster(args.cluster, min_nodes=args.nodes, connect_timeout=300)
-    )
-    with cluster:
-        if not args.no_warm_up:
-            warm_up(cluster)
-        for seed in range(args.seed, args.seed + args.runs):
-            run(cluster, args, seed)
+    side = math.isqrt(args.image_mb * MB // (4 * DEPTH))
+    survey = Survey(args.shots, side, side if args.dense else APERTURE, args.seconds, args.even)
+    if args.digests:
+        for number, model in enumerate(iterations(args), 1):
+            print(f"call {number}: digest {digest(tree_image(survey, model))}", flush=True)
+        return
+    with treefold.Cluster(args.cluster, min_nodes=args.nodes, connect_timeout=300) as cluster:
+        warm_up(cluster)
+        for number, model in enumerate(iterations(args), 1):
+            run(cluster, args, survey, model, number)
 
 
 if __name__ == "__main__":
