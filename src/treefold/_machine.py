@@ -11,6 +11,8 @@ import resource
 import sys
 from pathlib import Path
 
+from threadpoolctl import ThreadpoolController
+
 ALWAYS_COMPARED = ("python", "treefold", "numpy", "cloudpickle")
 THREAD_VARIABLES = (
     *(f"{library}_NUM_THREADS" for library in ("OMP", "OPENBLAS", "MKL", "BLIS", "NUMEXPR", "NUMBA")),
@@ -77,11 +79,14 @@ def free_address_space() -> int:
     return most
 
 
+@functools.cache
 def processor() -> str:
-    """Its name, and a digest of the instruction sets by which libraries choose their arithmetic."""
-    first_core = Path("/proc/cpuinfo").read_text().split("\n\n")[0]
-    facts = {name.strip(): value.strip() for name, _, value in (line.partition(":") for line in first_core.split("\n"))}
-    flags = (facts.get("flags") or facts.get("Features", "")).split()
-    vector = sorted(flag for flag in flags if flag.startswith(("sse", "avx", "fma", "amx", "f16c", "asimd", "sve")))
-    digest = hashlib.sha256(" ".join(vector).encode()).hexdigest()[:6]
-    return f"{facts.get('model name', platform.machine())} (instruction sets {digest})"
+    """What numpy and its BLAS choose their arithmetic by. Two processors with the same text give the same bits."""
+    importlib.import_module("numpy")  # not at the top, since a worker sets variables before numpy loads
+    umath = sys.modules.get("numpy._core._multiarray_umath") or sys.modules["numpy.core._multiarray_umath"]
+    used = [name for name in (*umath.__cpu_baseline__, *umath.__cpu_dispatch__) if umath.__cpu_features__.get(name)]
+    # Other packages bring a BLAS of their own, which a caller may have loaded and a node has not.
+    libraries = ThreadpoolController().select(user_api="blas").info()
+    own = [each for each in libraries if "numpy" in Path(each["filepath"]).parent.name] or libraries
+    kernels = sorted({f"{each['internal_api']} {each['architecture']}" for each in own if each.get("architecture")})
+    return ", ".join([" ".join([platform.machine(), *used]), *kernels])

@@ -50,6 +50,8 @@ class Link:
     silent: bool = False
     """A job has given up waiting for it, and nothing has come since."""
     wants_redial: asyncio.Event = field(default_factory=asyncio.Event)
+    has_path: dict[bytes, bool] = field(default_factory=dict)
+    """What the node has last said of each path that it was asked about."""
 
     def send(self, message: Message) -> None:
         if self.control:

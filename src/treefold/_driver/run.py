@@ -12,16 +12,17 @@ from typing import Any
 
 from .._core.blocks import chunk_offsets
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
+from .._core.job.kinds import Kind
 from .._core.job.reduction import Collect
 from .._core.job.standing import Cause
 from .._core.messages import End, Names, NodeId, Status
-from .._machine import core_versions, is_same_build
+from .._machine import core_versions, is_same_build, processor
 from .._report.model import Progress
 from .._ship.job import PackedJob
 from .._ship.joined import Buffer, memory_of
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled, Pool, Scope, in_background
-from .._wire.protocol import Chunk, PullAnswer, PullChunks, PullPage
+from .._wire.protocol import AskStamp, Chunk, PullAnswer, PullChunks, PullPage
 from .._wire.streams import send_value
 from . import reporting
 from .collector import Collector
@@ -65,6 +66,7 @@ class Run:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
         self._blocks, self._requirements = blocks, packed.requirements
+        self._folder, self._kinds_warning = packed.folder, ""
         self._updates, self._links = updates, links
         self._flush_output, self._on_closed, self._run_audit = flush_output, on_closed, run_audit
         self._loop = asyncio.get_running_loop()
@@ -96,8 +98,20 @@ class Run:
                 unfit=mismatches(link, self._requirements),
                 lag_s=link.lag_s,
                 rack=facts.rack,
+                kind=(kind := self._kind_of(link)),
             )
+            if kind is None:
+                link.send(AskStamp(self._folder))
             self._decide_soon()
+
+    def heard_of_path(self, link: Link) -> None:
+        if not self.ended and link.facts.node in self.coordinator.members:
+            self.coordinator.kinds.note(link.facts.node, self._kind_of(link))
+            self._decide_soon()
+
+    def _kind_of(self, link: Link) -> Kind | None:
+        has_folder, theirs = link.has_path.get(self._folder), link.facts.processor
+        return None if has_folder is None else Kind(has_folder, theirs == processor(), theirs)
 
     def disconnected(self, link: Link, *, gone: bool) -> None:
         if gone and not self.ended:
@@ -200,6 +214,7 @@ class Run:
         packed, self._packed = self._packed, None  # so that a round that was planned meanwhile finishes nothing
         if packed:
             self.tally.result_bytes = len(root)
+            packed.add_warning(self._kinds_warning)
             self.settle(functools.partial(self._deliver, packed, root))
 
     def _deliver(self, packed: PackedJob, root: memoryview) -> Any:
@@ -244,6 +259,7 @@ class Run:
                     if link := self._links.by_node.get(node):
                         link.send(message)
                 case Collect(part):
+                    self._kinds_warning = self.coordinator.kinds.warning()
                     holder = self.coordinator.members[part.inbound[0].peer.id].status
                     root = holder.root if holder and not part.chunk_bytes else b""
                     self._collector.collect(command, root)

@@ -245,8 +245,12 @@ class Session:
             case Logged(record):
                 self._has_printed = True
                 self._printing.put(lambda: self._printer.log(address, record))
-            case Stamp(path, stamp) if (node, path) in self._stamps:
-                self._stamps.pop((node, path)).set_result(stamp)
+            case Stamp(path, stamp):
+                link.has_path[path] = bool(stamp)
+                for run in self.runs.values():
+                    run.heard_of_path(link)
+                if (node, path) in self._stamps:
+                    self._stamps.pop((node, path)).set_result(stamp)
             case Overview() if node in self._overviews:
                 self._overviews.pop(node).set_result(message)
 

@@ -37,7 +37,7 @@ from treefold._ship.modules import catalogue
 from treefold._ship.packages import requirements
 from treefold._ship.packet import Packet, Piece, copy_memory, join, piece_for
 from treefold._ship.requests import Answers, Change
-from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables
+from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables, current_folder
 from treefold._ship.snapshot import freeze
 from treefold._values.elementwise import elementwise_name
 
@@ -162,6 +162,8 @@ class PackedJob:
         pickled_bytes = shipment.table_bytes + sum(len(each) for part in parts for each in part.frames)
         self.private_bytes = 2 * len(self.buffers[0]) + len(files) + pickled_bytes
         """About how much each worker allocates to load the job."""
+        self.folder = os.fsencode(current_folder() or "/")
+        """The caller's working folder. Nodes that lack it sit out if another has it."""
         self.requirements = requirements(shipment.reach.modules)
 
     def detach(self, copies: Copies) -> None:
@@ -203,6 +205,10 @@ class PackedJob:
             case ("expected", index):
                 return join(lambda _: self._expected[index])
         return self._answers.answer(question, note)
+
+    def add_warning(self, text: str) -> None:
+        """It is shown when the result is delivered, unless it is empty."""
+        self._answers.warnings |= {text: None} if text else {}
 
     def reraise(self, data: bytes, node: str) -> NoReturn:
         raise rebuild(data, node, self._originals())

@@ -10,6 +10,7 @@ from ..node.ledger import least_bytes, usable_bytes
 from .assignment import Assignment
 from .attempts import Attempts
 from .health import Health
+from .kinds import Kind, Kinds
 from .member import PATIENCE_S, Member
 from .policy import Policy
 from .records import Attempt
@@ -81,6 +82,7 @@ class Coordinator:
         self._names: list[Names] = []
         self._roster = roster = Roster()
         self.members = roster.members
+        self.kinds = Kinds(roster, now)
         self._health = Health(roster, admit.beat_s, now)
         self.attempts = Attempts(admit.count, policy.retries, roster)
         assignment_type = SpeculativeAssignment if policy.speculate else Assignment
@@ -103,6 +105,7 @@ class Coordinator:
         unfit: str = "",
         lag_s: float = 0.0,
         rack: str = "",
+        kind: Kind | None = Kind(),  # noqa: B008
     ) -> None:
         """A first or a renewed connection. `silent`: the last job gave up on hearing from it."""
         self._health.wake(now)
@@ -115,6 +118,7 @@ class Coordinator:
             if unfit := unfit or str(refusal(self.admit, [memory]) or ""):
                 self._roster.mark(member, Cause.UNFIT, now, unfit)
             self._health.joined(member, lag_s, now)
+        self.kinds.note(node, kind)
         member = self.members[node]
         if (silent and not member.serial) or Cause.GONE in member.causes:
             self._roster.mark(member, Cause.SILENT, now)
@@ -187,7 +191,7 @@ class Coordinator:
                 self._blame(self.attempts.fatal)
             elif error := self._health.error or self._hopeless(now):
                 self._fail(Fail(error))
-            elif roster.live:
+            elif self.kinds.decide(now) and roster.live:
                 self._started = True
                 self._plan(roster.live, now)
         for node in sorted(roster.touched):

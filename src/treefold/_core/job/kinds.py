@@ -1,0 +1,81 @@
+"""A job runs on nodes of one kind, so that an item's value does not depend on which node mapped it."""
+
+from collections import Counter
+from typing import NamedTuple
+
+from ..messages import NodeId
+from .member import Member
+from .roster import Roster
+from .standing import Cause
+
+WAIT_FOR_KINDS_S = 1.0
+"""How long a job's start may wait for a node to say whether it has the caller's folder."""
+START_AGAIN_S = 10.0
+"""How long every node of the job's kind must be silent before another kind starts the job again."""
+_FOR_GOOD = {Cause.UNFIT, Cause.FAILED, Cause.GONE}
+
+
+class Kind(NamedTuple):
+    has_folder: bool = True
+    has_callers_processor: bool = True
+    processor: str = ""
+
+    def __str__(self) -> str:
+        return f"{self.processor}, {'with' if self.has_folder else 'without'} the caller's working folder"
+
+
+class Kinds:
+    """Only live nodes' pieces count, so nothing of one kind reaches the result once another has taken over."""
+
+    def __init__(self, roster: Roster, now: float) -> None:
+        self._roster, self._answered_at = roster, now
+        self._of: dict[NodeId, Kind | None] = {}
+        self._chosen: Kind | None = None
+        self._is_mixed = False
+        self._replaced: Kind | None = None
+
+    def note(self, node: NodeId, kind: Kind | None) -> None:
+        """None means that the node has been asked, and has not said yet."""
+        self._of[node] = self._of.get(node) or kind
+        self._is_mixed |= self._chosen is None or self._of[node] != self._chosen
+
+    def decide(self, now: float) -> bool:
+        """Sets aside the nodes of other kinds. False if the job should not start yet."""
+        if not self._is_mixed:
+            return True
+        members = [member for member in self._roster.members.values() if _FOR_GOOD.isdisjoint(member.causes)]
+        answering = [member for member in members if member.answers]
+        if self._chosen is None:
+            if not all(self._of[member.id] for member in answering) and now < self._answered_at + WAIT_FOR_KINDS_S:
+                return False
+            self._choose(answering, now)
+        elif any(self._of[member.id] == self._chosen for member in answering):
+            self._answered_at = now
+        elif now >= self._answered_at + START_AGAIN_S or all(self._of[m.id] != self._chosen for m in members):
+            self._choose(answering, now)
+        if self._chosen is None:
+            return False
+        for member in self._roster.members.values():
+            if (kind := self._of[member.id]) == self._chosen:
+                self._roster.clear(member, Cause.UNLIKE, now)
+            else:
+                self._roster.mark(member, Cause.UNLIKE, now)
+                member.causes[Cause.UNLIKE] = str(kind or "slow to look for the caller's working folder")
+        self._is_mixed = any(kind != self._chosen for kind in self._of.values())
+        return True
+
+    def warning(self) -> str:
+        if self._replaced:
+            return f"the job lost all its nodes ({self._replaced}), and started again on others ({self._chosen})"
+        others = Counter(kind for kind in self._of.values() if kind and kind != self._chosen)
+        listed = "; ".join(f"{count} of kind {kind}" for kind, count in others.items())
+        return listed and f"nodes sat the job out, since it ran on those of kind {self._chosen}: {listed}"
+
+    def _choose(self, answering: list[Member], now: float) -> None:
+        slots = Counter[Kind]()
+        for member in answering:
+            if kind := self._of[member.id]:
+                slots[kind] += member.slots
+        if slots:
+            best = max(slots, key=lambda kind: (kind.has_folder, kind.has_callers_processor, slots[kind], kind))
+            self._replaced, self._chosen, self._answered_at = self._chosen, best, now

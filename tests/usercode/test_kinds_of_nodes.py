@@ -1,0 +1,76 @@
+"""A job's nodes are alike: the same arithmetic, and all with or all without the caller's working folder."""
+
+import contextlib
+import operator
+import os
+import re
+import secrets
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+
+import treefold
+
+UMATH = sys.modules.get("numpy._core._multiarray_umath") or sys.modules["numpy.core._multiarray_umath"]
+DISPATCHED = [name for name in UMATH.__cpu_dispatch__ if UMATH.__cpu_features__[name]]
+OLDER = ["env", f"NPY_DISABLE_CPU_FEATURES={' '.join(DISPATCHED)}"]
+
+
+@contextlib.contextmanager
+def nodes(*wrappers):
+    """A cluster with a node under each command, and their processes."""
+    env = os.environ | {"TREEFOLD_KEY": secrets.token_hex(32)}
+    command = [sys.executable, "-m", "treefold", "node", "--listen=127.0.0.1:0", "--workers=1", "--memory=1GB"]
+    with contextlib.ExitStack() as stack:
+        started = []
+        for wrapper in wrappers:
+            node = subprocess.Popen([*wrapper, *command], env=env, cwd="/", stdout=subprocess.PIPE, text=True)
+            started.append(stack.enter_context(node))
+            stack.callback(node.terminate)
+        addresses = [re.search(r"listening on (\S+)", node.stdout.readline())[1] for node in started]
+        yield stack.enter_context(treefold.Cluster(addresses, min_nodes=len(started), key=env["TREEFOLD_KEY"])), started
+
+
+@pytest.fixture(params=["processor", "folder"])
+def unlike(request, tmp_path, monkeypatch):
+    """A command under which a node is of another kind, and an `fn` whose value shows the kind."""
+    if request.param == "processor":
+        if not DISPATCHED:
+            pytest.skip("numpy has no choice on this processor")
+        return OLDER, lambda _: time.sleep(0.05) or {not os.getenv("NPY_DISABLE_CPU_FEATURES")}
+    return request.getfixturevalue("without_folder"), lambda _: time.sleep(0.05) or {os.path.exists("statics")}
+
+
+@pytest.fixture
+def without_folder(tmp_path, monkeypatch):
+    hidden = ["unshare", "-r", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', str(tmp_path)]
+    if subprocess.call([*hidden, "true"]):
+        pytest.skip("it needs mount namespaces")
+    (tmp_path / "line7" / "statics").mkdir(parents=True)
+    monkeypatch.chdir(tmp_path / "line7")
+    return hidden
+
+
+def test_other_kinds_sit_out_and_start_again_once_the_callers_kind_is_lost(unlike):
+    wrapper, is_callers_kind = unlike
+    with nodes(wrapper, []) as (cluster, (_, alike)):
+        with pytest.warns(UserWarning, match="sat the job out"):
+            assert cluster.map_reduce(is_callers_kind, operator.or_, range(8)) == {True}
+        assert sorted(node.outcome for node in cluster.last_report.nodes) == ["ok", "sat out"]
+
+        def lose_it(update):
+            if update.items_done >= 4:
+                alike.kill()
+
+        with pytest.warns(UserWarning, match="started again"):
+            assert cluster.map_reduce(is_callers_kind, operator.or_, range(32), progress=lose_it) == {False}
+
+
+def test_where_no_node_has_the_folder_a_relative_path_names_it(without_folder):
+    with nodes(without_folder) as (cluster, _):
+        assert cluster.map_reduce(abs, operator.add, range(4)) == 6
+        with pytest.raises(OSError, match="line7"):
+            cluster.map_reduce(lambda shot: np.save(f"gather_{shot}", shot), max, range(1))
