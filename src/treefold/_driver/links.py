@@ -24,7 +24,7 @@ from .._wire.control import Control
 from .._wire.handshake import Connection, Credentials, OtherVersion
 from .._wire.lag import Lag
 from .._wire.pool import in_background
-from .._wire.protocol import AskMembers, Members, NodeSays, Welcome
+from .._wire.protocol import AskMembers, Busy, Members, NodeSays, Welcome
 from .dialling import dial_as_driver
 
 DIAL_S = 3.0
@@ -248,7 +248,7 @@ class Links:
 
         def heard(message: NodeSays) -> None:
             link.heard_at, link.silent = self._loop.time(), False
-            if isinstance(message, Status):
+            if isinstance(message, Status | Busy):
                 link.lag_s = message.lag_s
             if isinstance(message, Members):
                 self._learn(message)

@@ -15,7 +15,7 @@ from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
 from .._core.job.kinds import Kind
 from .._core.job.reduction import Collect
 from .._core.job.standing import Cause
-from .._core.messages import End, Names, NodeId, Status
+from .._core.messages import DRIVER, End, Names, NodeId, Status
 from .._machine import core_versions, is_same_build, processor
 from .._report.model import Progress
 from .._ship.job import PackedJob
@@ -252,7 +252,7 @@ class Run:
 
     def _command(self, now: float) -> None:
         self.coordinator.reduction.collected(*self._collector.prefix(), now)
-        self.coordinator.lags(self._links.lag.seconds)
+        self.coordinator.lags(DRIVER, self._links.lag.seconds)
         for command in self.coordinator.decide(now):
             match command:
                 case Send(node, message):

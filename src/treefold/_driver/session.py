@@ -32,6 +32,7 @@ from .._wire.pool import (
 from .._wire.protocol import (
     AskOverview,
     AskStamp,
+    Busy,
     ClearCache,
     Dial,
     Logged,
@@ -237,6 +238,9 @@ class Session:
                 self.runs[job].fail(NotSerializable(f"between the caller and node {address}, {why}"))
             case Undeliverable("", why):
                 self.heard(link, Output(2, f"treefold: {why}\n"))
+            case Busy(lag_s):
+                for run in self.runs.values():
+                    run.coordinator.lags(node, lag_s)
             case Dial():
                 self._dials.put(link.reached)
             case Output(stream, text):

@@ -26,6 +26,7 @@ from .._wire.protocol import (
     AskMembers,
     AskOverview,
     AskStamp,
+    Busy,
     ClearCache,
     DriverSays,
     Hello,
@@ -138,6 +139,7 @@ class _Node:
             on_shortage=self._runtime.end_idle_workers,
         ).start()
         self._sweep()
+        in_background(self._lag.watch, self._say_busy)
         return self._membership.address or join_address(socket.gethostname(), self._port)
 
     def close(self) -> None:
@@ -147,6 +149,7 @@ class _Node:
             client.close()
         self._membership.close()
         self._peers.close()
+        self._lag.close()
         self._runtime.close()
 
     def _reached_at(self, host: str) -> str:
@@ -167,6 +170,11 @@ class _Node:
             client.offer(Channel(connection))
         else:
             connection.socket.close()
+
+    def _say_busy(self) -> None:
+        for client in list(self._runtime.clients.values()):
+            if control := client.control:
+                control.interject(Busy(self._lag.seconds))
 
     def _sweep(self) -> None:
         self._loop.call_later(SWEEP_S, self._sweep)

@@ -1,6 +1,9 @@
 """A connection for small messages, on an event loop. Bulk data has other connections, so these never wait behind it."""
 
 import asyncio
+import contextlib
+import socket
+import threading
 from collections.abc import Callable
 from typing import Any, cast, get_args
 
@@ -44,6 +47,7 @@ class Control(asyncio.Protocol):
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._reader = MessageReader(connection.receiving)
         self._aborted = False
+        self._sending = threading.RLock()
 
     async def start(self) -> None:
         await asyncio.get_running_loop().create_connection(lambda: self, sock=self._connection.socket)
@@ -56,12 +60,28 @@ class Control(asyncio.Protocol):
     def send(self, message: Message) -> None:
         if self._transport.is_closing():
             return
-        try:
-            frame = self._connection.sending.seal(msgspec.msgpack.encode(message))
-        except (TypeError, ValueError, OverflowError) as error:  # NotSerializable is a TypeError
-            self._give_up(type(message).__name__, getattr(message, "job", ""), error)
-        else:
-            self._transport.write(frame)
+        with self._sending:
+            try:
+                frame = self._connection.sending.seal(msgspec.msgpack.encode(message))
+            except (TypeError, ValueError, OverflowError) as error:  # NotSerializable is a TypeError
+                self._give_up(type(message).__name__, getattr(message, "job", ""), error)
+            else:
+                self._transport.write(frame)
+
+    def interject(self, message: Message) -> None:
+        """Send a tiny message from another thread, past the loop, unless others are queued.
+
+        If the socket has no room for all of it, the connection is broken off. The peer is not reading, and dials again.
+        """
+        with self._sending, contextlib.suppress(OSError):
+            if not (self._transport.is_closing() or self._transport.get_write_buffer_size()):
+                frame, plain = self._connection.sending.seal(msgspec.msgpack.encode(message)), self._connection.socket
+                sent = 0
+                try:
+                    sent = plain.send(frame, socket.MSG_NOSIGNAL)
+                finally:
+                    if sent < len(frame):
+                        plain.shutdown(socket.SHUT_RDWR)
 
     def abort(self) -> None:
         self._aborted = True
@@ -84,6 +104,8 @@ class Control(asyncio.Protocol):
         self._transport.abort()  # a plain close would wait for unsent data
 
     def connection_lost(self, exc: Exception | None) -> None:
+        with self._sending:  # the socket is closed next, and its number may be used again
+            pass
         self._on_close(not self._aborted and (exc is None or isinstance(exc, ConnectionError)))
         del self._on_open, self._on_message, self._on_close, self._on_undeliverable  # they refer back to this
 

@@ -1,10 +1,15 @@
 """Measures how late a process's own event loop runs, so that overload is not taken for a fault elsewhere."""
 
 import asyncio
+import time
 from collections import deque
+from collections.abc import Callable
 
 TICK_S = 0.1
 SAMPLES = 12
+WATCH_S = 0.2
+LONG_TURN_SHARE = 0.1
+"""One long turn of the loop counts as usual delays of this share of it."""
 HALF_LIFE_S = 5.0
 """Load comes in bursts, so the figure outlasts the job that caused it."""
 
@@ -19,6 +24,19 @@ class Lag:
 
     def close(self) -> None:
         self._timer.cancel()
+
+    def watch(self, on_long_turn: Callable[[], None]) -> None:
+        """Run this on a thread. A burst of work can hold the loop for seconds, in which it measures and says nothing.
+
+        A pause of the whole process stops this thread as well, so it never sees the same turn twice.
+        """
+        sightings = 0
+        while not (timer := self._timer).cancelled():
+            time.sleep(WATCH_S)
+            sightings = sightings + 1 if timer is self._timer else 0
+            if sightings > 1:
+                self.seconds = max(self.seconds, LONG_TURN_SHARE * (self._loop.time() - timer.when()))
+                on_long_turn()
 
     def _tick(self) -> None:
         self._delays.append(self._loop.time() - self._timer.when())

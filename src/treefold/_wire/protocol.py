@@ -68,6 +68,12 @@ class Dial(Message):
     """The node needs one more connection on which to pull from the driver."""
 
 
+class Busy(Message):
+    """The node is running, but its event loop is too busy to report."""
+
+    lag_s: float
+
+
 class Output(Message):
     stream: int
     text: str
@@ -92,7 +98,7 @@ class Undeliverable(Message):
 
 
 DriverSays = ToNode | AskMembers | AskOverview | AskStamp | ClearCache
-NodeSays = Status | Members | Overview | Stamp | Dial | Output | Logged | Undeliverable
+NodeSays = Status | Members | Overview | Stamp | Dial | Busy | Output | Logged | Undeliverable
 
 
 # Bulk connections

@@ -117,7 +117,8 @@ class Coordinator:
             member.role, member.was_missing = "late" if self._started else "relay", silent
             if unfit := unfit or str(refusal(self.admit, [memory]) or ""):
                 self._roster.mark(member, Cause.UNFIT, now, unfit)
-            self._health.joined(member, lag_s, now)
+            self._health.joined(member, now)
+            self.lags(node, lag_s)
         self.kinds.note(node, kind)
         member = self.members[node]
         if (silent and not member.serial) or Cause.GONE in member.causes:
@@ -132,9 +133,9 @@ class Coordinator:
         if member := self.members.get(node):
             self._health.gone(member, now)
 
-    def lags(self, seconds: float) -> None:
-        """How late the driver's own event loop has lately been running."""
-        self._health.own_lag_s = seconds
+    def lags(self, node: NodeId, seconds: float) -> None:
+        """How late the event loop of a node, or of the driver, has lately been running."""
+        self._health.lags_s[node] = seconds
 
     def named(self, names: Names) -> None:
         self._names.append(names)

@@ -40,7 +40,6 @@ class _Record:
     stuck_since: float | None = None
     """When a transfer failed that had no other way to go, if none has moved since."""
     progress: object = None
-    lag_s: float = 0.0
     flapping_since: float = 0.0
     time_outs: dict[NodeId, tuple[float, float]] = field(default_factory=dict)
     """When the latest series of its failed transfers from each peer began, and when the last one failed."""
@@ -55,7 +54,7 @@ class Health:
         self._watched: dict[Member, None] = {}  # those with a state that time alone can change
         self._awake_at, self._excused_until = now, now
         self.paused_s = 0.0
-        self.own_lag_s = 0.0
+        self.lags_s: dict[NodeId, float] = defaultdict(float)
         self.error: NoProgress | None = None
 
     # Events
@@ -70,9 +69,7 @@ class Health:
                 member.heard_at = min(member.heard_at + gap_s, now)
                 member.in_force = [(orders, min(at + gap_s, now)) for orders, at in member.in_force]
 
-    def joined(self, member: Member, lag_s: float, now: float) -> None:
-        """`lag_s` is what the node last reported, to any job."""
-        self._records[member.id].lag_s = lag_s
+    def joined(self, member: Member, now: float) -> None:
         if sum(now - at < PROBATION_S for at in self._losses.get(member.address, ())) >= 2:
             self._roster.mark(member, Cause.RESTARTING, now)
             self._watched[member] = None
@@ -85,7 +82,7 @@ class Health:
 
     def heard(self, member: Member, status: Status, now: float) -> None:
         roster, record = self._roster, self._records[member.id]
-        record.lag_s = status.lag_s
+        self.lags_s[member.id] = status.lag_s
         if status.ballast and member.owes_ballast:
             member.owes_ballast, record.has_echoed, record.echoed_at = False, True, now
             roster.touched.add(member.id)
@@ -106,7 +103,7 @@ class Health:
     def may_be_overload(self, member: Member, source: Member | None, now: float) -> bool:
         """Its transfer from `source`, or from the driver, has failed. False once that has gone on for too long."""
         record, peer = self._records[member.id], source.id if source else DRIVER
-        patience_s = patience_under(self.own_lag_s + record.lag_s + (self._records[peer].lag_s if source else 0.0))
+        patience_s = patience_under(sum(self.lags_s[each] for each in {DRIVER, member.id, peer}))
         first, last = record.time_outs.get(peer, (now, now))
         first = first if now - last < 2 * MOST_PATIENCE_S else now
         record.time_outs[peer] = first, now
@@ -155,7 +152,7 @@ class Health:
 
     def _excused_s(self, member: Member) -> float:
         """For how long its silence says nothing against it."""
-        by_lag_s = patience_under(self.own_lag_s + self._records[member.id].lag_s)
+        by_lag_s = patience_under(self.lags_s[DRIVER] + self.lags_s[member.id])
         return max(by_lag_s, WAITING_PATIENCE_S) if member.state == "waiting" else by_lag_s
 
     def _stuck_s(self, member: Member, now: float) -> float:

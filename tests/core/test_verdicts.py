@@ -1,0 +1,79 @@
+"""Who is blamed in the simulator, and how soon. The scenarios are written out, so they stay put when seeds change."""
+
+from dataclasses import replace
+
+import pytest
+
+from simulator.node import Node
+from simulator.scale import healthy_job
+from simulator.scenario import Fault
+from simulator.world import World
+from treefold._core.job.standing import Cause
+
+
+def play(scenario, *faults, heal_at=600, **job):
+    world = World(replace(scenario, jobs=[replace(scenario.jobs[0], **job)], faults=list(faults), heal_at=heal_at))
+    world.run_jobs()
+    return world, world.ended["job0"].coordinator
+
+
+def blamed(coordinator):
+    members = coordinator.members.values()
+    return {member.address: causes for member in members if (causes := member.past_causes - {Cause.WAITING})}
+
+
+@pytest.mark.parametrize("workers", [2, 3])
+def test_a_node_that_recovered_while_the_caller_was_paused_is_tried(workers):
+    """First seen in seed 50425. With three workers, a node has more failures to tell of than one status holds."""
+    faults = Fault("raise_always", "start", 0.0, None, (0, 1, 2, 3), 0), Fault("pause_driver", "map", 0.02, None, (), 0)
+    _, coordinator = play(healthy_job(4, workers, 256, 0.1, "even"), *faults, heal_at=18, partial_bytes=8)
+    assert [member.work.items for member in coordinator.members.values()] == [256, 0, 0, 0]
+
+
+@pytest.mark.parametrize("nodes", [4, 6])
+def test_merges_that_hang_on_several_nodes_do_not_double_the_wait_at_each(monkeypatch, nodes):
+    """First seen in seed 53601. Every merge hangs, on one node from the start and on two more a little later."""
+    run = Node._carry_out
+
+    def hang_every_merge(node, command):
+        if node.machine.address in (("host1", "host2", "host3") if node.clock.now > 5 else ("host1",)):
+            node.workers.hanging = ["merge"]
+        run(node, command)
+
+    monkeypatch.setattr(Node, "_carry_out", hang_every_merge)
+    hang = Fault("hang_merge", "start", 0.0, None, (1,), 0)
+    world, _ = play(healthy_job(nodes, 1, 4 * nodes, 0.01, "even"), hang, kind="whole", partial_bytes=8)
+    assert 30 < world.clock.now < 110
+
+
+def test_a_merge_that_stalls_once_does_not_cost_a_node_hours_of_work():
+    hang = Fault("hang_merge", "map", 500, None, (1,), 0)
+    _, coordinator = play(healthy_job(2, 1, 1200, 1.0, "even"), hang, heal_at=2000, kind="whole", partial_bytes=8)
+    assert sum(member.work.items for member in coordinator.members.values()) == 1200
+    assert blamed(coordinator) == {}
+
+
+def lagging(monkeypatch, lag_s):
+    carry_out = Node._carry_out
+
+    def with_lag(node, command):
+        if hasattr(command, "status"):
+            command.status.lag_s = lag_s
+        carry_out(node, command)
+
+    monkeypatch.setattr(Node, "_carry_out", with_lag)
+
+
+@pytest.mark.parametrize(("lag_s", "pause_s", "is_missed"), [(0, 3, True), (0.2, 3, False), (0.2, 15, True)])
+def test_a_node_that_says_it_is_overloaded_is_given_longer_but_not_for_ever(monkeypatch, lag_s, pause_s, is_missed):
+    lagging(monkeypatch, lag_s)
+    _, coordinator = play(healthy_job(3, 1, 300, 0.1, "even"), Fault("pause", "map", 1, pause_s, (1,), 0))
+    assert blamed(coordinator) == ({"host1": {Cause.SILENT}} if is_missed else {})
+
+
+@pytest.mark.parametrize(("lag_s", "lasts_s", "is_cut"), [(0, 2.5, True), (0.2, 2.5, False), (0.2, None, True)])
+def test_a_time_out_between_overloaded_nodes_is_a_cut_only_if_it_lasts(monkeypatch, lag_s, lasts_s, is_cut):
+    lagging(monkeypatch, lag_s)
+    stall = Fault("reach_only_driver", "start", 0.0, lasts_s, (0, 1, 2, 3), 0)
+    _, coordinator = play(healthy_job(4, 1, 16, 0.1, "even"), stall, partial_bytes=8, rebalance=False)
+    assert any(member.cut_from for member in coordinator.members.values()) == is_cut
