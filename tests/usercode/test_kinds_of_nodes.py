@@ -69,6 +69,15 @@ def test_other_kinds_sit_out_and_start_again_once_the_callers_kind_is_lost(unlik
             assert cluster.map_reduce(is_callers_kind, operator.or_, range(32), progress=lose_it) == {False}
 
 
+def test_a_node_that_gets_the_folder_later_joins_in(without_folder):
+    with nodes(without_folder, []) as (cluster, (lacking, _)):
+        with pytest.warns(UserWarning, match="sat the job out"):
+            cluster.map_reduce(abs, operator.add, range(4))
+        os.mkdir(f"/proc/{lacking.pid}/root{os.getcwd()}")
+        cluster.map_reduce(lambda _: time.sleep(0.1) or 0, operator.add, range(8))
+        assert [node.outcome for node in cluster.last_report.nodes] == ["ok", "ok"]
+
+
 def test_where_no_node_has_the_folder_a_relative_path_names_it(without_folder):
     with nodes(without_folder) as (cluster, _):
         assert cluster.map_reduce(abs, operator.add, range(4)) == 6

@@ -98,10 +98,9 @@ class Run:
                 unfit=mismatches(link, self._requirements),
                 lag_s=link.lag_s,
                 rack=facts.rack,
-                kind=(kind := self._kind_of(link)),
+                kind=self._kind_of(link),
             )
-            if kind is None:
-                link.send(AskStamp(self._folder))
+            link.send(AskStamp(self._folder))  # the last answer serves meanwhile, and a new one may set the node aside
             self._decide_soon()
 
     def heard_of_path(self, link: Link) -> None:

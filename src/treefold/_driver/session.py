@@ -250,8 +250,8 @@ class Session:
                 self._has_printed = True
                 self._printing.put(lambda: self._printer.log(address, record))
             case Stamp(path, stamp):
-                link.has_path[path] = bool(stamp)
-                for run in self.runs.values():
+                had, link.has_path[path] = link.has_path.get(path), bool(stamp)
+                for run in self.runs.values() if had != bool(stamp) else ():
                     run.heard_of_path(link)
                 if (node, path) in self._stamps:
                     self._stamps.pop((node, path)).set_result(stamp)

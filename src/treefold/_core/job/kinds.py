@@ -36,7 +36,7 @@ class Kinds:
 
     def note(self, node: NodeId, kind: Kind | None) -> None:
         """None means that the node has been asked, and has not said yet."""
-        self._of[node] = self._of.get(node) or kind
+        self._of[node] = kind or self._of.get(node)
         self._is_mixed |= self._chosen is None or self._of[node] != self._chosen
 
     def decide(self, now: float) -> bool:
