@@ -31,6 +31,7 @@ from .._report.model import Progress, Report
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
 from .._ship.copies import Copies
+from .._ship.findings import Passes
 from .._ship.hashers import Hashers
 from .._ship.job import Options, PackedJob, warn
 from .._wire.addresses import join_address, split_address
@@ -78,6 +79,7 @@ class Cluster:
         self.address = ",".join(seeds)
         self._pid = os.getpid()
         self._jobs: set[Job[Any]] = set()
+        self._passes = Passes()
         self._hashers = Hashers()
         self._copies = Copies(self._hashers)
         self._last_reporter: Callable[[], Report] | None = None
@@ -243,6 +245,7 @@ class Cluster:
             memory=memory,
             stamps_on_nodes=lambda path: self._await(self._session.stamps(answering, path)),
             deadline=None if timeout is None else tally.called_at + timeout,
+            passes=self._passes,
         )
         if not packed.count:
             _finish_here(job, empty_result(options.initial), updates, is_submitted)
@@ -251,21 +254,6 @@ class Cluster:
         packed.detach(self._copies)
         self._last_reporter = lambda: reporter.result()()
         self._launch(job, packed, admit, tally, updates, timeout, policy, is_submitted)
-
-    def _run_audit(
-        self, audited: Admit, called_at: float, timeout: float | None, retries: int, of: Job[Any], audit: PackedJob
-    ) -> None:
-        """Wait for it as for any job, since a result whose audit was cut short may be wrong."""
-        sizes = audit.buffer_sizes
-        admit = msgspec.structs.replace(audited, job=secrets.token_hex(6), count=1, page_items=0, buffer_sizes=sizes)
-        job: Job[Any] = Job()
-        of.add_done_callback(lambda _: job.cancel())
-        self._loop.call_soon_threadsafe(self._session.give_up_place, audited.job)  # or audits could wait for each other
-        self._launch(job, audit, admit, Tally(called_at), None, timeout, Policy(rebalance=False, retries=retries))
-        if isinstance(error := job.exception(), JobTimeout):
-            raise JobTimeout(f"all {audited.count} items were reduced, but the check of fn's changes ran out of time")
-        if error:
-            raise error
 
     def _launch(
         self,
@@ -276,7 +264,7 @@ class Cluster:
         updates: Updates | None,
         timeout: float | None,
         policy: Policy,
-        is_submitted: bool = False,
+        is_submitted: bool,
     ) -> None:
         session, blocks = self._session, packed.blocks
         deadline = None if timeout is None else tally.called_at + timeout
@@ -294,7 +282,6 @@ class Cluster:
                 session.pool,
                 flush_output=session.flush_output,
                 on_closed=session.run_closed,
-                run_audit=functools.partial(self._run_audit, admit, tally.called_at, timeout, policy.retries),
             )
 
         def end(done: Any) -> None:

@@ -61,14 +61,13 @@ class Run:
         *,
         flush_output: Callable[[], None],
         on_closed: Callable[["Run"], None],
-        run_audit: Callable[[Job[Any], PackedJob], None],
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
         self._blocks, self._requirements = blocks, packed.requirements
         self._folder, self._kinds_warning = packed.folder, ""
         self._updates, self._links = updates, links
-        self._flush_output, self._on_closed, self._run_audit = flush_output, on_closed, run_audit
+        self._flush_output, self._on_closed = flush_output, on_closed
         self._loop = asyncio.get_running_loop()
         self._scope = Scope()
         self._collector = Collector(self.id, pool, self._finish, self._collection_broke, self.fail)
@@ -122,6 +121,8 @@ class Run:
         self._decide_soon()
 
     def heard(self, node: NodeId, status: Status) -> None:
+        if packed := self._packed:
+            packed.notes.update(status.notes)
         self.coordinator.heard(node, status, time.monotonic())
         if self._yet_to_end is None:
             self._decide_soon()
@@ -163,7 +164,7 @@ class Run:
         self.tally.partials_received = self._collector.received_bytes
         reporter = functools.partial(reporting.report, self.coordinator, self.tally, self._processors)
         self.job._reporter.set_result(functools.cache(reporter))
-        del self.job, self._run_audit  # which hold the result and the cluster
+        del self.job  # which holds the result
 
     def serve(self, channel: Channel, request: PullChunks | PullPage | PullAnswer) -> None:
         packed, blocks = self._packed, self._blocks
@@ -214,14 +215,7 @@ class Run:
         if packed:
             self.tally.result_bytes = len(root)
             packed.add_warning(self._kinds_warning)
-            self.settle(functools.partial(self._deliver, packed, root))
-
-    def _deliver(self, packed: PackedJob, root: memoryview) -> Any:
-        if audit := packed.audit():
-            # Otherwise this job's memory, and its repairs after a fault, could keep the audit from starting.
-            self._loop.call_soon_threadsafe(self._free_the_nodes)
-            self._run_audit(self.job, audit)
-        return packed.deliver(root)
+            self.settle(functools.partial(packed.deliver, root))
 
     def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
@@ -238,7 +232,7 @@ class Run:
     def _decide(self) -> None:
         now = time.monotonic()
         self._timer = self._loop.call_later(TICK_S, self._decide)
-        if not self.ended:  # otherwise its audit is running
+        if not self.ended:
             try:
                 self._command(now)
             except Exception as error:  # left to the loop's handler, it would end the other jobs too

@@ -133,10 +133,6 @@ class Session:
             with _failing(run):
                 run.named(names)
 
-    def give_up_place(self, job: JobId) -> None:
-        self._leave(job)
-        self._advance()
-
     def _leave(self, job: JobId) -> None:
         for lane in (self._submitted, self._awaited):
             lane.leave(job)

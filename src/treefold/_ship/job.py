@@ -7,13 +7,14 @@ import pickle
 import reprlib
 import sys
 import warnings
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
 from treefold._core.blocks import block_sizes
+from treefold._errors import ImpureFunction
 from treefold._fold import joins
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES
 from treefold._fold.compare import digest
@@ -28,6 +29,7 @@ from treefold._ship.code import Shipment
 from treefold._ship.common import shared_objects
 from treefold._ship.copies import Copies, cut_into_blocks
 from treefold._ship.exceptions import rebuild
+from treefold._ship.findings import Passes, conclude, holds_a_generator
 from treefold._ship.identity import Originals
 from treefold._ship.items import Pages
 from treefold._ship.iterators import as_sequence
@@ -36,14 +38,13 @@ from treefold._ship.mapped_files import MappedFiles
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import requirements
 from treefold._ship.packet import Packet, Piece, copy_memory, join, piece_for
-from treefold._ship.requests import Answers, Change
+from treefold._ship.requests import Answers
 from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables, current_folder
 from treefold._ship.snapshot import freeze
 from treefold._values.elementwise import elementwise_name
 
 _THREADS_OWN_SETTINGS = ("numpy", "decimal")
 _SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
-_MOST_AUDITED = 3
 
 
 @dataclass(frozen=True)
@@ -86,8 +87,10 @@ class Manifest(NamedTuple):
     check_op: bool
     check_fn: bool
     verified: list[int]
-    audited: tuple[Change, ...] = ()
-    """If there are any, this is a job of one task, which tests these changes after the real job."""
+    passes: dict[bytes, bool]
+    """The keys under which the check of `fn` has passed before, and whether it is due again."""
+    has_records: bool
+    """Whether some objects or memory are shared by only a few items, which one worker may never get together."""
 
 
 class PackedJob:
@@ -103,10 +106,15 @@ class PackedJob:
         memory: int = sys.maxsize,
         stamps_on_nodes: Callable[[bytes], set[str]] = lambda path: set(),
         deadline: float | None = None,
+        passes: Passes | None = None,
     ) -> None:
         """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs."""
         self._is_submitted, self._needs_copies = is_submitted, is_submitted or options.verify > 0
         check_arguments(fn, op, options.setup)
+        self._source, self._passes, self._writers = items, passes or Passes(), dict[int, int]()
+        self._warnings: list[str] = []
+        self.notes: set[bytes] = set()
+        """What workers have found as they checked `fn`."""
         self.items = items = as_sequence(items, {"fn": fn, "op": op}, deadline)
         self.count = len(items)
         self._fn, self._op, self._initial = fn, op, options.initial
@@ -122,6 +130,7 @@ class PackedJob:
         most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
         if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch
+        self._scratch = roots["scratch"]
         parts = [shipment.add(roots)]
         self._pages = Pages(items, shipment, common, workers, memory, self._needs_copies)
         parts += self._pages.parts
@@ -149,6 +158,8 @@ class PackedJob:
             check_op=options.check_op,
             check_fn=options.scratch is not True,
             verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
+            passes=self._passes.due(),
+            has_records=bool(common.seldom or self._pages.overlaps),
         )
         self._manifest = manifest
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
@@ -202,21 +213,24 @@ class PackedJob:
                 return join(lambda _: self._mapped_files.must_send(key))
             case ("map", key):
                 return join(lambda beside: piece_for(self._mapped_files.content(key), beside))
+            case ("pair",):  # the first writer stands for all
+                writer = self._writers.setdefault(0, int(note))
+                return join(lambda _: (writer, self._pages.partner_of(writer)))
             case ("expected", index):
                 return join(lambda _: self._expected[index])
-        return self._answers.answer(question, note)
+        return self._answers.answer(question)
 
     def add_warning(self, text: str) -> None:
         """It is shown when the result is delivered, unless it is empty."""
-        self._answers.warnings |= {text: None} if text else {}
+        self._warnings.append(text)
 
     def reraise(self, data: bytes, node: str) -> NoReturn:
-        raise rebuild(data, node, self._originals())
+        if isinstance(error := rebuild(data, node, self._originals()), ImpureFunction):
+            self._passes.forget()
+        raise error
 
     def deliver(self, root: memoryview) -> Any:
         """What the job's future gets. A caller that waits takes the last step itself, under its thread's settings."""
-        if self._manifest.audited:
-            return None
         if not self._is_submitted:
             return functools.partial(self._finish, root)
         apply_settings(self._manifest.settings, _THREADS_OWN_SETTINGS)
@@ -225,8 +239,7 @@ class PackedJob:
     def _finish(self, root: memoryview) -> Any:
         """The job's result. It keeps using the memory of `root` if that is writable."""
         self._mapped_files.check()
-        for text in self._answers.warnings:
-            warn(text)
+        self._show_warnings()
         folder, initial = Folder(self._fn, self._frozen_op()), self._initial
         if self._initials_ownership:
             folder.ownership = self._initials_ownership
@@ -240,18 +253,16 @@ class PackedJob:
             show_place(error)
             raise
 
-    def audit(self) -> "PackedJob | None":
-        """Once the root has come: a job that must succeed before the root may be delivered."""
-        if not self._answers.to_audit or self.count == 1:
-            return None
-        audit, changes = copy.copy(self), tuple(self._answers.to_audit.values())[:_MOST_AUDITED]
-        changes = tuple(each._replace(partner=self._pages.partner_of(each.start)) for each in changes)
-        audit._manifest = self._manifest._replace(audited=changes)
-        manifest = memoryview(pickle.dumps(audit._manifest))
-        audit.buffer_sizes, audit.digests = [len(manifest), *self.buffer_sizes[1:]], b""
-        audit.blocks = cut_into_blocks([manifest]) + self.blocks[len(block_sizes(self.buffer_sizes[0])) :]
-        audit.count, audit.page_items = 1, 0
-        return audit
+    def _show_warnings(self) -> None:
+        is_checked = self._manifest.check_fn
+        for text in filter(None, [*self._warnings, conclude(self.notes, self._passes, is_checked and self.count > 1)]):
+            warn(text)
+        packaging = [each for each in (self._source, self.items) if isinstance(self._source, Iterator)]
+        if is_checked and holds_a_generator(self._pages.originals, packaging, self._scratch):
+            warn(
+                "fn changed only copies of the random generators in the items, so yours will repeat their draws. "
+                "Spawn new ones for each call, or list them in scratch=."
+            )
 
     def _originals(self) -> Originals:
         originals, reach = Originals(), self._shipment.reach

@@ -29,30 +29,14 @@ class LaterPart(NamedTuple):
     variables: dict[str, str | None]
 
 
-class Change(NamedTuple):
-    """What a worker has seen `fn` change."""
-
-    names: list[str]
-    generators: list[str]
-    """Those of the names that hold a random generator."""
-    start: int
-    """The first item of the span after which it was seen."""
-    item_s: float
-    partner: int | None = None
-    """An item that shares a record with that one."""
-
-
 class Answers:
-    """Each public method answers the question of that name. Its arguments are the question's rest, and any note."""
+    """Each public method answers the question of that name. Its arguments are the question's rest."""
 
     def __init__(self, shipment: Shipment, parts: int) -> None:
         self._shipment, self._first_later_part = shipment, parts
         self._later_parts: list[list[memoryview]] = []
-        self._firsts: dict[object, Any] = {}
         self._frozen: dict[Owner, dict[str, Any]] = {}
         self._lock = threading.RLock()
-        self.warnings: dict[str, None] = {}
-        self.to_audit: dict[str, Change] = {}
 
     def freeze_namespaces(self) -> None:
         """Keep the user's globals as they are now, for a job whose caller goes on.
@@ -86,14 +70,12 @@ class Answers:
             ):
                 held[name] = _Frozen(_too_large(owner, name, value) or freeze(value))
 
-    def answer(self, question: bytes, note: bytes) -> list[memoryview]:
+    def answer(self, question: bytes) -> list[memoryview]:
         method, *arguments = pickle.loads(question)
         with self._lock:
             if method == "part":
                 return self._later_parts[arguments[0] - self._first_later_part]
-            if method == "first":
-                return join(lambda _: self._firsts.setdefault(question, note))
-            found = getattr(self, method)(*arguments, *filter(None, [note]))
+            found = getattr(self, method)(*arguments)
         return join(lambda _: found)
 
     def file(self, module: str) -> bytes:
@@ -125,12 +107,6 @@ class Answers:
     def parts(self, token: int) -> int:
         """`token` only makes the question a new one, so that a node does not repeat an earlier answer."""
         return self._first_later_part + len(self._later_parts)
-
-    def changed(self, names: list[str], is_audited: bool, warning: str, note: bytes) -> None:
-        self.warnings |= {warning: None} if warning else {}
-        if is_audited:
-            change = pickle.loads(note)
-            self.to_audit[names[0]] = min(self.to_audit.get(names[0], change), change, key=lambda each: each.start)
 
     def _as_at_submit(self, owner: Owner, live: Any) -> Any:
         if owner not in self._frozen:

@@ -50,6 +50,9 @@ class Snapshot(Pickler):
             hasher.update(b"%d," % id(each) if order is _ITSELF else of_array(each))
         return hasher.digest()
 
+    def held_arrays(self) -> list[Array]:
+        return [each for each, order in self.arrays if order is not _ITSELF]
+
     def save(self, store: Callable[[Any], Callable[[], Any]]) -> Callable[[], Any]:
         """A function that rebuilds the value. `store` keeps an array, and gives the function that fetches it."""
         stream = b"".join(self.frames)

@@ -27,7 +27,6 @@ _Digests = Callable[[list[Array]], list[bytes]]
 
 _DEEPEST = 4
 _MOST_PARTS = 64
-_PLAIN, _LONG, _MOST_PLAIN_PARTS = {list, tuple, dict, set, frozenset}, 4096, 20_000_000
 _CONTAINERS = (np.ndarray, list, dict, set, bytearray, collections.deque)
 _GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
 _PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
@@ -102,9 +101,23 @@ class Mark(NamedTuple):
     """It differs whenever its variable does."""
 
     content: object
-    size: int = 0
-    is_container: bool = False
-    holds_a_generator: bool = False
+    kind: Any = type(None)
+    array_data: object = None
+    """Of an object that holds arrays: what differs whenever their data does."""
+
+
+class Change(NamedTuple):
+    is_generator: bool = False
+    is_shown: bool = True
+    """False if only the insides of a library's object have changed, and none of its array data."""
+    may_be_built: bool = False
+    """Whether it may be something that `fn` builds on first use."""
+
+    @classmethod
+    def between(cls, old: Mark, new: Mark) -> "Change":
+        is_plain = old.kind in ATOMS or issubclass(old.kind, (*_CONTAINERS, Iterator, *_GENERATORS))
+        is_internal = not is_plain and is_library_module(old.kind.__module__) and old[1:] == new[1:]
+        return cls(is_a_generator(old.kind), not is_internal, not is_plain or old.kind is type(None))
 
 
 def take_marks(
@@ -127,11 +140,11 @@ def take_marks(
     return {name: same[0] if len(same) == 1 else same[-1]._replace(content=same) for name, same in marks.items()}
 
 
-def changes(before: dict[str, Mark], now: dict[str, Mark], known: Collection[str] = ()) -> dict[str, Mark]:
-    """The variables that differ, with their marks now. `size` is by how much they have grown."""
+def changes(before: dict[str, Mark], now: dict[str, Mark], known: Collection[str] = ()) -> dict[str, Change]:
+    """The variables that differ, but for the `known` names."""
     absent = Mark(None)
     pairs = ((name, before.get(name, absent), now.get(name, absent)) for name in before | now if name not in known)
-    return {name: new._replace(size=new.size - old.size) for name, old, new in pairs if old.content != new.content}
+    return {name: Change.between(old, new) for name, old, new in pairs if old != new}
 
 
 def quoted(names: Iterable[str]) -> str:
@@ -141,49 +154,18 @@ def quoted(names: Iterable[str]) -> str:
 def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes], of_arrays: _Digests) -> Mark:
     kind = type(value)
     if kind in ATOMS or issubclass(kind, CONSTANTS):
-        return Mark((kind, value if kind in (str, bytes, int) else str(value)), value is not None)
+        return Mark([value if kind in (str, bytes, int) else str(value)], kind)
     if kind is np.ufunc or (kind is types.BuiltinFunctionType and type(value.__self__) is types.ModuleType):
-        return Mark(value.__name__, 1)
+        return Mark(value.__name__, kind)
     if kind is np.ndarray and not value.dtype.hasobject:
-        return Mark((value.shape, value.strides, value.dtype, of_array(value)), value.nbytes, True)
+        return Mark((value.shape, value.strides, value.dtype), kind, of_array(value))
     if (held := arrays_in(value)) and not (exempt and {*map(id, exempt)} & {*map(id, held.values)}):
-        return Mark([held.keys, held.forms, of_arrays(held.values)], len(value), True)
-    if kind in _PLAIN and len(value) > _LONG and not exempt and (parts := _plain_parts(value)):
-        return Mark(parts, len(value), True)
+        return Mark([held.keys, held.forms], kind, of_arrays(held.values))
     snapshot = _Watched(value, exempt)
-    size = sum(map(len, snapshot.frames))
-    return Mark(snapshot.digest(of_array), size, issubclass(kind, (*_CONTAINERS, Iterator)), snapshot.met_a_generator)
-
-
-def _plain_parts(value: Any) -> list[Any] | None:
-    """All that nested containers of atoms hold. Comparing these lists is several times quicker than pickling."""
-    parts, level = [], [value]
-    for _ in range(_DEEPEST):
-        if not _PLAIN.issuperset(map(type, level)) or sum(sizes := [*map(len, level)]) > _MOST_PLAIN_PARTS:
-            break
-        held = [*itertools.chain(*level), *itertools.chain(*(each.values() for each in level if type(each) is dict))]
-        lists = {id(each) for each in level if type(each) is not tuple}  # fewer once two entries are one
-        parts += [sizes, len(lists), kinds := [*map(type, held)], _Atoms(held)]
-        if ATOMS.issuperset(kinds):
-            return parts
-        level = [each for each in held if type(each) not in ATOMS]
-    return None
-
-
-class _Atoms:
-    """Unlike a list, it tells -0.0 from 0.0, and it ignores what is not an atom."""
-
-    def __init__(self, held: list[Any]) -> None:
-        self._held = held
-
-    def __eq__(self, other: Any) -> bool:
-        pairs = itertools.compress(zip(self._held, other._held, strict=False), map(is_not, self._held, other._held))
-        return all(type(a) not in ATOMS or pickle.dumps(a) == pickle.dumps(b) for a, b in pairs)
+    return Mark(snapshot.digest(lambda array: b""), kind, [*map(of_array, snapshot.held_arrays())])
 
 
 class _Watched(Snapshot):
-    met_a_generator = False
-
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # by the shortest way
             return self.reduce_array(obj)
@@ -191,11 +173,6 @@ class _Watched(Snapshot):
             _ = obj.fill_value  # it is set when it is first read
         return super().reducer_override(obj)
 
-    def reduce_object(self, obj: Any) -> Any:
-        reduction = super().reduce_object(obj)
-        self.met_a_generator |= is_a_generator(obj) and reduction is NotImplemented
-        return reduction
 
-
-def is_a_generator(value: Any) -> bool:
-    return issubclass(type(value), _GENERATORS) or type(value) is getattr(sys.modules.get("torch"), "Generator", None)
+def is_a_generator(kind: type) -> bool:
+    return issubclass(kind, _GENERATORS) or kind is getattr(sys.modules.get("torch"), "Generator", None)

@@ -5,11 +5,16 @@ import functools
 import pickle
 import random
 import sys
-from collections.abc import Callable
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterable
+from typing import Any
 
 import numpy as np
 
+from treefold._ship.variables import is_a_generator
+
+UNLIKE_SEEDS = (15106, 39583)
+"""In `random` and in numpy the first draw is near 0 with one and near 1 with the other, so even a coin toss differs."""
+GLOBAL = "the global generator of "
 _MERSENNE_TWISTER_BYTES = 625 * 4
 
 
@@ -50,24 +55,26 @@ def install_for_torch() -> None:
     )
 
 
-class Draws(NamedTuple):
-    generator: str
-    was_ever_seeded: bool
-
-
 def begin_span() -> None:
     for each in _generators.values():
         each.seedings, each.state, each.drew_first = 0, each.read(), False
 
 
-def unseeded_draws(items: int) -> Draws | None:
-    """Since `begin_span`, in which so many items were mapped."""
-    for name, each in _generators.items():
-        if each.drew_first or (each.seedings < items and each.read() != each.state):
-            return Draws(name, each.seedings > 0)
-    return None
+def unseeded_draws(items: int) -> list[str]:
+    """The generators that have had any since `begin_span`, in which so many items were mapped."""
+    return [
+        f"{GLOBAL}`{name}`"
+        for name, each in _generators.items()
+        if each.drew_first or (each.seedings < items and each.read() != each.state)
+    ]
 
 
-def seed_all(seed: int) -> None:
+def seed_all(seed: int, captured: Iterable[Any] = ()) -> None:
+    """The global generators, and any among `captured`."""
     for each in _generators.values():
         each.seed(seed)
+    for generator in (each for each in captured if is_a_generator(type(each))):
+        if isinstance(bits := getattr(generator, "bit_generator", generator), np.random.BitGenerator):
+            bits.state = type(bits)(seed).state
+        else:
+            getattr(generator, "manual_seed", generator.seed)(seed)

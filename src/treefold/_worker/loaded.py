@@ -29,7 +29,7 @@ from treefold._ship.pickling import Loader, complete_classes
 from treefold._ship.reach import Setting, label
 from treefold._ship.settings import LIBRARIES, apply_settings, swap_variables
 from treefold._ship.tables import KeptTables, Table
-from treefold._ship.variables import Variables
+from treefold._ship.variables import Variables, leaves
 from treefold._values.arrays import Array
 from treefold._worker import namespaces
 from treefold._worker.caches import KeptCaches, State
@@ -40,7 +40,8 @@ from treefold._worker.namespaces import ABSENT, Namespaces
 Ask = Callable[..., tuple[Any, list[memoryview]]]
 """Puts a question to the driver. See `Answers`."""
 
-SHARED_MEMORY = "memory that several items share"
+SHARED = "that the items share"
+SHARED_MEMORY = f"memory {SHARED}"
 _FORKED = "No code names it, and only the worker can fetch it, so use it once before the fork."
 
 kept_caches, _kept_tables = KeptCaches(), KeptTables()
@@ -147,9 +148,13 @@ class LoadedJob(Originals):
 
     def variables(self) -> Variables:
         yield from ((name, self.roots[name]) for name in ("fn", "op"))
-        yield from ((f"a {type(each).__name__} that the items share", each) for each in self.roots["items"])
+        yield from ((f"a {type(each).__name__} {SHARED}", each) for each in self.roots["items"])
         yield from [(SHARED_MEMORY, self.roots["shared"])] if "shared" in self.roots else ()
         yield from self.namespaces.variables()
+
+    def leaves(self) -> Variables:
+        """The variables, with the user's functions and plain objects taken apart."""
+        return (leaf for name, value in self.variables() for leaf in leaves(name, value, ()))
 
     def _unused_items(self, start: int, stop: int, page: memoryview | None) -> Sequence[Any]:
         inline, per_page = self.manifest.inline_items, self.manifest.page_items

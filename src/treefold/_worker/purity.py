@@ -1,99 +1,120 @@
-"""`fn` may change what it captures, if no item's value depends on that. This decides when to test it.
+"""`fn` may change what it captures, if no item's value depends on that. This is the check of that.
 
-A test never maps an item that another worker may be running. So during the job a worker tests only its own items, and
-it reports each change to the driver, which has other items tested when the job is done.
+A change is only the trigger. The check maps an item again on a new copy of the caller's state, and compares the bits.
+It runs inside the task whose value it vouches for, so it is retried and moved with that task, and a fault cannot skip it.
+
+It never maps an item that another worker may be running. So each worker checks its own items, and a `Pair` of items that
+may be on two workers waits for the merge in which they meet. `journal/impure-functions.md` has the alternatives.
 """
 
-import contextlib
+import functools
+import marshal
 import pickle
-import secrets
 import time
-from collections.abc import Callable, Iterator, Sequence
-from typing import Any
+import types
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+from blake3 import blake3
 
 from treefold._core import ranges
-from treefold._core.tree import Span, length
+from treefold._core.tree import Span, children, length
 from treefold._errors import ImpureFunction
-from treefold._fold.compare import Summary, summarize
+from treefold._fold.associativity import is_all_zeros
 from treefold._fold.fold import Hold
 from treefold._fold.objects import ATOMS
-from treefold._ship.requests import Change
-from treefold._ship.variables import Mark, quoted
+from treefold._ship.findings import Finding
+from treefold._ship.variables import Change, quoted
 from treefold._worker import generators
-from treefold._worker.loaded import Ask, LoadedJob
-from treefold._worker.replays import SEED_FROM_THE_ITEM, Replayer, impure, summarize_each, tries
+from treefold._worker.loaded import SHARED, Ask, LoadedJob
+from treefold._worker.replays import Outcome, Replay, Replayer, ReplayRaised
 from treefold._worker.watch import Watch
 
-_TESTS_S, _TESTS_SHARE = 1.0, 0.05
-"""Tests may add so many seconds to a job, or this share of its time."""
-_FEWEST_AUDITED_CALLS = 3
-_SMALL_SHARE = 0.25
+_ITEMS_A_REPLAY = 100
+"""Beyond its first two, a worker replays one item in so many."""
+_CHEAP_ITEM_S = 1.0
+"""With a worker for each item, a replay multiplies the call's time, so it is made only for shorter items than this.
+The bits do not depend on it: there every item starts from the caller's state."""
 _Observers = dict[int, Callable[[Any], object]]
+
+
+class Pair(NamedTuple):
+    """`writer` has changed these variables, and `reader` may depend on that."""
+
+    writer: int
+    reader: int
+    names: list[str]
+    key: bytes
+
+    def waits_in(self, span: Span) -> bool:
+        """Whether that span's partial has to carry it further."""
+        return span[0] <= self.writer < span[1] and not span[0] <= self.reader < span[1]
 
 
 class Guard:
     """Maps spans so that their values cannot follow the schedule unnoticed."""
 
-    def __init__(self, replayer: Replayer, ask: Ask) -> None:
-        self._replayer, self._ask = replayer, ask
-        self._name = secrets.token_bytes(8)
-        self._reported: set[str] = set()
-        self._spent_s = self._item_s = 0.0
-        self._restores = self._restores_slowly = self._fills_a_cache = False
-        self._first_changes: list[dict[str, Mark]] = []
-        self._on_changed_state = self._drawing = 0
-        """How many items it has mapped on state that had changed, and how many spans with unseeded draws."""
+    def __init__(self, replayer: Replayer, ask: Ask, tell: Callable[[bytes], None]) -> None:
+        self._replayer, self._ask, self._tell = replayer, ask, tell
+        self.pair: Pair | None = None
+        self._changes: dict[str, Change] = {}
+        self._key = b""
+        """What the caller remembers a pass by: the code, and the variables that it changes."""
+        self._due: list[int] = []
+        """Which of the items to come are to be replayed, counting the next one as 0."""
+        self._awaits_nonzero = self._has_mapped = self._has_raised = False
         self._begin()
+        manifest = self.job.manifest
+        self._share = -(-manifest.item_count // manifest.workers)
 
     def _begin(self) -> None:
         self.job = self._replayer.load()
-        self._watch = Watch(self.job) if self.job.manifest.check_fn else None
+        self._watch = Watch(self.job)
         self._mapped: ranges.Ranges = []
+        self._harmless_item: int | None = None
+        """One that this copy of the state has mapped, and that changed nothing."""
 
     def _enter(self, span: Span | None = None) -> None:
         """Make the job's state the process's. An item is never mapped twice on one copy of it."""
-        is_changed = bool(span and self._restores and self._watch and self._watch.changed)
-        if is_changed or self.job.has_lost_its_setup or (span and ranges.intersect([span], self._mapped)):
-            began = time.perf_counter()
+        is_unchecked = self._share == 1 and self._watch.changed and self.job.manifest.check_fn
+        if self.job.has_lost_its_setup or (span and (is_unchecked or ranges.intersect([span], self._mapped))):
             self._replayer.discard(self.job)
             del self.job, self._watch
             self._begin()
-            self._restores_slowly |= is_changed and time.perf_counter() - began > _SMALL_SHARE * self._item_s
+            self._due = [ahead + 1 for ahead in self._due]  # the next item sees no change, so it can show none
         self.job.enter()
 
     def fold(self, span: Span, page: memoryview | None, observers: _Observers, hold: Hold) -> dict[Span, Any]:
         """See `Folder.fold_until_stopped`."""
         self._enter(span)
-        if self._watch is None:
-            return self._fold(span, page, observers, hold)
-        watch, last, kept = self._watch, (span[1] - 1, span[1]), list[Summary]()
-        was_unchanged, on_changed_state = not watch.changed, self._on_changed_state
-        if not was_unchanged and self._is_due(watch, length(span)):
-            observers.setdefault(last[0], lambda value: kept.append(summarize(value)))
+        if not self.job.manifest.check_fn:
+            values = self._fold(span, page, observers, hold)
+            self._report(self._watch.look(length(span)))
+            return values
+        if self._share == 1 or not self._has_mapped:  # so that a change shows before another item has seen it
+            span, self._has_mapped = (span[0], span[0] + 1), True
+        seen = self._observe_due_items(span, observers)
         generators.begin_span()
         began = time.perf_counter()
         values = self._fold(span, page, observers, hold)
-        if (reached := max(values)[1]) < span[1]:
-            span, self._on_changed_state = (span[0], reached), on_changed_state  # a test is still due
-        item_s = (time.perf_counter() - began) / length(span)
-        self._item_s = item_s if was_unchanged else self._item_s
-        draws, new = generators.unseeded_draws(length(span)), watch.look(length(span))
-        # A cache that has proved slow to fill and quick to use is not filled once more for a test.
-        is_cached = self._fills_a_cache and item_s < _SMALL_SHARE * self._item_s
-        with self._testing():
-            if draws:
-                self._test_draws(draws, length(span), page, values)
-            if kept and not is_cached and self._replayer.differs(kept[0], lambda job: summarize(job.fold(last, page))):
-                raise impure(watch.changed, _generators_in(watch.changed))
-        if new and was_unchanged:
-            self._decide_on_restoring(new)
-        self._report(new, span[0])
+        is_cheap, span = time.perf_counter() - began < _CHEAP_ITEM_S, (span[0], max(values)[1])
+        draws, new = generators.unseeded_draws(length(span)), self._watch.look(length(span))
+        self._due = [ahead - length(span) for ahead in self._due if ahead >= length(span)]
+        new = self._report(new | {name: Change(is_generator=True, is_shown=False) for name in draws})
+        if not self._changes and length(span) == 1:
+            self._harmless_item = span[0]
+        for index, actual in seen.items():
+            self._check(actual, functools.partial(_value_of, index, page), [*self._changes], self._key)
+            self._awaits_nonzero = actual.is_zeros and not self._has_raised
+        if new:
+            self._check_new_changes(new, values, page, is_cheap)
+        if (pair := self.pair) and any(a <= min(pair[:2]) and max(pair[:2]) < b for a, b in values):
+            self._check_pair(pair, page)
         return values
 
     def _fold(self, span: Span, page: memoryview | None, observers: _Observers, hold: Hold) -> dict[Span, Any]:
         def fold(items: Sequence[Any]) -> dict[Span, Any]:
-            if self._watch:
-                self._watch.before_first_item()
+            self._watch.before_first_item()
             return self.job.folder.fold_until_stopped(items, span[0], observers, hold)
 
         before, self._mapped = self._mapped, ranges.union(self._mapped, [span])
@@ -102,92 +123,143 @@ class Guard:
             self._mapped = ranges.union(before, values)
         return values
 
-    def merge(self, merge: Callable[[LoadedJob], Any]) -> Any:
-        """If `op` has changed something, one worker tests whether a merge gives the same value twice in a row."""
+    def merge(self, merge: Callable[[LoadedJob], Any], span: Span) -> Any:
+        """If `op` changes something, a merge must give the same value twice in a row. `merge` may set `pair`."""
         self._enter()
         value = merge(self.job)
         is_plain_sum = self.job.folder.op_name and type(value) in ATOMS
-        if self._watch and not is_plain_sum and (new := self._watch.look(1)):
-            self._report(new, 0)
-            with self._testing():
-                once = self._claim("merge", min(new)) and self._replayer.run(lambda job: summarize(merge(job)))
-                if once and self._replayer.differs(once, lambda job: summarize([merge(job), merge(job)][1])):
-                    raise impure(new, _generators_in(new))
+        if not is_plain_sum and (new := self._report(self._watch.look(1))) and self.job.manifest.check_fn:
+            self._check(merge, lambda job: [merge(job), merge(job)][1], [*new])
+        if (pair := self.pair) and span[0] <= min(pair[:2]) < children(span)[0][1] <= max(pair[:2]) < span[1]:
+            self._check_pair(pair, None)
         return value
 
-    def _is_due(self, watch: Watch, items: int) -> bool:
-        """One worker tests the 1st, 2nd, 4th, ... item that it maps on changed state, or the last of the same span."""
-        before, self._on_changed_state = self._on_changed_state, self._on_changed_state + items
-        is_doubled = before.bit_length() < self._on_changed_state.bit_length()
-        return is_doubled and (not before or self._can_afford(1)) and self._claim("repeat", min(watch.changed))
+    def _report(self, changes: dict[str, Change]) -> dict[str, Change]:
+        """Tell the caller of those that are new, and give them."""
+        new = {name: change for name, change in changes.items() if name not in self._changes}
+        if new:
+            self._changes |= new
+            self._key = _key_of(self.job, sorted(self._changes))
+            self._say(Finding("changed", tuple(sorted(new)), tuple(sorted(n for n in new if new[n].is_shown))))
+        return new
 
-    def _decide_on_restoring(self, change: dict[str, Mark]) -> None:
-        # Two items that build the same thing fill a cache, and restoring would have every item build it.
-        self._fills_a_cache |= change in self._first_changes and all(mark.size > 0 for mark in change.values())
-        self._first_changes.append(change)
-        is_long = self._item_s > self._allowance_s()
-        self._restores = is_long and not (_generators_in(change) or self._fills_a_cache or self._restores_slowly)
+    def _say(self, finding: Finding) -> None:
+        self._tell(pickle.dumps(finding))
 
-    def _report(self, new: dict[str, Mark], start: int) -> None:
-        if not (new := {name: mark for name, mark in new.items() if name not in self._reported}):
-            return
-        self._reported.update(new)
-        manifest, drawn = self.job.manifest, _generators_in(new)
-        is_alone = manifest.item_count < 2 * manifest.workers  # so there may be no test during the job
-        share = 1 if is_alone else _SMALL_SHARE
-        is_audited = bool(drawn and is_alone) or _FEWEST_AUDITED_CALLS * self._item_s <= share * self._allowance_s()
-        is_untested = self._restores or (is_alone and not is_audited)
-        shown = [name for name, mark in new.items() if mark.is_container or is_untested]
-        change = Change(sorted(new), drawn, start, max(self._item_s, 1e-6))
-        self._ask("changed", change.names, is_audited, _warning(shown, is_untested), note=pickle.dumps(change))
+    # Which items to replay
 
-    def _test_draws(
-        self, draws: generators.Draws, items: int, page: memoryview | None, values: dict[Span, Any]
+    def _observe_due_items(self, span: Span, observers: _Observers) -> dict[int, Outcome]:
+        """What this gives is filled in as the items are mapped. Zeros prove nothing, so after those it looks again."""
+        seen: dict[int, Outcome] = {}
+        due = {span[0] + ahead for ahead in self._due if ahead < length(span)}
+
+        def observe(index: int, other: Callable[[Any], object] | None, value: Any) -> None:
+            if other:
+                other(value)
+            if index in due or not is_all_zeros(value):
+                seen[index] = Outcome.of(value)
+
+        for index in due or ({span[1] - 1} if self._awaits_nonzero else ()):
+            observers[index] = functools.partial(observe, index, observers.get(index))
+        return seen
+
+    def _check_new_changes(
+        self, new: dict[str, Change], values: dict[Span, Any], page: memoryview | None, is_cheap: bool
     ) -> None:
-        """Libraries draw for their own purposes, as `SVC.fit` does, so only a changed value is an error."""
-        before, self._drawing = self._drawing, self._drawing + 1
-        if before & self._drawing or (before and not self._can_afford(items)) or not self._claim("draws"):
+        manifest, start, stop = self.job.manifest, min(values)[0], max(values)[1]
+        is_due = manifest.passes.get(self._key)
+        if is_due is False:
+            self._due = []
+            self._say(Finding("passed", key=self._key))
             return
-        actual, is_unseeded = summarize_each(values.items()), not draws.was_ever_seeded
-        for seed in tries() if is_unseeded and not before else [before]:
-            if self._replayer.differs(
-                actual,
-                lambda job: summarize_each((span, job.fold(span, page)) for span in values),
-                seed,
-                if_it_raises=is_unseeded,
-            ):
-                raise ImpureFunction(
-                    f"fn or op draws from the global generator of `{draws.generator}`. {SEED_FROM_THE_ITEM}"
-                )
+        drawn = [name for name, change in new.items() if change.is_generator]
+        written = [name for name in new if name not in drawn]
+        if manifest.item_count == 1:  # no other item can see its changes, and a captured generator is the caller's
+            drawn, written = [name for name in drawn if name.startswith(generators.GLOBAL)], []
+        if drawn:  # libraries draw for their own purposes, as `SVC.fit` does, so only a changed value is an error
+            actual, key = Outcome.of([*values.values()]), b"" if len(drawn) < len(self._changes) else self._key
+            for seed in generators.UNLIKE_SEEDS[: 1 if is_due else None]:
+                replay = functools.partial(_values_with_other_draws, [*values], page, drawn, seed)
+                self._check(actual, replay, drawn, key)
+        if not written:
+            return
+        if self._share > 1:
+            self._due = [0] if is_due else self._first_call_replays()
+        # If the change came late, this worker may get no further item that would show what follows from it.
+        if stop - start > 1:
+            self._check_after((start, stop - 1), stop - 1, page, written)
+        if self._harmless_item is not None:
+            self._check_after((start, stop), self._harmless_item, None, written)
+            self._harmless_item = None
+        if manifest.has_records and any(SHARED in name for name in written):
+            writer, reader = self._ask("pair", note=b"%d" % start)[0]
+            self.pair = None if reader is None else Pair(writer, reader, written, self._key)
+        if self._share == 1 and start == 0 and is_cheap and not self.pair:
+            self.pair = Pair(0, 1, written, self._key)
 
-    @contextlib.contextmanager
-    def _testing(self) -> Iterator[None]:
-        began = time.perf_counter()
+    def _first_call_replays(self) -> list[int]:
+        """The next item, and then some up to the last of an even share, by which most state has built up."""
+        # Each replay builds again whatever fn builds on first use, which can cost more than many items do.
+        least = 1 if any(change.may_be_built for change in self._changes.values()) else 2
+        later = min(max(least, self._share // _ITEMS_A_REPLAY) - 1, self._share.bit_length())
+        return sorted({0, *((self._share - 2) >> halvings for halvings in range(later))})
+
+    # Replays
+
+    def _check_pair(self, pair: Pair, page: memoryview | None) -> None:
+        self._check_after((pair.writer, pair.writer + 1), pair.reader, page, pair.names, pair.key)
+
+    def _check_after(self, before: Span, index: int, page: memoryview | None, names: list[str], key: bytes = b"") -> None:
+        """An item must have the same value after those of `before` as it has alone."""
+
+        def after(job: LoadedJob) -> Any:
+            job.fold(before, page)
+            return _value_of(index, page, job)
+
+        self._check(after, functools.partial(_value_of, index, page), names, key)
+
+    def _check(self, first: Outcome | Replay, second: Replay, names: list[str], key: bytes = b"") -> None:
+        """Raises if they differ. Otherwise the caller remembers the pass by `key`, if there is one."""
+        if self._has_raised:
+            return
         try:
-            yield
+            actual = first if isinstance(first, Outcome) else self._replayer.run(first)
+            if self._replayer.differs(actual, second):
+                raise self._refusal(names)
+            if not actual.is_zeros:
+                self._say(Finding("passed", key=key))
+        except ReplayRaised:  # as `os.mkdir(shot)` does the second time
+            self._has_raised = True
+            self._say(Finding("raised"))
         finally:
-            self._spent_s += time.perf_counter() - began
             self.job.enter()
 
-    def _claim(self, *task: str) -> bool:
-        """Whether this worker is the first of the job's to ask for that task."""
-        return bool(self._ask("first", *task, note=self._name)[0] == self._name)
-
-    def _allowance_s(self) -> float:
-        manifest = self.job.manifest
-        return max(_TESTS_S, _TESTS_SHARE * self._item_s * manifest.item_count / manifest.workers)
-
-    def _can_afford(self, items: int) -> bool:
-        return self._spent_s + items * self._item_s <= self._allowance_s()
-
-
-def _generators_in(changed: dict[str, Mark]) -> list[str]:
-    return [name for name, mark in changed.items() if mark.holds_a_generator]
+    def _refusal(self, names: list[str]) -> ImpureFunction:
+        if drawn := [name for name in names if name in self._changes and self._changes[name].is_generator]:
+            return ImpureFunction(
+                f"fn or op draws from {quoted(drawn)}. Each worker has its own, so the answer would depend on the "
+                "schedule. Seed from the item instead, as in `rng = np.random.default_rng([seed, item])`."
+            )
+        return ImpureFunction(
+            f"fn or op changes {quoted(names)}, and other items' values depend on that. Each worker has its own copy, "
+            "so the answer would depend on the schedule. Work on a copy, and return whatever should be kept."
+        )
 
 
-def _warning(names: list[str], is_untested: bool) -> str:
-    untested = " Items take too long to test whether that matters, so each starts from the caller's value."
-    return bool(names) * (
-        f"fn changed {quoted(names)} in a worker, and the change does not come back to the caller."
-        f"{untested * is_untested} If it is work space or a memo, list it in scratch=."
-    )
+def _value_of(index: int, page: memoryview | None, job: LoadedJob) -> Any:
+    return job.fold((index, index + 1), page)
+
+
+def _values_with_other_draws(
+    spans: list[Span], page: memoryview | None, names: list[str], seed: int, job: LoadedJob
+) -> list[Any]:
+    generators.seed_all(seed, [value for name, value in job.leaves() if name in names])
+    return [job.fold(span, page) for span in spans]
+
+
+def _key_of(job: LoadedJob, names: list[str]) -> bytes:
+    """Switches count as code: `if clear: work[:] = 0` passes with one setting only."""
+    # Later versions of marshal write what the reference counts happen to be.
+    code = {marshal.dumps(each.__code__, 2) for each in job.objects.values() if type(each) is types.FunctionType}
+    switches = sorted((name, value) for name, value in job.leaves() if type(value) is bool)
+    return blake3(b"".join(sorted(code)) + repr((names, switches)).encode()).digest(16)

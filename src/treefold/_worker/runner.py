@@ -19,6 +19,7 @@ from treefold._fold import joins
 from treefold._fold.associativity import TRIAL_ITEMS, trial_stop
 from treefold._fold.compare import digest
 from treefold._fold.gathering import joinable
+from treefold._fold.objects import is_larger
 from treefold._fold.position import new_position
 from treefold._ship import libraries
 from treefold._ship.exceptions import capture
@@ -30,20 +31,25 @@ from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
-from treefold._worker.purity import Guard
+from treefold._worker.purity import Guard, Pair
 from treefold._worker.replays import Replayer
 
+_MOST_CARRIED_BYTES = 64 << 10
+"""Larger values for the trial of `op` are tried as soon as there are enough, so that they need not cross the network."""
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 Operands = dict[Span, Callable[[], list[memoryview]]]
 """Each gives copy-on-write views of a stored partial."""
 
 
-class _WithFirstValues(NamedTuple):
-    """A partial of some of the items on which `op` is tried carries their values too, to where all of them meet."""
+class _WithTrials(NamedTuple):
+    """A partial carries what a trial needs up the tree, to the merge in which all the trial's items meet."""
 
     value: Any
     first_values: dict[int, Any]
+    """For the trial of `op`."""
+    pair: Pair | None
+    """For the check of `fn`."""
 
 
 def _likeness(holder: Any) -> tuple[int, ...]:
@@ -51,12 +57,13 @@ def _likeness(holder: Any) -> tuple[int, ...]:
     return id(holder), id(type(holder)), *map(id, gc.get_referents(holder))
 
 
-def _merge(operands: Operands, span: Span, job: LoadedJob) -> Any:
+def _merge(operands: Operands, span: Span, guard: Guard, job: LoadedJob) -> Any:
     def load(each: Span) -> Any:
         partial = joins.load(operands[each](), each, job, job.folder.op)
-        if type(partial) is not _WithFirstValues:
+        if type(partial) is not _WithTrials:
             return partial
         job.folder.first_values |= partial.first_values
+        guard.pair = partial.pair or guard.pair
         return partial.value
 
     job.local = {}
@@ -70,10 +77,13 @@ def _ending_task(encoded: dict[Span, Encoded], job: LoadedJob) -> dict[Span, Enc
 
 
 class Runner:
-    def __init__(self, buffers: list[list[Extent]], ask: Ask, position: memoryview | None = None) -> None:
+    def __init__(
+        self, buffers: list[list[Extent]], ask: Ask, tell: Callable[[bytes], None], position: memoryview | None = None
+    ) -> None:
         """`buffers` says where each of the job's is."""
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
+        self._tell = tell
         self._guard: Guard | None = None
         self._last_form = Form(0)
         self._jobs: list[LoadedJob] = []
@@ -82,15 +92,11 @@ class Runner:
         """These two are what closed copies of the job have left in use."""
 
     def load(self) -> Guard:
-        self._guard = self._guard or Guard(Replayer(self._load, self._discard), self._ask)
+        self._guard = self._guard or Guard(Replayer(self._load, self._discard), self._ask, self._tell)
         return self._guard
 
     def fold(self, span: Span, page: memoryview | None, most_held_bytes: int = 0) -> dict[Span, Encoded]:
         """See `Folder.fold_until_stopped`. `page` holds its items, unless the job has no pages."""
-        if self._manifest.audited:
-            for change in self._manifest.audited:
-                Replayer(self._load, self._discard).audit(change, self._manifest.item_count)
-            return {span: encode(None, None, Originals())}
         verified = (index for index in self._manifest.verified if span[0] <= index < span[1])
         observers: dict[int, Callable[[Any], object]] = {
             each: functools.partial(self._verify, each) for each in verified
@@ -98,12 +104,15 @@ class Runner:
         guard = self.load()
         leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
         values = guard.fold(span, page, observers, leaves.hold)
+        if guard.pair and any(map(guard.pair.waits_in, values)):  # held leaves cannot carry it
+            first = min(values)
+            return _ending_task({first: self._encode(values[first], first, guard.job)}, guard.job)
         return _ending_task(leaves.encode(values, span[1]), guard.job)
 
     def merge(self, operands: Operands, span: Span) -> Encoded:
         """The value of a span from the encoded partials that it consists of."""
         guard = self.load()
-        value = guard.merge(functools.partial(_merge, operands, span))
+        value = guard.merge(functools.partial(_merge, operands, span, guard), span)
         operand_bytes = sum(len(part) for read in operands.values() for part in read())
         return _ending_task({span: self._encode(value, span, guard.job, operand_bytes)}, guard.job)[span]
 
@@ -127,8 +136,13 @@ class Runner:
         if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
             folder.try_op()
         first_values = {index: each for index, each in folder.first_values.items() if span[0] <= index < span[1]}
-        if first_values and span[1] <= trial_stop(span[0]):
-            return encode(_WithFirstValues(value, first_values), None, job)
+        if len(first_values) >= TRIAL_ITEMS // 2 and is_larger(first_values, _MOST_CARRIED_BYTES):
+            folder.try_op()
+            first_values = {}
+        first_values = first_values if span[1] <= trial_stop(span[0]) else {}
+        pair = self._guard and self._guard.pair
+        if (pair := pair if pair and pair.waits_in(span) else None) or first_values:
+            return encode(_WithTrials(value, first_values, pair), None, job)
         is_awaited = folder.awaits_its_trial(value, span)
         # Adding outside a worker would hide the exception that the caller has asked for.
         encoded = encode(value, None if is_awaited or arithmetic_can_raise() else folder.rule, job, span)

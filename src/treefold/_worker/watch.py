@@ -7,17 +7,19 @@ import numpy as np
 from treefold._errors import ImpureFunction
 from treefold._ship.arrays import extent_of
 from treefold._ship.snapshot import Snapshot
-from treefold._ship.variables import Mark, Variables, changes, quoted, take_marks
+from treefold._ship.variables import Change, Mark, Variables, changes, quoted, take_marks
 from treefold._values.arrays import Array
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 
-_LOOKS_S, _LOOKS_SHARE, _QUICK_LOOK_S = 0.05, 0.02, 0.001
-"""Looks that are not quick may take so many seconds, and after that this share of the time."""
+_LOOKS_S, _LOOKS_SHARE, _QUICK_LOOK_S = 0.05, 0.02, 0.005
+"""Looks that are not quick may take so many seconds, and after that this share of the time. Their cost is taken in
+processor time, which the machine's load does not change."""
+_A_FILE = "a memory map of a file"
 _LOOKS_GROWTH = 16
 
 
 class Watch:
-    """It looks after every task, unless that would slow the job."""
+    """It looks after every task, unless that would slow the job. Under `scratch=True` it sees only writes to files."""
 
     def __init__(self, job: LoadedJob) -> None:
         self._job, self._scratch = job, job.roots["scratch"]
@@ -25,8 +27,8 @@ class Watch:
         self._scratch_arrays = [each for each, _ in arrays if isinstance(each, np.ndarray)]
         exempt = set(map(id, self._scratch))
         self._tables = [each for _, each in job.tables if not exempt or exempt.isdisjoint(map(id, each.containers))]
-        self.changed: dict[str, Mark] = {}
-        self._marks = self._take(job.variables())
+        self.changed: dict[str, Change] = {}
+        self._marks = self._take(job.variables()) if job.manifest.check_fn else {}
         self._files = self._digests(job.files)
         self._page: tuple[list[bytes], list[bytes]] = [], []
         self._items = self._items_at_look = 0
@@ -36,25 +38,30 @@ class Watch:
     def before_first_item(self) -> None:
         self._page = self._digests(self._job.page_files), self._digests(self._job.page_overlaps)
 
-    def look(self, items: int) -> dict[str, Mark]:
+    def look(self, items: int) -> dict[str, Change]:
         """The variables that have newly changed, after so many more items."""
-        job, began = self._job, time.perf_counter()
+        job, began, used_s = self._job, time.perf_counter(), time.thread_time()
+        if not job.manifest.check_fn:
+            if not (job.files or job.page_files):
+                return {}
+            job.inputs.scan()
+            return {_A_FILE: Change()} if self._wrote_to_a_file() else {}
         self._items += items
         is_due = began >= self._look_at or self._items >= _LOOKS_GROWTH * self._items_at_look
-        new: dict[str, Mark] = {}
+        new: dict[str, Change] = {}
         if job.inputs.scan(only_if_cheap=not (is_due or job.files)) or is_due or self._wrote_to_a_file():
             new = changes(self._marks, self._take(job.variables()), self.changed)
-            self._spent_s += (seconds := time.perf_counter() - began)
+            self._spent_s += (seconds := time.thread_time() - used_s)
             self._items_at_look = self._items
             self._look_at = began + seconds / _LOOKS_SHARE * (seconds > _QUICK_LOOK_S and self._spent_s > _LOOKS_S)
         if self._wrote_to_a_file():
             raise ImpureFunction(
-                f"fn or op wrote to {quoted(new) or 'an item'}, a memory map of a file or a very large array "
+                f"fn or op wrote to {quoted(new) or 'an item'}, {_A_FILE} or a very large array "
                 "in which items overlap. Workers have copies, so the file or the other items would stay as they are. "
                 "Work on a copy and return the values, or open the file inside fn."
             )
         if SHARED_MEMORY not in self.changed and self._digests(job.page_overlaps) != self._page[1]:
-            new[SHARED_MEMORY] = Mark(None)
+            new[SHARED_MEMORY] = Change()
         if any(map(job.namespaces.is_in_a_workers_own_module, new)):
             job.namespaces.keep_workers_own_modules()
         self.changed |= new
@@ -67,7 +74,7 @@ class Watch:
         )
 
     def _add(self, variables: Variables) -> None:
-        self._marks |= self._take(variables)
+        self._marks |= self._take(variables) if self._job.manifest.check_fn else {}
         self._files += self._digests(self._job.files[len(self._files) :])
 
     def _take(self, variables: Variables) -> dict[str, Mark]:
