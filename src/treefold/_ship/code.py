@@ -3,7 +3,6 @@
 import array
 import ctypes
 import gc
-import secrets
 import threading
 import types
 from collections.abc import Sequence
@@ -271,9 +270,12 @@ class Shipment:
             inner = Shipment(self.left_behind, is_stamp=True)
             inner.reach.read = self.reach.read
             frames, layout = inner.add({"fn": cache})
-            stamp = caches.ONE_JOB_ONLY + secrets.token_hex(8)
-            is_small = sum(layout.sizes) <= MOST_KEPT_BYTES
-            if is_small and not caches.may_hold_an_address(inner.reach.originals.values(), layout.arrays):
+            stamp = caches.ONE_COPY_ONLY
+            if not (
+                sum(layout.sizes) > MOST_KEPT_BYTES
+                or caches.can_reach_what_changes(cache, inner.reach.variables())
+                or caches.may_hold_an_address(inner.reach.originals.values(), layout.arrays)
+            ):
                 self._kept += layout.rows["low"].tolist()
                 context = repr((layout.places, current_folder(), capture_variables(inner.reach.strings))).encode()
                 stamp = blake3(b"".join([*frames, *map(memory_of, layout.read()), context])).hexdigest()

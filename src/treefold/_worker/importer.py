@@ -100,6 +100,23 @@ class _Finder(importlib.abc.MetaPathFinder):
             numba = sys.modules["numba"]
             set_threads, most = numba.set_num_threads, numba.config.NUMBA_NUM_THREADS
             numba.set_num_threads = lambda n: set_threads(min(n, most))  # type: ignore[attr-defined]
+            self._guard_numbas_disk_cache()
+
+    def _guard_numbas_disk_cache(self) -> None:
+        """It goes by the file on disk. So it is left off where that is missing, or is not the text that was sent."""
+        caching = sys.modules["numba.core.caching"]
+        build = caching.Cache.__init__
+
+        def build_if_as_sent(cache: Any, function: types.FunctionType) -> None:
+            path = function.__code__.co_filename
+            sent = [file for file in self._files.values() if file.path == path]
+            with contextlib.suppress(RuntimeError, OSError):
+                build(cache, function)
+                if all(not file.is_edited and file.content == Path(path).read_bytes() for file in sent):
+                    return
+            cache.__class__, cache._cache_file = caching.NullCache, None
+
+        caching.Cache.__init__ = build_if_as_sent
 
 
 _SET_UP = {*LIBRARIES, "numba"}

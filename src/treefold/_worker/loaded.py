@@ -69,7 +69,7 @@ class LoadedJob(Originals):
         self._variables = dict(ask("variables")[0] if manifest.has_variables else {})
         self._regions: list[memoryview] = []
         self._state = State(regions=self._regions)
-        self._parts = 0
+        self._parts, self.roots = 0, dict[str, Any]()
         self._asked: set[object] = set()
         self._pid, self._names = os.getpid(), dict[Space, list[str]]()
         self._unset: list[tuple[str, Any, str, str, Any]] = []
@@ -89,6 +89,7 @@ class LoadedJob(Originals):
                 modules = len(sys.modules)
                 parts = [self._load_part(each, self.inputs.read, self.inputs.view) for each in manifest.parts]
                 self.roots = {name: value for part in parts for name, value in part.items()}
+            self._note_state()
             # An import of the user's may have changed a setting that the caller changed again afterwards.
             apply_settings(manifest.settings, LIBRARIES if len(sys.modules) != modules else ["warnings"])
             np.seterrcall(self.roots["error_callback"])
@@ -123,7 +124,7 @@ class LoadedJob(Originals):
 
     def close(self) -> tuple[Inputs, list[Any]]:
         """Its inputs, and the cells and namespaces through which a function that something has kept could hold them."""
-        kept_caches.give_back(self._state)  # while its classes have their members
+        kept_caches.give_back(self._state, self.leaves() if self.roots else ())  # while its classes have their members
         self.namespaces.leave()
         finder.fetch, finder.before_fork = lambda name: None, lambda: None
         _kept_tables.give_back(self.tables)
@@ -197,9 +198,12 @@ class LoadedJob(Originals):
             self.assign(settings)
         self._undo_the_callers_lazy_opens(entry[1])
         self.files += _arrays_at(packet.files, regions)
-        if self._state.caches:
-            self._state.values += [roots, *(value for _, value in self.namespaces.variables())]
         return roots
+
+    def _note_state(self) -> None:
+        if self._state.caches and self.roots:
+            self._state.values += [self.roots, *(value for _, value in self.namespaces.variables())]
+            self._state.note_bindings(self.leaves())
 
     def _loader(
         self,
@@ -260,6 +264,7 @@ class LoadedJob(Originals):
             LoadedJob._undo_variables = swap_variables(new) | LoadedJob._undo_variables
             known = {name for name, _ in self.namespaces.variables()}
             self._load_part(packet, beside.__getitem__, beside.__getitem__)
+            self._note_state()
             self.on_new_variables([each for each in self.namespaces.variables() if each[0] not in known])
 
     # What pickles ask for
