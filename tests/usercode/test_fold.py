@@ -199,7 +199,9 @@ files = [memfd_create("input") for _ in job.buffers]
 runner = Runner(
     [[(fd, 0, os.write(fd, buffer))] for fd, buffer in zip(files, job.buffers)],
     lambda *question, note=b"": split(memoryview(b"".join(job.answer(pickle.dumps(question), note)))),
+    job.notes.add,
 )
+runner.fold((8, 9), memoryview(b"".join(job.page(0))))  # a worker's first task is one item
 for span in [(0, 4), (4, 8), (0, 4), (4, 6)]:
     encoded = runner.fold(span, memoryview(b"".join(job.page(0))))[span]
     encoded.write_into(value := memoryview(bytearray(encoded.form.nbytes)))

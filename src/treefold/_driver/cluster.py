@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import os
 import queue
 import secrets
@@ -15,14 +14,12 @@ from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import InvalidStateError, wait
 from typing import Any, NoReturn, Self, TypeVar
 
-import msgspec
-
 from .. import _worker
 from .._core.job.coordinator import Coordinator, beat_s, refusal
 from .._core.job.policy import Policy
 from .._core.messages import Admit, Names
 from .._cores import use_own_cores
-from .._errors import EnvironmentMismatch, JobTimeout, NotSerializable
+from .._errors import EnvironmentMismatch, NotSerializable
 from .._fold.initial import NO_INITIAL, empty_result
 from .._launch.key import find_key
 from .._launch.local import LocalNodes

@@ -71,7 +71,7 @@ def _new_other_numba_kernel(kind: str, source: Any, options: dict[str, Any]) -> 
 
 
 def can_reach_what_changes(cache: Any, variables: Iterable[tuple[str, Any]]) -> bool:
-    """Whether a `functools` cache's function can reach an array or a mutable object, given the globals that it names."""
+    """Whether a `functools` cache's function can reach an array or a mutable object, given its globals."""
     reached = within([cache, *(value for _, value in variables)], users_parts) if type(cache) is CACHE else ()
     return not all(is_fixed(type(each)) for each in reached)
 

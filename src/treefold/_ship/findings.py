@@ -1,4 +1,4 @@
-"""The caller's side of the check of `fn`: what workers have found, the warnings for it, and the passes that it keeps."""
+"""The caller's side of the check of `fn`: the warnings for what workers have found, and the passes that it keeps."""
 
 import collections
 import gc

@@ -1,6 +1,5 @@
 """The driver's side: turns a call's arguments into bytes, and the root's bytes into the result."""
 
-import copy
 import functools
 import os
 import pickle
@@ -13,7 +12,6 @@ from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
-from treefold._core.blocks import block_sizes
 from treefold._errors import ImpureFunction
 from treefold._fold import joins
 from treefold._fold.associativity import LARGEST_TRIAL_BYTES
@@ -125,12 +123,11 @@ class PackedJob:
         self._mapped_files = MappedFiles(stamps_on_nodes, memory, is_submitted)
         shipment.reach.locate = self._mapped_files.locate
         roots = {"fn": fn, "op": op, "setup": options.setup, "items": common.objects, "error_callback": np.geterrcall()}
-        roots["scratch"] = [] if isinstance(options.scratch, bool) else list(options.scratch)
+        roots["scratch"] = self._scratch = [] if isinstance(options.scratch, bool) else list(options.scratch)
         is_tried = options.check_op and not elementwise_name(op)
         most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
         if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch
-        self._scratch = roots["scratch"]
         parts = [shipment.add(roots)]
         self._pages = Pages(items, shipment, common, workers, memory, self._needs_copies)
         parts += self._pages.parts

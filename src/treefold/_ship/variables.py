@@ -3,14 +3,11 @@
 import collections
 import contextlib
 import functools
-import itertools
-import pickle
 import random
 import sys
 import threading
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from operator import is_not
 from typing import Any, NamedTuple
 
 import numpy as np

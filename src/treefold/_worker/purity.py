@@ -1,10 +1,10 @@
 """`fn` may change what it captures, if no item's value depends on that. This is the check of that.
 
 A change is only the trigger. The check maps an item again on a new copy of the caller's state, and compares the bits.
-It runs inside the task whose value it vouches for, so it is retried and moved with that task, and a fault cannot skip it.
+It runs inside the task whose value it vouches for, so it is retried and moved with that, and no fault can skip it.
 
-It never maps an item that another worker may be running. So each worker checks its own items, and a `Pair` of items that
-may be on two workers waits for the merge in which they meet. `journal/impure-functions.md` has the alternatives.
+It never maps an item that another worker may be running. So each worker checks its own items, and a `Pair` that may
+be on two workers waits for the merge in which they meet. `journal/impure-functions.md` has the alternatives.
 """
 
 import functools
@@ -62,7 +62,7 @@ class Guard:
         """What the caller remembers a pass by: the code, and the variables that it changes."""
         self._due: list[int] = []
         """Which of the items to come are to be replayed, counting the next one as 0."""
-        self._awaits_nonzero = self._has_mapped = self._has_raised = False
+        self._awaits_nonzero = self._has_mapped = self._has_raised = self._has_waited = False
         self._begin()
         manifest = self.job.manifest
         self._share = -(-manifest.item_count // manifest.workers)
@@ -103,6 +103,9 @@ class Guard:
         new = self._report(new | {name: Change(is_generator=True, is_shown=False) for name in draws})
         if not self._changes and length(span) == 1:
             self._harmless_item = span[0]
+        if new and seen and self._share > 2 and self._replays_are_dear() and not self._has_waited:
+            seen, self._has_waited = {}, True  # item 0 often writes only zeros, and one replay can cover both changes
+            self._due.append(0)
         for index, actual in seen.items():
             self._check(actual, functools.partial(_value_of, index, page), [*self._changes], self._key)
             self._awaits_nonzero = actual.is_zeros and not self._has_raised
@@ -199,17 +202,22 @@ class Guard:
 
     def _first_call_replays(self) -> list[int]:
         """The next item, and then some up to the last of an even share, by which most state has built up."""
-        # Each replay builds again whatever fn builds on first use, which can cost more than many items do.
-        least = 1 if any(change.may_be_built for change in self._changes.values()) else 2
+        least = 1 if self._replays_are_dear() else 2
         later = min(max(least, self._share // _ITEMS_A_REPLAY) - 1, self._share.bit_length())
         return sorted({0, *((self._share - 2) >> halvings for halvings in range(later))})
+
+    def _replays_are_dear(self) -> bool:
+        """Each builds again whatever `fn` builds on first use, which can cost more than many items do."""
+        return any(change.may_be_built for change in self._changes.values())
 
     # Replays
 
     def _check_pair(self, pair: Pair, page: memoryview | None) -> None:
         self._check_after((pair.writer, pair.writer + 1), pair.reader, page, pair.names, pair.key)
 
-    def _check_after(self, before: Span, index: int, page: memoryview | None, names: list[str], key: bytes = b"") -> None:
+    def _check_after(
+        self, before: Span, index: int, page: memoryview | None, names: list[str], key: bytes = b""
+    ) -> None:
         """An item must have the same value after those of `before` as it has alone."""
 
         def after(job: LoadedJob) -> Any:

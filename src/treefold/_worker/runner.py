@@ -35,7 +35,7 @@ from treefold._worker.purity import Guard, Pair
 from treefold._worker.replays import Replayer
 
 _MOST_CARRIED_BYTES = 64 << 10
-"""Larger values for the trial of `op` are tried as soon as there are enough, so that they need not cross the network."""
+"""Larger values for the trial of `op` are tried as soon as there are enough, and so stay off the network."""
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 Operands = dict[Span, Callable[[], list[memoryview]]]
