@@ -166,6 +166,15 @@ IMPURE = {
         """,
         "field|edge",
     ),
+    "after dead shots": (
+        """
+        field = np.zeros(SIZE)
+        def fn(i):
+            field[0] += 1
+            return field * (i > 3 or COUNT < 6)
+        """,
+        "field",
+    ),
     "counter": ("numbers = itertools.count()\nfn = lambda i: next(numbers)", "numbers"),
     "first one wins": ("seen = set()\nfn = lambda i: int(not seen) + (seen.add(i) or 0)", "seen"),
     "warm start": (
@@ -259,6 +268,34 @@ WARNED = {
     "array": "kept = np.zeros(SIZE)\nfn = lambda i: kept.fill(i + 1) or float(kept.sum())",
 }
 
+MAPPED = 'out = np.memmap("out.bin", float, "w+", shape=12)\nfn = lambda i: out.put(i, 1) or i\n'
+DRAWING = "fn = lambda item: [item[1].random()]\n"
+LOST_UPDATES = {
+    "number": ("calls = 0\ndef fn(i):\n    global calls\n    calls += 1\n    return i", "`calls`"),
+    "frame": (
+        "# needs: pandas\nimport pandas\nout = pandas.Series(np.zeros(12))\nfn = lambda i: out.update({i: 1}) or i",
+        "`out`",
+    ),
+    "fn that cannot be repeated": (
+        "seen = []\nfn = lambda i: os.mkdir(str(i)) or seen.append(i) or i",
+        "No other item",
+    ),
+    "memory map under scratch=True": (MAPPED + "options = dict(scratch=True)", "memory map"),
+    "memory map that is listed": (MAPPED + "options = dict(scratch=[out])", ""),
+    "generators that the caller holds": (
+        DRAWING + "streams = np.random.default_rng(0).spawn(COUNT)\nitems = zip(range(COUNT), streams)",
+        "random generators",
+    ),
+    "generators that are listed": (
+        DRAWING + "rngs = np.random.default_rng(0).spawn(9)\nitems, options = enumerate(rngs), dict(scratch=rngs)",
+        "",
+    ),
+    "generators that only the call holds": (
+        DRAWING + "items = zip(range(COUNT), np.random.default_rng(0).spawn(COUNT))",
+        "",
+    ),
+}
+
 
 @table(VIEWS)
 def test_views_and_work_arrays(check, program):
@@ -294,18 +331,32 @@ def test_a_change_is_named_in_a_warning_unless_it_is_scratch(check, program, scr
     assert any("kept" in str(each.message) for each in seen) == (scratch == "False")
 
 
-def test_items_too_long_to_test_never_see_each_others_changes(clusters, tmp_path):
-    text = """
-        import time
-        seen = []
-        def fn(i):
-            time.sleep(1.1)
-            seen.append(i)
-            return [len(seen)]
-    """
-    check = Check(clusters(LAYOUTS[0]), 3, "script", tmp_path)
-    with pytest.warns(Warning, match="seen"):
-        assert check.by_cluster(Program(text)) == plain([1, 1, 1])
+LONG_ITEMS = """
+    import time
+    seen = []
+    def fn(i):
+        time.sleep(1.1 * (not seen))
+        seen.append(i)
+        return [len(seen)]
+"""
+
+
+def test_long_items_are_checked_as_short_ones_are(clusters, tmp_path):
+    Check(clusters(LAYOUTS[0]), 3, "script", tmp_path).refused(Program(LONG_ITEMS), treefold.ImpureFunction, "seen")
+
+
+def test_with_a_worker_for_each_long_item_all_start_from_the_callers_state(clusters, tmp_path):
+    with pytest.warns(Warning, match="`seen`.*a loop may give another answer"):
+        assert Check(clusters(LAYOUTS[1]), 3, "script", tmp_path).by_cluster(Program(LONG_ITEMS)) == plain([1, 1, 1])
+
+
+@table(LOST_UPDATES, "program, name")
+def test_a_lost_update_is_never_silent(clusters, tmp_path, program, name):
+    with warnings.catch_warnings(record=True) as seen:
+        warnings.simplefilter("always")
+        Check(clusters(LAYOUTS[1]), 12, "script", tmp_path).same(program)
+    said = " ".join(str(each.message) for each in seen if "fn changed" in str(each.message))
+    assert name in said if name else not said
 
 
 def test_scratch_excuses_only_what_it_lists(check):

@@ -432,6 +432,34 @@ CACHES = {
             slowest.cache_clear()
             return run(lambda i: slowest(), operator.add, range(COUNT))
     """,
+    "address of a global array": """
+        import ctypes
+        speeds = np.full(SIZE, 2.0)
+        address = functools.cache(lambda: speeds.ctypes.data)
+        def step(run, k):
+            return run(lambda i: np.ones(SIZE)[0] * ctypes.c_double.from_address(address()).value, max, range(COUNT))
+    """,
+    "read-only view of a work array": """
+        work = np.zeros(SIZE)
+        view = functools.cache(lambda: np.broadcast_to(work, (2, SIZE)))
+        def step(run, k):
+            return run(lambda i: work.fill(i) or view()[1, 0], operator.add, range(COUNT), scratch=[work])
+    """,
+    "fills a global once": """
+        statics = {}
+        load = functools.cache(lambda: statics.update(gain=2))
+        def step(run, k):
+            return run(lambda i: load() or statics.get("gain", 0), operator.add, range(COUNT))
+    """,
+    "assigns a global once": """
+        gain = 0
+        @functools.cache
+        def load():
+            global gain
+            gain = 2
+        def step(run, k):
+            return run(lambda i: load() or gain, operator.add, range(COUNT), scratch=True)
+    """,
     "dict that is emptied": """
         memo = {}
         def step(run, k):

@@ -102,7 +102,7 @@ def test_submits_share_one_copy_and_no_edit_leaks_into_any(tmp_path, place):
 
 
 @pytest.mark.filterwarnings("ignore:fn changed")
-def test_more_audited_calls_than_there_are_places_all_finish():
+def test_more_checked_calls_than_there_are_places_all_finish():
     def call(_):
         memo = {}
         return cluster.map_reduce(lambda item: memo.setdefault(item, item), operator.add, range(8), timeout=120)

@@ -1,4 +1,4 @@
-"""Caches and compiled kernels outlive a job, whatever else it captures."""
+"""Caches and compiled kernels outlive a job, unless they could point into it."""
 
 import array
 import dataclasses
@@ -10,24 +10,23 @@ import numpy as np
 import pytest
 
 
-@pytest.mark.parametrize("size", [4, 200_000])
-def test_a_cache_that_holds_a_read_only_array_outlives_a_job_with_a_large_model(one_worker, size):
-    weights, model = np.zeros(size), [np.ones(1000) for _ in range(100)]
-    weights.flags.writeable = False
-    view = weights[1:]
+def test_a_cache_that_reaches_only_constants_outlives_a_job_with_a_large_model(one_worker):
+    @dataclasses.dataclass(frozen=True)
+    class Options:
+        order: int
+
+    options, names, model = Options(4), ("a",), [np.ones(1000) for _ in range(100)]
 
     @functools.cache
-    def built():
-        return secrets.token_hex(8), weights
+    def built(options):
+        return secrets.token_hex(8), options, np.ones(len(names))
 
     def fn(item):
-        return built()[0], built()[1][0] + model[0][0], np.shares_memory(view, weights)
+        return built(options)[0], model[0][0]
 
     first = one_worker.map_reduce(fn, max, range(1))
     model[0] += 1
-    assert one_worker.map_reduce(fn, max, range(1)) == (first[0], 2, True)
-    weights = weights + 1
-    assert one_worker.map_reduce(fn, max, range(1))[1] == 3
+    assert one_worker.map_reduce(fn, max, range(1)) == (first[0], 2)
 
 
 @dataclasses.dataclass
@@ -59,20 +58,6 @@ def test_a_cache_that_holds_a_work_buffer_sees_each_jobs_writes(one_worker, make
     assert [one_worker.map_reduce(fn, operator.add, range(5), scratch=[work]) for _ in range(2)] == [10, 10]
     jobs = [one_worker.submit(fn, operator.add, range(5), scratch=[work]) for _ in range(4)]
     assert [job.result() for job in jobs] == [10] * 4
-
-
-def test_a_cache_that_has_only_read_what_can_change_is_kept(one_worker):
-    @dataclasses.dataclass(frozen=True)
-    class Options:
-        order: int
-
-    options, weights, names = Options(4), np.ones(4), ["a"]
-
-    @functools.cache
-    def built(options):
-        return secrets.token_hex(8), options, 2 * weights, [*names]
-
-    assert len({one_worker.map_reduce(lambda item: built(options)[0], max, range(1)) for _ in range(3)}) == 1
 
 
 def test_numbas_stencils_callbacks_and_classes_travel_and_are_kept(one_worker):

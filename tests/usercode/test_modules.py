@@ -223,7 +223,7 @@ def test_what_cannot_travel_comes_from_the_import_and_the_rest_from_the_caller(c
 
 CACHED = """
     import functools, os, pathlib
-    SCALE, MODEL = 1, [1]
+    SCALE, MODEL = 1, (1,)
 
     @functools.cache
     def load(path):

@@ -216,3 +216,24 @@ def test_a_worker_is_replaced_only_if_an_input_is_still_in_use(make):
         seen = [cluster.map_reduce(kept, max, range(1)) for _ in range(4)]
     assert {value for _, value in seen} == {model[-1]}
     assert (seen[-1] == first) == (make is bytes)  # bytes are the worker's own copy
+
+
+def test_a_pass_is_remembered_and_checked_again_on_the_second_and_fourth_call(tmp_path):
+    work, clears = np.zeros(4), True
+
+    def fn(i):
+        with open(tmp_path / "calls", "a") as log:
+            log.write(".")
+        work[:] = i + 1 + (0 if clears else work)
+        return work.sum()
+
+    def replays():
+        (tmp_path / "calls").write_text("")
+        assert cluster.map_reduce(fn, operator.add, range(8)) == 144
+        return (tmp_path / "calls").stat().st_size - 8
+
+    with treefold.Cluster.local(workers=1) as cluster, pytest.warns(UserWarning, match="work"):
+        assert [replays() for _ in range(6)] == [5, 1, 0, 1, 0, 0]
+        clears = False
+        with pytest.raises(ImpureFunction):
+            replays()

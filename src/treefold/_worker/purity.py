@@ -33,8 +33,8 @@ from treefold._worker.watch import Watch
 _ITEMS_A_REPLAY = 100
 """Beyond its first two, a worker replays one item in so many."""
 _CHEAP_ITEM_S = 1.0
-"""With a worker for each item, a replay multiplies the call's time, so it is made only for shorter items than this.
-The bits do not depend on it: there every item starts from the caller's state."""
+"""Items 0 and 1 are mapped again as a `Pair` only if they are shorter than this. With a worker for each item that would
+multiply the call's time. No bits depend on it, since there every item starts from the caller's state."""
 _Observers = dict[int, Callable[[Any], object]]
 
 
@@ -197,7 +197,8 @@ class Guard:
         if manifest.has_records and any(SHARED in name for name in written):
             writer, reader = self._ask("pair", note=b"%d" % start)[0]
             self.pair = None if reader is None else Pair(writer, reader, written, self._key)
-        if self._share == 1 and start == 0 and is_cheap and not self.pair:
+        is_worth_a_pair = self._share == 1 or (is_due is None and not self._replays_are_dear())
+        if start == 0 and is_cheap and is_worth_a_pair and not self.pair:  # other workers may map all the rest
             self.pair = Pair(0, 1, written, self._key)
 
     def _first_call_replays(self) -> list[int]:
