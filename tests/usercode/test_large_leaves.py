@@ -12,6 +12,7 @@ import pytest
 
 import treefold
 from tests.samples import chain, label
+from tests.values.samples import assert_same, store
 from treefold._fold.accumulate import blocks
 from treefold._fold.fold import Folder
 
@@ -132,6 +133,53 @@ def test_fn_may_reuse_an_object_beside_its_arrays(one_worker):
 
     _, labels = one_worker.map_reduce(fn, treefold.add, range(64), scratch=[shared])
     assert [each.number for each in labels] == list(range(64))
+
+
+OVERFLOWS = {
+    "in a node": lambda i: np.full(600_000, 1e308),
+    "in held leaves": lambda i: treefold.Window(np.full(20_000, 1e308 * (i in (40, 41))), 0, 600_000),
+    "in a scalar": lambda i: (np.float64(1e308), np.ones(600_000)),
+}
+
+
+@pytest.mark.parametrize("fn", OVERFLOWS.values(), ids=OVERFLOWS)
+def test_an_overflow_warns_or_raises_as_the_caller_says(one_worker, fn):
+    with pytest.warns(RuntimeWarning, match="overflow encountered"):
+        one_worker.map_reduce(fn, treefold.add, range(64))
+    with np.errstate(over="raise"), pytest.raises(FloatingPointError):
+        one_worker.map_reduce(fn, treefold.add, range(64))
+
+
+def test_strict_errors_leave_a_sum_striped():
+    with treefold.Cluster.local(2, 1) as cluster, np.errstate(all="raise"):
+        assert (cluster.map_reduce(lambda i: np.ones(600_000), np.add, range(8), rebalance=False) == 8).all()
+    assert cluster.last_report.reduction == "striped"
+
+
+THIN = {
+    "a depth slice": ((300, 200, 7), lambda i: (300, 200, 1), 1),
+    "one offset of a box": ((60, 60, 50, 5), lambda i: (40, 40, 30, 1), 1),
+    "few in a large image": ((900, 900, 30), lambda i: (200, 200, 2), 1),
+    "among thick ones": ((200, 200, 40), lambda i: (190, 190, 1 if i % 5 else 40), 1),
+    "with NaNs": ((300, 200, 7), lambda i: (300, 200, 1), np.nan),
+}
+
+
+@pytest.mark.parametrize("op", [np.add, np.maximum])
+@pytest.mark.parametrize(("shape", "edges", "last"), THIN.values(), ids=THIN)
+def test_windows_that_are_thin_along_the_last_axis(cluster, op, shape, edges, last):
+    def fn(i):
+        rng = np.random.default_rng(i)
+        data = rng.standard_normal(edges(i), "f")
+        data.flat[-1] *= last if i == 3 else 1
+        return treefold.Window(data, rng.integers(0, np.subtract(shape, edges(i)) + 1), shape)
+
+    assert_same(cluster.map_reduce(fn, op, range(13)), tree(op, [np.asarray(fn(i)) for i in range(13)]))
+
+
+def test_a_thin_window_takes_little_more_than_its_data():
+    window = treefold.Window(np.ones((500, 500, 1), "f"), (0, 0, 7), (500, 500, 400))
+    assert store(window, np.add, (0, 1))[0].nbytes < 1.01 * window.nbytes
 
 
 def test_setup_may_make_an_overflow_raise(cluster):

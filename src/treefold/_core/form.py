@@ -26,5 +26,7 @@ class Form(Struct, frozen=True, array_like=True):
     """What one of its leaves took in the worker, if they were kept apart and folded in one pass."""
     joinable: Joinable | None = None
     """None if its merge cannot be left to the caller."""
+    is_absent: bool = False
+    """It is None under `treefold.add`, so a merge with it is the other operand, unchanged."""
     side_bytes: int = 0
     """What rides behind its arrays, for a worker or the caller to combine. It is part of `nbytes`."""

@@ -35,6 +35,7 @@ from treefold._ship.arrays import owner_of
 from treefold._values.chunked import carry_out, elementwise, plan, sample
 from treefold._values.collect import with_lists
 from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned
+from treefold._values.float_flags import errors_that_raise
 from treefold._values.last_use import FOLDS
 from treefold._values.window import Window, densify
 
@@ -68,6 +69,7 @@ class Folder:
         self.first_values: dict[int, Any] = {}
         """Copies for the trial of `op`, by index."""
         self.position = new_position()
+        self._callers_errors = errors_that_raise()
         self._initial, self._check_op = initial, check_op
         self._op_in_place = functools.partial(combine_owned, self.op_name) if self.op_name else op
         if type(op) is elementwise:
@@ -258,6 +260,10 @@ class Folder:
         """Whether this is one of the two large values that `op` is tried on, which only a worker can do."""
         is_of_the_pair = span[1] - span[0] == 1 and self._pair_stop - 2 < span[1] <= self._pair_stop
         return self._check_op and is_of_the_pair and self._needs_a_trial(value)
+
+    def has_stricter_errors(self) -> bool:
+        """Whether `setup` or `fn` has asked for an exception that the caller would not raise for a node's overflow."""
+        return not errors_that_raise() <= self._callers_errors
 
     def _needs_a_trial(self, value: Any) -> bool:
         if only_gathers(self.gathering, value) and (self._initial is NO_INITIAL or type(self._initial) is type(value)):

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._core.tree import Span, children
+from treefold._core.tree import Span, children, cover
 from treefold._fold.gathering import gathering_of
 from treefold._fold.notes import merge_place, note_place
 from treefold._fold.numerics import default_float_state
@@ -47,6 +47,9 @@ def _with_sides(partial: memoryview, span: Span, codec: Codec, op: Op) -> Any:
     value = decode(partial, codec)
     if not (sides := {side.span: decode(side.partial, codec) for side in read_sides(stored_sides(partial))}):
         return value
+    bounds = [span[0], *itertools.chain.from_iterable(sides), span[1]]
+    for start, stop in zip(bounds[::2], bounds[1::2], strict=True):  # a piece that is absent has no side
+        sides |= dict.fromkeys(cover(start, stop, span[1]))
     are_dicts = op is add and len(sides) > 1 and set(map(type, sides.values())) == {dict}
     with default_float_state():
         return replaced((_merge_dicts if are_dicts else _merge)(sides, span, op), value)

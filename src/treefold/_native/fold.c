@@ -3,7 +3,9 @@
 
 #include "kernels.h"
 #define NO_IMPORT_UFUNC
+#include <numpy/npy_math.h>
 #include <numpy/ufuncobject.h>
+#include <fenv.h>
 #include <stdbool.h>
 #ifdef __SSE2__
 #include <emmintrin.h>
@@ -230,10 +232,14 @@ PyObject *fold(PyObject *module, PyObject *arguments) {
             goto end;
         fold.bypasses_cache &= operands[k].elements != out.elements;
     }
+    int flags;
     Py_BEGIN_ALLOW_THREADS
+    feclearexcept(FE_ALL_EXCEPT);
     fold_tiles(&fold, &out, operands, merges, count, size, tile, tile_stop);
+    flags = (fetestexcept(FE_DIVBYZERO) ? NPY_FPE_DIVIDEBYZERO : 0) | (fetestexcept(FE_OVERFLOW) ? NPY_FPE_OVERFLOW : 0) |
+            (fetestexcept(FE_UNDERFLOW) ? NPY_FPE_UNDERFLOW : 0) | (fetestexcept(FE_INVALID) ? NPY_FPE_INVALID : 0);
     Py_END_ALLOW_THREADS
-    result = fold.is_corrupt ? PyErr_Format(PyExc_ValueError, "a run lies outside its elements") : Py_NewRef(Py_None);
+    result = fold.is_corrupt ? PyErr_Format(PyExc_ValueError, "a run lies outside its elements") : PyLong_FromLong(flags);
 end:
     free(spares);
     free(operands);

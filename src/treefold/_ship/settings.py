@@ -14,7 +14,6 @@ from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 import cloudpickle
-import numpy as np
 
 from treefold._cores import BINDING_VARIABLES
 from treefold._environment import VARIABLES_AT_START
@@ -247,18 +246,6 @@ def close_cached_files() -> None:
     if manager := sys.modules.get("xarray.backends.file_manager"):
         while manager.FILE_CACHE:
             manager.FILE_CACHE.popitem()[1].close()
-
-
-def arithmetic_can_raise() -> bool:
-    """Whether an overflow or an invalid operation now does more than print a warning. `setup` may have said so."""
-    modes = set(np.geterr().values())
-    for action, text, kind, module, line in warnings.filters if "warn" in modes else ():
-        if kind in (RuntimeWarning, Warning, Exception):
-            if action == "error":
-                return True
-            if not (text or module or line):
-                break
-    return bool(modes & {"raise", "call", "log"})
 
 
 def capture_variables(mentioned: Iterable[str]) -> dict[str, str | None]:

@@ -8,7 +8,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._errors import OutOfMemory
-from treefold._values.arrays import Array, is_plain, memory_order
+from treefold._values.arrays import Array, Index, is_plain, memory_order
 from treefold._values.containers import (
     STANDARD_CONTAINERS,
     Kind,
@@ -31,9 +31,9 @@ from treefold._values.layout import (
 )
 from treefold._values.operations import Operation
 from treefold._values.pickled import Codec
-from treefold._values.runs import read_array, runs_of_array, runs_of_window
+from treefold._values.runs import Runs, order_for, read_array, runs_of_array, runs_of_window
 from treefold._values.sides import Side
-from treefold._values.window import Window
+from treefold._values.window import Window, transposed
 
 MAX_PARTS = 10_000
 """A node walks the leaves in Python, and workers do that better."""
@@ -117,7 +117,9 @@ class Flattened:
 
 
 class FlatValue(FusedValue):
-    def __init__(self, value: Any, rule: Operations, codec: Codec, side: Side | None = None) -> None:
+    def __init__(
+        self, value: Any, rule: Operations, codec: Codec, side: Side | None = None, *, is_leaf: bool = False
+    ) -> None:
         parts = Flattened(value, rule)
         skeleton, description, skeleton_bytes = b"", b"", 0
         if parts.skeleton:
@@ -130,7 +132,7 @@ class FlatValue(FusedValue):
         scalars = [
             (leaf, ScalarLeaf(how, SCALAR_CODES[type(leaf)])) for leaf, how in pairs if type(leaf) in SCALAR_CODES
         ]
-        arrays = [(leaf, _describe(leaf, how)) for leaf, how in pairs if type(leaf) not in SCALAR_CODES]
+        arrays = [(leaf, _describe(leaf, how, is_leaf)) for leaf, how in pairs if type(leaf) not in SCALAR_CODES]
         layout = Layout(skeleton_bytes, tuple([leaf for _, leaf in scalars]), tuple([leaf for _, leaf in arrays]))
         places = places_of(layout)
         if places.scalars.stop > MOST_HEADER_BYTES:
@@ -140,10 +142,7 @@ class FlatValue(FusedValue):
         header = memoryview(bytearray((places.prefix + skeleton).ljust(places.scalars.stop, b"\0")))
         for start, (scalar, _) in zip(places.scalars, scalars, strict=True):
             write_scalar(header, start, scalar)
-        found = [
-            (runs_of_window(each), each.nbytes) if type(each) is Window else runs_of_array(each, leaf.order)
-            for each, leaf in arrays
-        ]
+        found = [_runs_of(each, leaf.order) for each, leaf in arrays]
         self.held_bytes = sum([nbytes for _, nbytes in found]) + (2 * len(side.partial) if side else 0)
         are_windows = [type(each) is Window for each, _ in arrays]
         self.flat = Flat(layout, header, [runs for runs, _ in found], are_windows, [side] if side else [])
@@ -179,5 +178,16 @@ def _pickle_skeleton(skeleton: Any, codec: Codec) -> bytes:
     return b"".join(frames)
 
 
-def _describe(array: Array | Window, operation: Operation) -> ArrayLeaf:
-    return ArrayLeaf(operation, array.dtype.char, array.shape, () if isinstance(array, Window) else memory_order(array))
+def _describe(array: Array | Window, operation: Operation, is_leaf: bool) -> ArrayLeaf:
+    if not isinstance(array, Window):
+        return ArrayLeaf(operation, array.dtype.char, array.shape, memory_order(array))
+    order = order_for(array) if is_leaf else ()
+    return ArrayLeaf(operation, array.dtype.char, array.shape, order, is_transposed=bool(order))
+
+
+def _runs_of(array: Array | Window, order: Index) -> tuple[Runs, int]:
+    """And the memory that the array and they take."""
+    if not isinstance(array, Window):
+        return runs_of_array(array, order)
+    runs = runs_of_window(transposed(array, order) if order else array)
+    return runs, array.nbytes + runs.table.nbytes

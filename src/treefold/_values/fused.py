@@ -1,6 +1,8 @@
 """A subtree of flat partials, computed in one pass as it is stored. It unpickles nothing and calls no user code."""
 
+import functools
 import itertools
+import operator
 from collections.abc import Callable, Iterable, Sequence
 from math import prod
 from typing import NamedTuple, TypeVar
@@ -17,9 +19,11 @@ from treefold._values.layout import (
     ArrayLeaf,
     Layout,
     Sparse,
+    add_flags,
     aligned,
     combine_headers,
     dense_layout,
+    flags_of,
     places_of,
     read_index,
 )
@@ -29,6 +33,8 @@ from treefold._values.sides import Side, read_sides, sides_bytes, write_sides
 SLICE_BYTES = 16 << 20
 """What a thread reads in one call."""
 _MOST_SLICES = 128
+_MOST_TABLE_SHARE = 8
+"""Sorting tables of runs takes several times their memory, so beyond this share of an array the result is dense."""
 _Value = TypeVar("_Value")
 
 
@@ -50,6 +56,7 @@ def stored_flat(partial: memoryview) -> Flat:
         raise ValueError("only a partial with a signature can be combined without user code")
     places, dense = places_of(layout), dense_layout(layout)
     header = bytearray(places_of(dense).prefix) + partial[len(places.prefix) : places.scalars.stop]
+    add_flags(memoryview(header), flags_of(partial))
     arrays = [stored_runs(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True)]
     are_windows = [bool(leaf.sparse and leaf.sparse.is_window) for leaf in layout.arrays]
     return Flat(dense, memoryview(header), arrays, are_windows, read_sides(partial[aligned(places.nbytes) :]))
@@ -71,13 +78,14 @@ class FusedValue:
         nbytes = aligned(self._places.nbytes) + side_bytes if side_bytes else self._places.nbytes
         self.form = Form(nbytes, signature, self._dense_places.nbytes, is_sparse, side_bytes=side_bytes)
 
-    def write_into(self, out: memoryview, each: Callable[..., Iterable[None]] = map) -> None:
+    def write_into(self, out: memoryview, each: Callable[..., Iterable[int]] = map) -> None:
         """`out` may be where an operand is stored densely and with no side. `each` may be an executor's map."""
         places = self._places
         write_sides(out[aligned(places.nbytes) :], self._sides)
-        out[len(places.prefix) : places.scalars.stop] = self._header()[len(self._dense_places.prefix) :]
+        header = self._header()
+        out[len(places.prefix) : places.scalars.stop] = header[len(self._dense_places.prefix) :]
         out[: len(places.prefix)] = places.prefix
-        slices = []
+        slices, flags = [], [flags_of(header), *(flags_of(operand.header) for operand in self._operands)]
         for number, (start, leaf, table) in enumerate(
             zip(places.arrays, self._layout.arrays, self._tables, strict=True)
         ):
@@ -85,19 +93,21 @@ class FusedValue:
             if leaf.sparse:
                 target.table[...] = table
             if prod(leaf.shape) == 1 and len(operands) > 1:
-                target.elements[...] = self._one_element(leaf, operands)
+                target.elements[...] = self._one_element(leaf, operands, flags)
             elif each is map or (count := self._slice_count(target, operands)) == 1:
-                self._fold(leaf, target, operands, (0, prod(leaf.shape)))
+                flags.append(self._fold(leaf, target, operands, (0, prod(leaf.shape))))
             else:
                 slices += [(leaf, target, operands, tiles) for tiles in _slices(table, prod(leaf.shape), count)]
-        list(each(lambda arguments: self._fold(*arguments), slices))
+        flags += each(lambda arguments: self._fold(*arguments), slices)
+        add_flags(out, functools.reduce(operator.or_, flags))
 
     def _plan(self, number: int) -> tuple[ArrayLeaf, Array]:
         """How one array of the result is stored, and its runs."""
         leaf = self._operands[0].layout.arrays[number]
         size, tables = prod(leaf.shape), [operand.arrays[number].table for operand in self._operands]
         whole = one_run(0, size)
-        if size > 1 and leaf.operation.keeps_zeros and not any(table is whole for table in tables):
+        are_few = len(tables) == 1 or sum(table.nbytes for table in tables) * _MOST_TABLE_SHARE <= leaf.nbytes
+        if size > 1 and leaf.operation.keeps_zeros and are_few and not any(table is whole for table in tables):
             table = union(tables)
             # Only a sum of Windows is one: other operations can give -0.0.
             is_window = all(operand.are_windows[number] for operand in self._operands) and (
@@ -117,10 +127,9 @@ class FusedValue:
         headers = [operand.header for operand in self._operands]
         return self._tree(headers, combine) if self._layout.scalars else headers[0]
 
-    def _one_element(self, leaf: ArrayLeaf, operands: list[Runs]) -> Array:
+    def _one_element(self, leaf: ArrayLeaf, operands: list[Runs], flags: list[int]) -> Array:
         def combine(left: Array, right: Array) -> Array:
-            with np.errstate(all="ignore"):
-                leaf.operation.on_arrays(left, right, out := np.empty(1, leaf.code))
+            flags.append(leaf.operation.on_arrays(left, right, out := np.empty(1, leaf.code)))
             return out
 
         return self._tree(
@@ -140,9 +149,11 @@ class FusedValue:
         nbytes = sum(runs.elements.nbytes for runs in (target, *operands))
         return min(nbytes // SLICE_BYTES + 1, _MOST_SLICES) if target.elements.size else 1
 
-    def _fold(self, leaf: ArrayLeaf, target: Runs, operands: list[Runs], tiles: tuple[int, int]) -> None:
+    def _fold(self, leaf: ArrayLeaf, target: Runs, operands: list[Runs], tiles: tuple[int, int]) -> int:
         how = leaf.operation
-        fold_tiles(target, [*operands], self._merges, prod(leaf.shape), tiles, how.ufunc, how.swapped, how.keeps_zeros)
+        return fold_tiles(
+            target, [*operands], self._merges, prod(leaf.shape), tiles, how.ufunc, how.swapped, how.keeps_zeros
+        )
 
 
 def _lined_up(sides: list[Side]) -> list[Side]:

@@ -1,8 +1,8 @@
 """The stored format of a partial. Reading it needs no pickle, so a node can combine partials without user code.
 
-A partial is an 8-byte length, an index of that length, padding, and a body. The index is `Pickled`, `Joined` or
-`Layout`. A `Layout`'s body holds the containers' skeleton (a pickle, opaque here), the scalars, and then the
-arrays. Its *header* is everything before the arrays.
+A partial is the index's length, its floating-point flags, the index, padding, and a body. The index is `Pickled`,
+`Joined` or `Layout`. A `Layout`'s body holds the containers' skeleton (a pickle, opaque here), the scalars, and then
+the arrays. Its *header* is everything before the arrays.
 """
 
 import struct
@@ -15,6 +15,7 @@ import numpy as np
 from msgspec import Struct
 
 from treefold._values.arrays import PLAIN_CODES, Index
+from treefold._values.float_flags import noting_flags
 from treefold._values.operations import Operation
 
 ALIGNMENT = 64
@@ -23,7 +24,8 @@ SCALAR_BYTES = 16
 SCALAR_CODES: dict[type, str] = {int: "int", float: "float", complex: "complex"}
 SCALAR_CODES.update({np.dtype(code).type: code for code in PLAIN_CODES})
 
-_LENGTH = struct.Struct("<Q")
+_LENGTH = struct.Struct("<I4x")
+_FLAGS_AT = 4
 
 
 class Pickled(Struct, frozen=True, array_like=True, tag=0):
@@ -51,6 +53,8 @@ class ArrayLeaf(Struct, frozen=True, array_like=True):
     code: str
     shape: Index
     order: Index = ()
+    is_transposed: bool = False
+    """Whether `order` is only that of the stored form. The value itself is in C order."""
     sparse: Sparse | None = None
 
     @property
@@ -123,18 +127,29 @@ def places_of(layout: Layout) -> Places:
 
 @lru_cache(maxsize=64)
 def dense_layout(layout: Layout) -> Layout:
-    arrays = tuple(ArrayLeaf(leaf.operation, leaf.code, leaf.shape, leaf.order) for leaf in layout.arrays)
+    arrays = tuple(msgspec.structs.replace(leaf, sparse=None) for leaf in layout.arrays)
     return msgspec.structs.replace(layout, arrays=arrays)
 
 
 def combine_headers(layout: Layout, left: memoryview, right: memoryview, out: memoryview) -> None:
     """Write the header of `op(left, right)`. All three have this layout, and `out` may be an operand."""
     starts = places_of(layout).scalars
+    inherited = flags_of(left) | flags_of(right)
     out[: starts.start] = left[: starts.start]
-    with np.errstate(all="ignore"):
+    with noting_flags() as flags:
         for start, leaf in zip(starts, layout.scalars, strict=True):
             operands = read_scalar(left, start, leaf.code), read_scalar(right, start, leaf.code)
             write_scalar(out, start, leaf.operation.on_scalars(*operands))
+    add_flags(out, inherited | flags.bits)
+
+
+def flags_of(partial: memoryview) -> int:
+    """Those that the merges in a flat partial have raised. See `float_flags`."""
+    return partial[_FLAGS_AT]
+
+
+def add_flags(partial: memoryview, flags: int) -> None:
+    partial[_FLAGS_AT] |= flags
 
 
 def read_scalar(partial: memoryview, start: int, code: str) -> Any:

@@ -7,6 +7,8 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
+from treefold._values.float_flags import noting_flags
+
 UFUNCS: dict[str, np.ufunc] = {
     name: getattr(np, name)
     for name in (
@@ -40,14 +42,16 @@ class Operation(Struct, frozen=True, array_like=True):
         function = _FOR_SCALARS.get(self.name) or self.ufunc
         return function(right, left) if self.swapped else function(left, right)
 
-    def on_arrays(self, left: Any, right: Any, out: Any) -> None:
-        """`out` may be an operand."""
+    def on_arrays(self, left: Any, right: Any, out: Any) -> int:
+        """Gives the floating-point flags that it raised. `out` may be an operand."""
         first, second = (right, left) if self.swapped else (left, right)
-        if out.size > 1:
-            self.ufunc(first, second, out=out)
-        else:  # numpy has another loop for one element in place, so do just what `op` does
-            first = first.copy()
-            out[...] = self.ufunc(first, second, out=first if self.in_place else None)
+        with noting_flags() as flags:
+            if out.size > 1:
+                self.ufunc(first, second, out=out)
+            else:  # numpy has another loop for one element in place, so do just what `op` does
+                first = first.copy()
+                out[...] = self.ufunc(first, second, out=first if self.in_place else None)
+        return flags.bits
 
 
 def is_allowed(name: str, like: Any) -> bool:

@@ -12,10 +12,14 @@ from treefold._native.kernels import fold as fold_tiles
 from treefold._values.arrays import Array, Index, array_over, usable_array_over
 from treefold._values.boxes import boxes_around
 from treefold._values.layout import ArrayLeaf
-from treefold._values.window import Window, window_of
+from treefold._values.window import Window, transposed, window_of
 
 _SEARCHED_BYTES = 1 << 20
 """A smaller array is quicker to copy than to search for zeros."""
+_LEAST_RUN_BYTES = 96
+"""Four times what a run takes in its table."""
+LEAST_HELD_WINDOW_BYTES = 128 << 10
+"""Smaller Windows are added box by box in their worker."""
 
 
 class Runs(NamedTuple):
@@ -63,6 +67,22 @@ def runs_of_array(array: Array, order: Index) -> tuple[Runs, int]:
     return Runs(table, elements), held_bytes
 
 
+def order_for(window: Window) -> Index:
+    """The order in which to store the axes of a leaf. Empty for C order.
+
+    A box that is thin along the last axes would be a run for every few elements, so those axes are stored first.
+    """
+    box = window._boxes.get(())
+    if box is None or box[2].nbytes < LEAST_HELD_WINDOW_BYTES or window._has_nan:  # a NaN's bits depend on its place
+        return ()
+    for first in (0, *range(len(window.shape) - 1, 0, -1)):
+        order = (*range(first, len(window.shape)), *range(first))
+        edges, shape = (tuple(each[axis] for axis in order) for each in (box[2].shape, window.shape))
+        if prod(edges[_inner_axis(edges, shape) :]) * window.dtype.itemsize >= _LEAST_RUN_BYTES:
+            return order if first else ()
+    return ()
+
+
 def runs_of_window(window: Window) -> Runs:
     strides = [prod(window.shape[axis + 1 :]) for axis in range(len(window.shape))]
     tables, parts, offset = [np.zeros((3, 0), np.int64)], [np.zeros(0, window.dtype)], 0
@@ -77,11 +97,14 @@ def runs_of_window(window: Window) -> Runs:
     return Runs(table.take(table[0].argsort(kind="stable"), axis=1), np.concatenate(parts))
 
 
+def _inner_axis(box: Index, shape: Index) -> int:
+    return next((axis for axis in reversed(range(len(shape))) if box[axis] < shape[axis]), 0)
+
+
 @lru_cache(maxsize=16)
 def _rows(box: Index, shape: Index) -> Array:
     """The table of a box at the origin. The axes that it fills are part of its runs."""
-    inner = next((axis for axis in reversed(range(len(shape))) if box[axis] < shape[axis]), 0)
-    starts = np.zeros(1, np.int64)
+    inner, starts = _inner_axis(box, shape), np.zeros(1, np.int64)
     for axis in range(inner):
         starts = np.add.outer(starts, np.arange(box[axis]) * prod(shape[axis + 1 :])).ravel()
     return packed(starts, starts + prod(box[inner:]))
@@ -97,6 +120,10 @@ def stored_runs(stored: memoryview, leaf: ArrayLeaf) -> Runs:
 
 
 def read_array(stored: memoryview, leaf: ArrayLeaf) -> Array | Window:
+    if leaf.is_transposed:
+        shape, back = tuple(leaf.shape[axis] for axis in leaf.order), tuple(np.argsort(leaf.order).tolist())
+        value = read_array(stored, ArrayLeaf(leaf.operation, leaf.code, shape, sparse=leaf.sparse))
+        return transposed(value, back) if isinstance(value, Window) else value.transpose(back).copy()
     if leaf.sparse is None:
         return usable_array_over(stored, leaf.code, leaf.shape, leaf.order)
     runs, size = stored_runs(stored, leaf), prod(leaf.shape)

@@ -151,6 +151,19 @@ def _whole(image: Array) -> Boxes:
     return single((0,) * image.ndim, image.shape, image)
 
 
+def transposed(window: Window, axes: Index) -> Window:
+    """With its axes in this order. It may share memory with `window`."""
+
+    def turn(index: Index) -> Index:
+        return index and tuple(index[axis] for axis in axes)
+
+    boxes = {
+        turn(key): (turn(low), turn(high), np.ascontiguousarray(data.transpose(axes)))
+        for key, (low, high, data) in window._boxes.items()
+    }
+    return window_of(boxes_of(boxes, turn(window._boxes.cell)), turn(window.shape), window.dtype, window._has_nan)
+
+
 def cast(window: Window, dtype: np.dtype[Any]) -> Window:
     boxes = {key: (low, high, data.astype(dtype)) for key, (low, high, data) in window._boxes.items()}
     return window_of(boxes_of(boxes, window._boxes.cell), window.shape, dtype, window._has_nan)

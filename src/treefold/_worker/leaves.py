@@ -16,11 +16,13 @@ from treefold._values.containers import container_kind, take_apart
 from treefold._values.encoding import Encoded
 from treefold._values.flat import FlatValue
 from treefold._values.fused import FusedValue
+from treefold._values.runs import LEAST_HELD_WINDOW_BYTES
 from treefold._values.window import Window
 
 LEAST_ARRAY_BYTES = 4 << 20
 """Smaller arrays are added while they are still in the cache."""
-LEAST_WINDOW_BYTES = 128 << 10
+_MOST_ZEROS = 8
+"""As many as `zeros.c` keeps for reuse. A further image would have new pages each time."""
 _DEEPEST, _WIDEST = 3, 16
 _MACHINE_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
@@ -43,6 +45,8 @@ class HeldLeaves:
         self._held_bytes += leaf.held_bytes
         addresses = sum([runs.elements.nbytes for runs in leaf.flat.arrays])
         self._free_addresses -= addresses
+        if len(self._leaves) >= _MOST_ZEROS and addresses > 2 * leaf.held_bytes:
+            return False
         return self._held_bytes + leaf.held_bytes <= self._most_bytes and addresses <= self._free_addresses
 
     def encode(self, values: dict[Span, Any], stop: int) -> dict[Span, Encoded]:
@@ -64,7 +68,7 @@ def is_worth_holding(value: Any, depth: int = 0) -> bool:
     if type(value) is np.ndarray:
         return value.nbytes >= LEAST_ARRAY_BYTES
     if type(value) is Window:
-        return value.nbytes >= LEAST_WINDOW_BYTES
+        return value.nbytes >= LEAST_HELD_WINDOW_BYTES
     if depth == _DEEPEST or not (kind := container_kind(value.__class__)):
         return False
     parts = value.values() if kind == "mapping" else value if kind == "sequence" else take_apart(value, kind)[1]

@@ -25,7 +25,7 @@ from treefold._ship import libraries
 from treefold._ship.exceptions import capture
 from treefold._ship.identity import Originals
 from treefold._ship.job import Manifest
-from treefold._ship.settings import arithmetic_can_raise, close_cached_files
+from treefold._ship.settings import close_cached_files
 from treefold._values.encoding import Encoded, encode
 from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
@@ -144,8 +144,7 @@ class Runner:
         if (pair := pair if pair and pair.waits_in(span) else None) or first_values:
             return encode(_WithTrials(value, first_values, pair), None, job)
         is_awaited = folder.awaits_its_trial(value, span)
-        # Adding outside a worker would hide the exception that the caller has asked for.
-        encoded = encode(value, None if is_awaited or arithmetic_can_raise() else folder.rule, job, span)
+        encoded = encode(value, None if is_awaited or folder.has_stricter_errors() else folder.rule, job, span)
         if not is_awaited:
             form, last = encoded.form, self._last_form
             if form.signature and form.signature == last.signature and not form.side_bytes:  # the same leaves
