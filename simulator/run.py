@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.job.coordinator import TICK_S, Fail, Reraise, Send, beat_s
+from treefold._core.job.member import PATIENCE_S
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import Collect
 from treefold._core.job.standing import Cause
@@ -136,7 +137,7 @@ class Run:
     def _redial_the_silent(self) -> None:
         for member in self.coordinator.members.values():
             if Cause.SILENT in member.causes and (link := self._driver.links.get(member.id)):
-                link.silent |= link.heard_at <= member.heard_at
+                link.silent |= link.heard_at <= max(member.heard_at, self._clock.now - PATIENCE_S)
                 if self._clock.now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > STALE_S:
                     link.redial()
 

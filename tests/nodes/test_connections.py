@@ -78,6 +78,29 @@ Runtime.heard = lambda self, driver, said: time.sleep(3 * isinstance(said, Admit
         assert [each.note for each in node.cluster.last_report.nodes] == [""]
 
 
+def test_a_node_whose_loop_is_stuck_for_good_holds_up_only_one_job():
+    code = """
+from treefold._node.runtime import Runtime
+heard = Runtime.heard
+def hear_until_given_items(self, driver, said):
+    if getattr(said, "wanted", None):
+        threading.Event().wait()
+    heard(self, driver, said)
+Runtime.heard = hear_until_given_items
+"""
+    stuck = AlteredNode(code)
+    with contextlib.ExitStack() as stack:
+        stack.callback(WatchedNode.__exit__, stuck)
+        stack.callback(os.kill, stuck.pid, signal.SIGKILL)
+        stack.enter_context(joined_node(stuck.key, stuck.address))
+        cluster = stack.enter_context(treefold.Cluster(stuck.address, key=stuck.key, min_nodes=2))
+        add_images(cluster)
+        assert [node.address for node in cluster.last_report.nodes if node.outcome == "lost"] == [stuck.address]
+        add_images(cluster)
+        (lost,) = (node for node in cluster.last_report.nodes if node.outcome == "lost")
+        assert {activity.kind for activity in lost.timeline} == {"silent"}
+
+
 def test_a_fork_does_not_keep_a_dead_callers_connections_open():
     program = """
 import operator, os, signal, sys, numpy as np, treefold

@@ -247,7 +247,8 @@ class Links:
             self._listener.connected(link)
 
         def heard(message: NodeSays) -> None:
-            link.heard_at, link.silent = self._loop.time(), False
+            if not isinstance(message, Busy):  # which a node whose loop is stuck for good keeps saying
+                link.heard_at, link.silent = self._loop.time(), False
             if isinstance(message, Status | Busy):
                 link.lag_s = message.lag_s
             if isinstance(message, Members):

@@ -13,6 +13,7 @@ from typing import Any
 from .._core.blocks import chunk_offsets
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
 from .._core.job.kinds import Kind
+from .._core.job.member import PATIENCE_S
 from .._core.job.reduction import Collect
 from .._core.job.standing import Cause
 from .._core.messages import DRIVER, End, Names, NodeId, Status
@@ -266,7 +267,7 @@ class Run:
         """After a partition, a new connection works long before TCP retries on the old one."""
         for member in self.coordinator.members.values():
             if Cause.SILENT in member.causes and (link := self._links.by_node.get(member.id)):
-                link.silent |= link.heard_at <= member.heard_at
+                link.silent |= link.heard_at <= max(member.heard_at, now - PATIENCE_S)
                 # The link has a clock of its own, since each job may be shorter than the wait.
                 if now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > STALE_S:
                     link.wants_redial.set()
