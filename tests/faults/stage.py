@@ -155,10 +155,10 @@ def _whole_round(stage, start):
     start()
     stage.wait_for(lambda: stage.trace.has("reduce") and stage.sent()[stage.hosts].max() > 0.15 * BULK)
     victim = _busiest(stage, stage.sent())
-    # It is sending to a node, so this is not the last hop. After a fault, partials may pass through the driver too.
-    assert stage.received()[DRIVER] < 0.05 * BULK
+    assert stage.received()[DRIVER] < 0.05 * BULK  # it is sending to a node, so this is not the last hop
     yield victim
     assert stage.sent()[victim] < BULK
+    assert stage.received()[DRIVER] < 0.05 * BULK
 
 
 def _last_hop(stage, start):

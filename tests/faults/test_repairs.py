@@ -76,15 +76,16 @@ def test_a_striped_round_resumes_where_it_broke(stage):
     assert stage.received()[DRIVER] < 1.2 * BULK
 
 
+@pytest.mark.parametrize("speculate", [False, True], ids=["stopped", "raced"])
 @pytest.mark.parametrize("rebalance", [True, False])
 @pytest.mark.parametrize("after", [0, 3], ids=["its_first_item", "a_later_item"])
-def test_an_item_that_hangs_on_one_node_is_run_on_another(stage, after, rebalance):
+def test_an_item_that_hangs_on_one_node_is_run_on_another(stage, after, rebalance, speculate):
     def hang_on_the_seed(trace, item):
         if this_host() == SEED and len(trace.items("finished", SEED)) == after:
             trace.note_work("hung", item)
             signal.pause()
 
-    stage.start(TracedJob(item_s=0.05), before_item=hang_on_the_seed, rebalance=rebalance, speculate=True)
+    stage.start(TracedJob(item_s=0.05), before_item=hang_on_the_seed, rebalance=rebalance, speculate=speculate)
     report = stage.finish()
     _, items, pids = zip(*stage.trace.read("hung"), strict=True)
     assert set(items) <= {item for host, item, _ in stage.trace.read("finished") if host != SEED}
@@ -99,9 +100,10 @@ def test_a_slow_nodes_items_go_to_others(stage):
     assert {node.outcome for node in report.nodes} == {"ok"}
 
 
+@pytest.mark.parametrize("options", [{}, {"rebalance": False}, {"rebalance": False, "speculate": True}], ids=str)
 @pytest.mark.parametrize("where", ["inside a node", "across nodes"])
 @pytest.mark.parametrize("mishap", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "stuck"])
-def test_a_worker_lost_halfway_through_a_merge_in_place_leaves_no_mark(stage, where, mishap):
+def test_a_worker_lost_halfway_through_a_merge_in_place_leaves_no_mark(stage, where, mishap, options):
     trace = stage.trace
 
     def blend_in_place(left, right):
@@ -115,7 +117,7 @@ def test_a_worker_lost_halfway_through_a_merge_in_place_leaves_no_mark(stage, wh
         return left
 
     job = TracedJob(partial_bytes=MB, whole=True, items=16, item_s=0.06)
-    stage.start(job, op=blend_in_place, rebalance=False, speculate=True)
+    stage.start(job, op=blend_in_place, **options)
     report = stage.finish()
     assert trace.has("lost")
     if mishap == signal.SIGKILL:
