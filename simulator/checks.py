@@ -1,22 +1,22 @@
 """The promises that are checked when a job ends, and when all have. Bytes and memory are checked as they change."""
 
-import re
 from collections import Counter
 from typing import TYPE_CHECKING
 
 from treefold import _errors as errors
+from treefold._core import ranges
 from treefold._core.job.standing import Cause
+from treefold._core.messages import NodeId
 
 from .node import Node
 from .run import Cancelled, Run, UserError
-from .scenario import JobSpec
-from .values import Violation, reference
+from .values import Violation, merges_for_workers, reference
 
 if TYPE_CHECKING:
     from .world import World
 
-RECOVERY_S = 1.2
-"""A node is not healthy until this long after a task of the job has failed there."""
+TRIED_WITHIN_S = 1.0
+"""The manual's promise: a job that succeeds nowhere fails only if every node has failed it so lately."""
 
 
 def check_outcome(world: "World", run: Run, outcome: set[int] | Exception) -> None:
@@ -69,7 +69,8 @@ def _has_run_out_of_tries(world: "World", run: Run) -> bool:
     mishaps = [mishap for mishap in mishaps if mishap.span[0] <= start and stop <= mishap.span[1]]
     if sum(mishap.has_passed or not run.spec.retries for mishap in mishaps) > run.spec.retries:
         return True
-    lately = [mishap for mishap in world.mishaps[run.id] if mishap.at > world.clock.now - RECOVERY_S]
+    since = world.clock.now - TRIED_WITHIN_S - 2 * world.scenario.latency_s
+    lately = [mishap for mishap in world.mishaps[run.id] if mishap.at > since]
     struck = {mishap.node for mishap in mishaps + lately}
     return len(mishaps) > run.spec.retries and not any(
         node.alive
@@ -100,12 +101,15 @@ def _is_justified(world: "World", run: Run, error: Exception) -> bool:
             return is_bad or _has_run_out_of_tries(world, run)
         case errors.InputTooLarge() | errors.OutOfMemory():
             left = [member for member in run.coordinator.members.values() if Cause.GONE not in member.causes]
-            return all(world.hosts[member.id].spec.memory < _enough_memory(spec, member.reason) for member in left)
+            return all(world.hosts[member.id].spec.memory < _enough_memory(world, run, member.id) for member in left)
     return False
 
 
-def _enough_memory(spec: JobSpec, excuse: str) -> int:
-    """The operands of a merge of gathered values may hold a partial for each item, and not just two in all."""
-    merge = re.match(r"the merge of items (\d+) to (\d+)", excuse) if spec.kind == "gathered" else None
-    partials = int(merge[2]) + 1 - int(merge[1]) if merge else 2
+def _enough_memory(world: "World", run: Run, node: NodeId) -> int:
+    """A worker that merges gathered values loads a partial for each of their items, and not just two in all."""
+    spec, partials = run.spec, 2
+    if spec.kind == "gathered":
+        given = world.contacts.given[node, run.id]
+        merges = merges_for_workers(world.salt(run.id), 0, spec.count)
+        partials = max([2, *(stop - start for start, stop in merges if ranges.contains(given, (start, stop)))])
     return spec.enough_memory + (partials - 2) * spec.partial_bytes

@@ -42,6 +42,7 @@ def heal(world: "World", machines: list[Machine]) -> None:
         machine.host.resume()
         machine.host.workers.doomed.clear()
         machine.host.workers.release_hung()
+        machine.host.release_stalled()
 
 
 def _strike_node(world: "World", kind: str, machine: Machine) -> Mend:
@@ -60,6 +61,9 @@ def _strike_node(world: "World", kind: str, machine: Machine) -> Mend:
         case "hang_map" | "hang_merge":
             node.workers.hanging += [kind.removeprefix("hang_")] * random.choice([1, 1, node.spec.workers])
             return node.workers.release_hung
+        case "stall_add" | "stall_spill" | "stall_round":
+            node.stalled.add(kind.removeprefix("stall_"))
+            return node.release_stalled
         case "unkillable":
             node.workers.hanging.append("map")
             node.workers.are_hung_unkillable = True

@@ -21,7 +21,7 @@ from .clock import Signal
 from .network import Control, Host, Machine
 from .scenario import NodeSpec
 from .transfers import Transfers
-from .values import Violation, op, tree
+from .values import Violation, is_joinable, op, tree
 from .workers import Workers
 
 if TYPE_CHECKING:
@@ -60,7 +60,7 @@ class Node(Host):
         self.blocks_changed, self.pieces_changed = Signal(), Signal()
         self.stalled: set[str] = set()
         """The kinds of its own threads that hang, as on a dead disk: "add", "spill" or "round"."""
-        self._held: list[tuple] = []
+        self._stalled_work: list[tuple] = []
         self._due = False
         self._tick_at, self._sample_at = float("inf"), 0.0
         self.decide_soon()
@@ -90,14 +90,14 @@ class Node(Host):
 
     def on_thread(self, kind: str, work: Callable, *args) -> None:
         if kind in self.stalled:
-            self._held.append((work, *args))
+            self._stalled_work.append((work, *args))
         else:
             work(*args)
 
     def release_stalled(self) -> None:
         self.stalled.clear()
-        while self._held:
-            self.post(*self._held.pop(0))
+        while self._stalled_work:
+            self.post(*self._stalled_work.pop(0))
 
     def inputs_ready(self, job: JobId) -> None:
         self.scheduler.inputs_ready(job, self.clock.now)
@@ -116,7 +116,7 @@ class Node(Host):
         if spec.kind != "whole" and task.kind == "map" and size >= LEAST_ARRAY_BYTES:
             form = msgspec.structs.replace(form, leaf_bytes=size)
         if spec.kind == "gathered":  # but a few merges are for workers
-            form = Form(size, joinable=Joinable() if bits % 16 else None)
+            form = Form(size, joinable=Joinable() if is_joinable(bits) else None)
         if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now):
             self.values[task.id] = bits
         self.decide_soon()

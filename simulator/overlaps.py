@@ -3,6 +3,7 @@
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
+from treefold._core import ranges
 from treefold._core.messages import JobId, NodeId, Orders, Status
 from treefold._core.node.commands import Task
 
@@ -29,6 +30,8 @@ class Contacts:
 
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
+        self.given: dict[tuple[NodeId, JobId], ranges.Ranges] = defaultdict(list)
+        """All the items that it has ever been told to map or to merge."""
         self._heard_at: dict[tuple[NodeId, JobId], float] = {}
         self._unanswered: dict[tuple[NodeId, JobId], list[tuple[int, float]]] = defaultdict(list)
         self._slow_at: dict[tuple[NodeId, JobId], float] = defaultdict(lambda: float("-inf"))
@@ -36,6 +39,8 @@ class Contacts:
 
     def ordered(self, node: NodeId, orders: Orders) -> None:
         self._unanswered[node, orders.job].append((orders.serial, self._clock.now))
+        merges = orders.round.merges if orders.round else []
+        self.given[node, orders.job] = ranges.union(self.given[node, orders.job], orders.wanted, merges)
 
     def heard(self, node: NodeId, status: Status) -> None:
         pair = (node, status.job)

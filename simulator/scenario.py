@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Literal
@@ -14,6 +15,8 @@ SICKNESSES = ("crash_always", "raise_always", "gray_in", "gray_out", "flap", "re
 NODE_FAULTS = ("kill", "power_off", "pause", "slow_node", "slow_link", "unkillable", *TASK_FAULTS, *SICKNESSES)
 NETWORK_FAULTS = ("partition", "isolate", "reach_only_driver", "cut_pair", "break_control", "break_transfers")
 DRIVER_FAULTS = ("pause_driver", "pause_and_reset_driver", "kill_driver", "power_off_driver", "cancel")
+STALLS = ("stall_add", "stall_spill", "stall_round")
+"""One kind of a node's own threads stops, as on a hung disk, and its heartbeat goes on."""
 BAD_ITEMS = ("raises", "errs", "crashes")
 Phase = Literal["start", "map", "round"]
 
@@ -61,6 +64,12 @@ class JobSpec:
         in_worker = WORKER_BYTES + self.private_bytes + self.scratch_bytes
         need = sum(self.buffer_sizes) + in_worker + 2 * self.page_bytes + 3 * self.partial_bytes
         return math.ceil((need + DAEMON_BYTES + KB) / (1 - HEADROOM))
+
+    @property
+    def ample_memory(self) -> int:
+        """Enough for any merge. The operands of gathered values may hold a partial for each item."""
+        further = max(self.count - 2, 0) * self.partial_bytes if self.kind == "gathered" else 0
+        return self.enough_memory + math.ceil(further / (1 - HEADROOM))
 
 
 @dataclass(frozen=True)
@@ -110,15 +119,19 @@ def draw(seed: int) -> Scenario:
         job = replace(_draw_job(random, workers, number), driver=random.randint(0, number))
         job = replace(job, starts_at=0.05 + random.choice([0, 0.1, 3]) * random.random())
         jobs.append(replace(job, model=0, buffer_sizes=jobs[0].buffer_sizes) if random.random() < 0.4 else job)
+    # What was added later has a generator of its own, so that the rest of a seed stays as it was.
+    later = Random(f"{seed} later")
+    jobs = [replace(job, kind="gathered") if job.kind == "whole" and later.random() < 0.4 else job for job in jobs]
+    jobs += _draw_crowd(later, workers, len(jobs)) if size < 10 and later.random() < 0.03 else []
     healthy = random.random() < 0.12
     largest = max(max(sum(job.buffer_sizes), job.partial_bytes, job.item_bytes / 10) for job in jobs)
     return Scenario(
         seed,
-        _draw_nodes(random, workers, max(job.enough_memory for job in jobs), healthy),
+        _draw_nodes(random, workers, max(job.ample_memory for job in jobs), healthy),
         jobs,
         link_rate=largest / _between(random, 0.005, 1.5),
         latency_s=_between(random, 5e-5, 0.02),
-        faults=[] if healthy else _draw_faults(random, size, len(jobs)),
+        faults=[] if healthy else _draw_faults(random, size, len(jobs)) + _draw_stalls(later, size),
         heal_at=_between(random, 1, 25 if size < 25 else 5),
     )
 
@@ -164,6 +177,15 @@ def _draw_job(random: Random, workers: list[int], number: int) -> JobSpec:
     )
 
 
+def _draw_crowd(random: Random, workers: list[int], first: int) -> list[JobSpec]:
+    """Short jobs of further callers, which begin within a second."""
+    jobs = [_draw_job(random, workers, number) for number in range(first, first + random.randint(6, 16))]
+    return [
+        replace(job, driver=job.model, starts_at=0.05 + random.random(), elapsed_s=[s / 8 for s in job.elapsed_s])
+        for job in jobs
+    ]
+
+
 def _draw_nodes(random: Random, workers: list[int], enough: int, healthy: bool) -> list[NodeSpec]:
     tight, latecomers = random.random() < 0.35, not healthy and random.random() < 0.2
     nodes = []
@@ -176,10 +198,18 @@ def _draw_nodes(random: Random, workers: list[int], enough: int, healthy: bool) 
     return nodes
 
 
+def _draw_stalls(random: Random, size: int) -> list[Fault]:
+    return _draw_some(random, STALLS, random.randint(1, 3), size, 1) if random.random() < 0.15 else []
+
+
 def _draw_faults(random: Random, size: int, jobs: int) -> list[Fault]:
     """Each seed has a mix of its own, because some bugs need one kind of fault many times over."""
     kinds = random.sample([*NODE_FAULTS, *NETWORK_FAULTS, *DRIVER_FAULTS[:2]], random.randint(1, 6))
     kinds += random.sample(DRIVER_FAULTS, random.random() < 0.15)
+    return _draw_some(random, kinds, round(_between(random, 1, 14)), size, jobs)
+
+
+def _draw_some(random: Random, kinds: Sequence[str], count: int, size: int, jobs: int) -> list[Fault]:
     return [
         Fault(
             kind=random.choice(kinds),
@@ -189,5 +219,5 @@ def _draw_faults(random: Random, size: int, jobs: int) -> list[Fault]:
             nodes=tuple(random.sample(range(size), random.choice([1, 1, 1, random.randint(1, size)]))),
             job=random.randrange(jobs),
         )
-        for _ in range(round(_between(random, 1, 14)))
+        for _ in range(count)
     ]

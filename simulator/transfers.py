@@ -63,7 +63,7 @@ class Transfers:
         self.stripes = None
         if plan and not plan.chunk_bytes:
             self.joined_round = plan.id
-        elif plan and all(span in self.pieces for span in plan.pieces):
+        elif plan and all(span in self.pieces for span in plan.pieces) and "round" not in self.node.stalled:
             self.joined_round = plan.id
             self.stripes = Stripes(plan, {span: self.node.values[self.pieces[span]] for span in plan.pieces})
             for flow in plan.inbound:

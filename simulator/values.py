@@ -17,6 +17,20 @@ def reference(salt: int, start: int, stop: int) -> int:
     return op(reference(salt, start, middle), reference(salt, middle, stop))
 
 
+def is_joinable(bits: int) -> bool:
+    """Of gathered values. A few are not, so that some merges are for workers."""
+    return bits % 16 != 0
+
+
+def merges_for_workers(salt: int, start: int, stop: int) -> list[tuple[int, int]]:
+    """The spans of a gathered job that have an operand which cannot be joined."""
+    if stop - start == 1:
+        return []
+    halves = (start, middle := _middle(start, stop)), (middle, stop)
+    own = [] if all(is_joinable(reference(salt, *half)) for half in halves) else [(start, stop)]
+    return own + [span for half in halves for span in merges_for_workers(salt, *half)]
+
+
 def tree(values: dict[tuple[int, int], int], span: tuple[int, int]) -> int:
     if span in values:
         return values[span]

@@ -22,7 +22,6 @@ from .workers import Mishap
 
 LONGEST_S = 900.0
 """After the healing. One node could do any drawn scenario's work several times over in this long."""
-AFTER_A_STOP_S = LONGEST_S - 600  # what is left after a first hang
 TIDY_S = 3 * LAST_RETRY_S
 
 
@@ -65,8 +64,6 @@ class World:
         self.healed = True
         faults.heal(self, self.machines[:1])
         self.clock.run(LONGEST_S, until=self._all_ended)
-        if not self._all_ended():
-            self._wait_out_doubled_allowances()
         if not self._all_ended():
             raise Violation(f"hang: {sorted(self.specs.keys() - self.ended.keys())} did not end")
 
@@ -112,24 +109,6 @@ class World:
     def _strike(self, fault: Fault) -> None:
         if not self.healed:
             faults.strike(self, fault)
-
-    def _wait_out_doubled_allowances(self) -> None:
-        """A task that hangs again after a stop is promised twice as long, which may pass the limit.
-
-        Only if that explains every late job, and none of them races, they get the rest of it. The task stays hung.
-        """
-        crews = [machine.host.workers for machine in self.machines if machine.host]
-        due_at: dict[JobId, float] = {}
-        for worker in (worker for crew in crews for worker in crew.processes.values()):
-            if worker.is_hung and not worker.killed and (hangs := self.hangs[worker.task.job, worker.task.span[0]]) > 1:
-                job = worker.task.job
-                stop_at = worker.hung_at + (30 if job in self.jobs_with_a_value else 600) * 2 ** (hangs - 1) + 5
-                if stop_at > self.clock.now and not self.specs[job].speculate:
-                    due_at[job] = max(due_at.get(job, 0), stop_at + AFTER_A_STOP_S)
-        if self.specs.keys() - self.ended.keys() <= due_at.keys():
-            for crew in crews:
-                crew.hanging.clear()  # or it could double for each node
-            self.clock.run(max(due_at.values()) - self.clock.now, until=self._all_ended)
 
     def _all_ended(self) -> bool:
         return len(self.ended) == len(self.specs)

@@ -10,7 +10,6 @@ from simulator.scenario import MB, Fault
 from simulator.values import Violation
 from simulator.world import World
 from treefold._core.job.member import Member
-from treefold._core.job.speculation import SpeculativeAssignment
 from treefold._core.job.standing import Cause
 from treefold._core.node.scheduler import Scheduler
 from treefold._driver.reporting import Tally, report
@@ -85,12 +84,10 @@ def test_copies_that_hang_together_do_not_double_each_others_allowance():
     assert 600 < world.clock.now < 650
 
 
-def test_only_a_job_that_does_not_race_may_wait_out_a_doubled_allowance(monkeypatch):
-    monkeypatch.setattr(SpeculativeAssignment, "_race", lambda *_: None)
-    scenario, hang = healthy_job(3, 1, 1, 0.1, "even"), Fault("hang_map", "start", 0.0, None, (0, 1, 2), 0)
-    assert 600 + 1200 < play(scenario, hang, heal_at=700)[0].clock.now < 600 + 1200 + 10
-    with pytest.raises(Violation, match="hang"):
-        play(scenario, hang, heal_at=700, speculate=True)
+def test_an_item_that_hangs_again_after_a_stop_is_allowed_twice_as_long():
+    hang = Fault("hang_map", "start", 0.0, None, (0, 1), 0)
+    world, _ = play(healthy_job(3, 1, 1, 0.1, "even"), hang, heal_at=4000)
+    assert 600 + 1200 < world.clock.now < 600 + 1200 + 10
 
 
 @pytest.mark.parametrize("nodes", [1, 3])

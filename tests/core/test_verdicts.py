@@ -53,6 +53,23 @@ def test_a_merge_that_stalls_once_does_not_cost_a_node_hours_of_work():
     assert blamed(coordinator) == {}
 
 
+@pytest.mark.parametrize("speculate", [False, True])
+@pytest.mark.parametrize(
+    ("thread", "nodes", "culprits", "cause"),
+    [
+        ("add", 8, (5,), Cause.STALLED),
+        ("add", 8, (0, 3, 4), Cause.STALLED),
+        ("round", 16, (11,), Cause.NO_DATA),
+        ("round", 16, (0, 7, 8), Cause.NO_DATA),
+    ],
+)
+def test_only_a_node_whose_thread_has_stalled_is_set_aside(thread, nodes, culprits, cause, speculate):
+    stall = Fault(f"stall_{thread}", "start", 0.0, None, culprits, 0)
+    world, coordinator = play(healthy_job(nodes, 4, 16 * nodes, 0.5, "even"), stall, speculate=speculate)
+    assert blamed(coordinator) == {f"host{index}": {cause} for index in culprits}
+    assert world.clock.now < 45
+
+
 def lagging(monkeypatch, lag_s):
     carry_out = Node._carry_out
 
