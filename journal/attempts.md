@@ -85,6 +85,25 @@ gets the rest of its allowance, and a job that races gets nothing, as before the
 
 With a hang forced on every node, 5 of 1,794 small scenarios passed the limit. One was that doubling. The others are waits that the rules ask for, such as for two items that hang in turn before any has finished.
 
+That extension is gone. Without it no hang passed the limit in the seeds up to 7,500 that have a hang or a sickness, on up to nine nodes. A story pins the doubled allowance with exact bounds.
+
+## A node's own threads
+
+A stalled add counted as progress for ever, and a round that stood still was blamed on its first holder: 13 healthy nodes of 16 were put out, and never the one that had not joined.
+A status now gives the age of the node's own work and the last round that it joined. Both jobs end within 45 simulated seconds, with only the culprits set aside.
+The cause for a stalled add is not cleared when the add is no longer reported. Taking the items away can end the report, and the node would then steal work and stall again.
+
+## Merges that hang on several nodes (seed 53601)
+
+A stuck merge was tried twice on each node, with a doubled allowance each time, so the third node cost 480 s. Preferring nodes that have finished merges does not help: in the real case every node had.
+Now a stuck merge moves after one stop if another node has finished a merge and mapping its node's items again takes less than the second wait. On the next two nodes its allowance starts afresh.
+After those it doubles as before, or a merge that is only slow would put out every node in turn. Our first version also moved a *round's* merge that way, which mapped items again that the round could have fetched.
+
+## A node that recovered during the caller's pause (seed 50425)
+
+The last chance went to nodes whose failures had been *heard* over a second ago, and a caller that wakes hears all of them at once. Dating a failure by the clock in the status that brought it mended the real case but
+not the seed: a status holds eight failures, and the ninth comes only after the caller's answer. So failures are dated by the first status of an unbroken run that has any.
+
 ## Items behind a spinning one
 
 A busy item is left alone until nearly all are done, so one that spun on a node's only worker, with `rebalance=False`, hung the job. Counting the items behind it as done would restart

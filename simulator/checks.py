@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from .world import World
 
 TRIED_WITHIN_S = 1.0
-"""The manual's promise: a job that succeeds nowhere fails only if every node has failed it so lately."""
+"""The manual's promise: before a job fails everywhere, nodes that have not failed it so lately are tried."""
 
 
 def check_outcome(world: "World", run: Run, outcome: set[int] | Exception) -> None:
