@@ -89,7 +89,9 @@ def test_an_item_that_hangs_on_one_node_is_run_on_another(stage, after, rebalanc
     report = stage.finish()
     _, items, pids = zip(*stage.trace.read("hung"), strict=True)
     assert set(items) <= {item for host, item, _ in stage.trace.read("finished") if host != SEED}
-    assert {node.outcome for node in report.nodes} == {"ok"}
+    # A node whose every item has had to be stopped is sick. A race ends the job before that is known.
+    sick = {stage.cluster.address(SEED): "sat out"} if not (after or speculate) else {}
+    assert {node.address: node.outcome for node in report.nodes if node.outcome != "ok"} == sick
     wait_until(lambda: set(pids).isdisjoint(stage.bed.pids(SEED)))
 
 
