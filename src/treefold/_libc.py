@@ -97,6 +97,11 @@ def map_file(fd: int, offset: int, nbytes: int, *, shared: bool) -> memoryview:
     return region.data
 
 
+def same_bytes(a: npt.NDArray[np.uint8], b: npt.NDArray[np.uint8]) -> bool:
+    """For two contiguous arrays of one length. It is several times as quick as numpy's comparison."""
+    return not _libc.memcmp(ctypes.c_void_p(a.ctypes.data), ctypes.c_void_p(b.ctypes.data), ctypes.c_size_t(len(a)))
+
+
 def flush_c_streams() -> None:
     _libc.fflush(None)
 

@@ -17,6 +17,7 @@ from .._core.job.member import PATIENCE_S
 from .._core.job.reduction import Collect
 from .._core.job.standing import Cause
 from .._core.messages import DRIVER, End, Names, NodeId, Status
+from .._errors import EnvironmentMismatch
 from .._machine import core_versions, is_same_build, processor
 from .._report.model import Progress
 from .._ship.job import PackedJob
@@ -216,7 +217,15 @@ class Run:
         if packed:
             self.tally.result_bytes = len(root)
             packed.add_warning(self._kinds_warning)
-            self.settle(functools.partial(packed.deliver, root))
+            self.settle(functools.partial(self._deliver, packed, root))
+
+    def _deliver(self, packed: PackedJob, root: memoryview) -> Any:
+        if (requirements := packed.requirements) != self._requirements:  # a late page or global has added to them
+            links = (self._links.by_node.get(m.id) for m in list(self.coordinator.members.values()) if m.work.items)
+            for link in filter(None, links):
+                if difference := mismatches(link, requirements):
+                    raise EnvironmentMismatch(f"node {link.facts.address} ran the job on other software: {difference}")
+        return packed.deliver(root)
 
     def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed

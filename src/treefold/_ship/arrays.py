@@ -13,7 +13,6 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
-from treefold._core import ranges
 from treefold._native.kernels import describe
 from treefold._ship.joined import Buffer, joined
 from treefold._values.arrays import Array, Index
@@ -133,13 +132,6 @@ class Layout:
     def read(self) -> list[Buffer]:
         small = [*self._lone, *(np.asarray(region.read()) for region in self._small)]
         return [joined(small) if small else memoryview(b""), *(region.read() for region in self._large)]
-
-    def homes(self, which: Array) -> list[Place]:
-        """The memory that some of the arrays travel in, with neighbours joined."""
-        rows = self.rows[which & (self.rows["number"] >= 0)]
-        found = set(rows[["number", "home_offset", "home_bytes"]].tolist())
-        packed = ranges.union((offset, aligned(offset + nbytes)) for number, offset, nbytes in found if not number)
-        return [*((0, start, stop - start) for start, stop in packed), *(each for each in found if each[0])]
 
     def _lay_out(self, sent: Sequence["Sent"]) -> None:
         """Small contiguous arrays that overlap nothing can be millions, so they are placed all at once."""

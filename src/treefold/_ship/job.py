@@ -156,7 +156,7 @@ class PackedJob:
             check_fn=options.scratch is not True,
             verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
             passes=self._passes.due(),
-            has_records=bool(common.seldom or self._pages.overlaps),
+            has_records=self._pages.has_records,
         )
         self._manifest = manifest
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
@@ -172,7 +172,12 @@ class PackedJob:
         """About how much each worker allocates to load the job."""
         self.folder = os.fsencode(current_folder() or "/")
         """The caller's working folder. Nodes that lack it sit out if another has it."""
-        self.requirements = requirements(shipment.reach.modules)
+
+    @property
+    def requirements(self) -> dict[str, str]:
+        """The builds that a node must have. A page or a global that is pickled during the job can add to them."""
+        with self._answers.lock:
+            return requirements(self._shipment.reach.modules)
 
     def detach(self, copies: Copies) -> None:
         """Copy what could change while the job runs, and map the items to verify. Call it once the job fits."""
@@ -198,12 +203,14 @@ class PackedJob:
                 folder.fold([Ownership().copy(self.items[index])], index, {index: expect})
 
     def page(self, number: int) -> list[memoryview]:
-        return self._pages.page(number)
+        return self._pages.page(number, self._answers.lock, self._answers.send_news)
 
     def answer(self, question: bytes, note: bytes) -> list[memoryview]:
         match pickle.loads(question):
             case ("page", number):
                 return self.page(number)
+            case ("wrote", number, places):
+                return join(lambda _: self._pages.note_writes(number, places))
             case ("variables",):
                 return join(lambda _: self._variables)
             case ("must_send_map", key, _):
@@ -236,6 +243,7 @@ class PackedJob:
     def _finish(self, root: memoryview) -> Any:
         """The job's result. It keeps using the memory of `root` if that is writable."""
         self._mapped_files.check()
+        self._pages.check_writes()
         self._show_warnings()
         folder, initial = Folder(self._fn, self._frozen_op()), self._initial
         if self._initials_ownership:

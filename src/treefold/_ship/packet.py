@@ -12,7 +12,8 @@ from treefold._ship.arrays import LARGE_BYTES, Layout, Place, extent_of
 from treefold._ship.joined import Buffer, Joined, memory_of
 from treefold._values.layout import ALIGNMENT
 
-_LENGTH = struct.Struct("<Q")
+_LENGTHS = struct.Struct("<QQ")
+"""Of a message's two pickles: the sizes of the pieces beside it, and its value."""
 
 Piece = bytes | int
 """The bytes themselves, or the number of the buffer beside the packet that holds them."""
@@ -41,6 +42,14 @@ class Packet(NamedTuple):
         )
 
 
+class Page(NamedTuple):
+    packet: Packet
+    parts: int
+    """How many of the job's parts a worker must load first."""
+    homes: bytes
+    """The arrays whose changes a worker reports: three `int64` each, for the region, the offset and the length."""
+
+
 def piece_for(data: Any, beside: list[Buffer]) -> Piece:
     if len(data) < LARGE_BYTES:
         return bytes(data)
@@ -51,15 +60,21 @@ def piece_for(data: Any, beside: list[Buffer]) -> Piece:
 def join(make: Callable[[list[Buffer]], Any]) -> list[memoryview]:
     """What `make` gives and the pieces that it put beside it, as the parts of one message."""
     beside: list[Buffer] = []
-    head = pickle.dumps((make(beside), [len(piece) for piece in beside]))
-    return [memoryview(_LENGTH.pack(len(head)) + head), *map(memory_of, beside)]
+    value = pickle.dumps(make(beside))
+    sizes = pickle.dumps([len(piece) for piece in beside])
+    return [memoryview(_LENGTHS.pack(len(sizes), len(value)) + sizes + value), *map(memory_of, beside)]
 
 
 def split(message: memoryview) -> tuple[Any, list[memoryview]]:
     """The inverse of `join`. The pieces are copies, so what is loaded from them does not refer to the message."""
-    at = _LENGTH.size + _LENGTH.unpack_from(message)[0]
-    value, sizes = pickle.loads(message[_LENGTH.size : at])
-    return value, [copy_memory(message[at : (at := at + size)]) for size in sizes]
+    sizes_bytes, value_bytes = _LENGTHS.unpack_from(message)
+    return pickle.loads(message[_LENGTHS.size + sizes_bytes :][:value_bytes]), [*map(copy_memory, beside_in(message))]
+
+
+def beside_in(message: memoryview) -> list[memoryview]:
+    sizes_bytes, value_bytes = _LENGTHS.unpack_from(message)
+    at = _LENGTHS.size + sizes_bytes + value_bytes
+    return [message[at : (at := at + size)] for size in pickle.loads(message[_LENGTHS.size :][:sizes_bytes])]
 
 
 def copy_memory(memory: memoryview | bytes) -> memoryview:

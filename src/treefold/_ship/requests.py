@@ -34,9 +34,10 @@ class Answers:
 
     def __init__(self, shipment: Shipment, parts: int) -> None:
         self._shipment, self._first_later_part = shipment, parts
+        self._known = len(shipment.reach.modules), len(shipment.reach.strings)
         self._later_parts: list[list[memoryview]] = []
         self._frozen: dict[Owner, dict[str, Any]] = {}
-        self._lock = threading.RLock()
+        self.lock = threading.RLock()
 
     def freeze_namespaces(self) -> None:
         """Keep the user's globals as they are now, for a job whose caller goes on.
@@ -72,7 +73,7 @@ class Answers:
 
     def answer(self, question: bytes) -> list[memoryview]:
         method, *arguments = pickle.loads(question)
-        with self._lock:
+        with self.lock:
             if method == "part":
                 return self._later_parts[arguments[0] - self._first_later_part]
             found = getattr(self, method)(*arguments)
@@ -90,14 +91,21 @@ class Answers:
             for _, each, value in reach.unsent(space, names):
                 stand_in = None if name else _too_large(space, each, value)
                 reach.pending.append((space, each, stand_in() if stand_in else value))
-        if reach.pending:
+        return self.send_news(), names
+
+    def send_news(self) -> int:
+        """Make a later part of what has come into reach, if anything has. It gives the number of parts."""
+        reach = self._shipment.reach
+        reach.pending = reach.take_pending()
+        if reach.pending or self._known != (len(reach.modules), len(reach.strings)):
             part = self._shipment.add({}, lenient=True)
             reach = self._shipment.reach
+            self._known = len(reach.modules), len(reach.strings)
             extras = catalogue.bundle(reach.modules), capture_variables(reach.strings)
             self._later_parts.append(
                 [memoryview(b"".join(join(lambda beside: LaterPart(Packet.of(*part, beside), *extras))))]
             )
-        return self.parts(0), names
+        return self.parts(0)
 
     def names(self) -> dict[Space, list[str]]:
         reach = self._shipment.reach

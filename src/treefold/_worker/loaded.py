@@ -24,7 +24,7 @@ from treefold._ship.arrays import buffers_at
 from treefold._ship.identity import Originals, Space, globals_of
 from treefold._ship.job import Manifest
 from treefold._ship.left_behind import Unavailable, resemblance, steps_in
-from treefold._ship.packet import Packet, Piece, copy_memory, split
+from treefold._ship.packet import Packet, Page, Piece, copy_memory, split
 from treefold._ship.pickling import Loader, complete_classes
 from treefold._ship.reach import Setting, label
 from treefold._ship.settings import LIBRARIES, apply_settings, swap_variables
@@ -36,6 +36,7 @@ from treefold._worker.caches import KeptCaches, State
 from treefold._worker.importer import finder
 from treefold._worker.inputs import Extent, Inputs
 from treefold._worker.namespaces import ABSENT, Namespaces
+from treefold._worker.page_writes import PageWrites
 
 Ask = Callable[..., tuple[Any, list[memoryview]]]
 """Puts a question to the driver. See `Answers`."""
@@ -74,6 +75,7 @@ class LoadedJob(Originals):
         self._pid, self._names = os.getpid(), dict[Space, list[str]]()
         self._unset: list[tuple[str, Any, str, str, Any]] = []
         self._page: Sequence[Any] = ()
+        self._page_writes: PageWrites | None = None
         self._page_originals: dict[int, Any] = {}
         self._unused: ranges.Ranges = []
         """The items of `_page` that `fn` has not seen, and so cannot have changed."""
@@ -142,7 +144,10 @@ class LoadedJob(Originals):
         self.folder.ownership.loans.clear()
         items = self._unused_items(*span, page)
         try:
-            return fold(items)
+            value = fold(items)
+            if page and self._page_writes and (places := self._page_writes.new(page)):
+                self._ask("wrote", span[0] // self.manifest.page_items, places)
+            return value
         finally:
             if self.refusals and not isinstance(sys.exception(), NotSerializable):
                 raise NotSerializable(self.refusals[0])
@@ -164,6 +169,7 @@ class LoadedJob(Originals):
             return inline[start:stop]
         first = start - start % per_page if per_page else 0
         if not ranges.contains(self._unused, (start, stop)):
+            self._page_writes = None
             self._page, self._page_originals, self.page_files, self.page_overlaps = (), {}, [], []
             try:
                 at_hand = inline or page
@@ -178,11 +184,14 @@ class LoadedJob(Originals):
             self._page, self._page_originals = (), {}
         return items
 
-    def _load_page(self, packet: Packet, beside: list[memoryview]) -> None:
+    def _load_page(self, page: Page, beside: list[memoryview]) -> None:
+        packet = page.packet
+        self._load_later_parts(page.parts)
         self.local, cells = {}, len(self.cells)
         loader, regions = self._loader(packet, beside.__getitem__, beside.__getitem__, self.roots["items"])
         self._page, self._page_originals = loader.load(), loader.load()
         del self.cells[cells:]
+        self._page_writes = PageWrites(page, regions) if page.homes and self.manifest.check_fn else None
         self.page_files, self.page_overlaps = (_arrays_at(each, regions) for each in (packet.files, packet.overlapping))
 
     def _load_part(self, packet: Packet, read: Callable[[int], memoryview], view: Callable[[int], memoryview]) -> Any:
