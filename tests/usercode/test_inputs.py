@@ -209,6 +209,15 @@ def test_an_item_that_grows_during_a_blocking_call_is_named(packed):
         job.page(47 // job.page_items)
 
 
+def test_growth_of_a_short_last_page_is_named(packed):
+    items = [[os.urandom(200_000)] for _ in range(256 + 16)]
+    job = packed(len, max, items)
+    items[-1].append(os.urandom(600_000))
+    assert job.page_items == 32
+    with pytest.raises(InputChanged, match="256"):
+        job.page(256 // job.page_items)
+
+
 @pytest.mark.parametrize("size", [2, 100_000])
 def test_a_snapshot_does_not_see_later_edits(one_worker, tmp_path, size):
     model, initial, items = np.ones(size), np.ones(size), [np.ones(size) for _ in range(5)]

@@ -57,15 +57,15 @@ def shared_objects(items: Sequence[Any]) -> Common:
     if isinstance(items, range | np.ndarray):
         return Common([], set())
     starts = range(0, len(items), max(len(items) // _SAMPLED_PAIRS, 2))
-    sample = [item for start in starts for item in items[start : start + 2]]
+    sample = [index for start in starts for index in range(len(items))[start : start + 2]]
     shared, seen, holders = dict[int, Any](), dict[int, Any](), collections.Counter[int]()
     inside: dict[int, Any] = {}
     """An item that holds a part of a shared object must get that very part."""
     bytes_left, held_bytes = _MOST_SEARCHED_BYTES, 0
-    for number, item in enumerate(sample):
+    for number, item in enumerate(map(items.__getitem__, sample)):  # one at a time, since they may be in a file
         if bytes_left <= 0 or _holds_nothing_to_share(item):
             continue
-        others = collections.ChainMap(inside, seen if number else objects_in(sample[1:2], NEAR_OBJECTS))
+        others = collections.ChainMap(inside, seen if number else objects_in([*items[1:2]], NEAR_OBJECTS))
         meeting = Meeting(item, others, shared)
         if new := [obj for key, obj in meeting.common.items() if key not in shared and key not in inside]:
             inside |= objects_in(new)

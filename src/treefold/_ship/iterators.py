@@ -1,6 +1,7 @@
 """Reads an iterator into a list of what each item was when it was drawn. segyio's iterators refill one buffer.
 
 An item that anything else can reach is saved as it is drawn. If it has changed by the end, the saved one is used.
+Large items that nothing else can reach move to a temporary file, so a generator may yield more than memory holds.
 """
 
 import collections
@@ -11,19 +12,20 @@ import itertools
 import re
 import sys
 import tempfile
+import threading
 import time
 import types
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from treefold._errors import InputChanged, InputTooLarge, JobTimeout
-from treefold._fold.objects import ATOMS, is_immutable
+from treefold._fold.objects import ATOMS, is_immutable, is_larger
 from treefold._fold.ownership import ONE_HOLDER, holds_only_private_parts
-from treefold._ship.arrays import LARGE_BYTES, extent_of, large_read_only_map
+from treefold._ship.arrays import LARGE_BYTES, bases_of, extent_of, large_read_only_map
 from treefold._ship.code import Shipment
 from treefold._ship.common import NEAR_OBJECTS, Meeting, objects_in
 from treefold._ship.snapshot import Snapshot, digest_of
@@ -47,6 +49,10 @@ _PICKLING_COST = 32
 _CHECKS_BYTES, _CHECKS_BYTES_AN_ITEM, _LEAST_CHECK_BYTES = 256 << 20, 1 << 10, 1 << 20
 """How much of what `fn` captures is read while items are drawn. It is always read after the last one."""
 _LONG_TUPLE = 64
+_MOST_HELD_BYTES, _RECORD_BYTES = 256 << 20, 4096
+"""Once the caller holds so much in records, which are items of at least this size, further ones move to the file."""
+_LAG, _SMALL_ITEMS_STEP = 2, 64
+"""A generator's variables still hold its last items. Between records, only one item in so many is weighed."""
 
 
 def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | None = None) -> Sequence[Any]:
@@ -64,8 +70,26 @@ def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | No
         iterator = itertools.takewhile(lambda _: _is_in_time(deadline), iterator)
     if runs_no_code:
         return list(iterator)
-    with tempfile.SpooledTemporaryFile(_SPOOLED_IN_MEMORY_BYTES) as file:
-        return _Drawing(_Spool(file)).draw(iterator, code)
+    return _Drawing(_Spool()).draw(iterator, code)
+
+
+class _Stored(NamedTuple):
+    rebuild: Callable[[], Any]
+
+
+class _Drawn(Sequence[Any]):
+    """Items of which some are in the file. Each look at one of those makes a new copy."""
+
+    def __init__(self, items: list[Any]) -> None:
+        self._items = items
+
+    def __len__(self) -> int:
+        return len(self._items)
+
+    def __getitem__(self, at: Any) -> Any:
+        if isinstance(at, slice):
+            return [self[index] for index in range(*at.indices(len(self)))]
+        return item.rebuild() if type(item := self._items[at]) is _Stored else item
 
 
 def _is_in_time(deadline: float) -> bool:
@@ -97,24 +121,32 @@ class _Version:
     """What some memory held when it was last drawn."""
 
     digest: bytes
+    owner: Callable[[], Array | None]
+    """Once it has gone, the same addresses are other memory."""
     reread_bytes: int = 0
     fetch: Callable[[], Array] | None = None
+    live: Callable[[], Array | None] = lambda: None
+    fetched: Callable[[], Array | None] = lambda: None
+    """The array that was drawn, and the copy that was read back, while they exist."""
 
 
 class _Spool:
     """Holds copies of arrays. Memory that recurs with the same content is held once."""
 
-    def __init__(self, file: Any) -> None:
-        self._file = file
+    def __init__(self) -> None:
+        self._file = tempfile.SpooledTemporaryFile(_SPOOLED_IN_MEMORY_BYTES)  # noqa: SIM115
+        weakref.finalize(self, self._file.close)
+        self._lock = threading.Lock()
         self._versions: dict[object, _Version] = {}
         self._final: dict[object, tuple[Callable[[], Array | None], bytes]] = {}
 
     def digest(self, array: Array) -> bytes:
         if array.nbytes < LARGE_BYTES or large_read_only_map(array):
             return digest_of(array)
-        last, digest = self._versions.get(key := _key(array)), digest_of(array)
+        last, digest = self._version_of(array), digest_of(array)
         if last is None or last.digest != digest:
-            self._versions[key] = _Version(digest)
+            *_, owner = (each for each in bases_of(array) if isinstance(each, np.ndarray))
+            self._versions[_key(array)] = _Version(digest, weakref.ref(owner))
         else:
             last.reread_bytes = _within_limit(last.reread_bytes + array.nbytes)
         return digest
@@ -128,29 +160,40 @@ class _Spool:
         return known[1]
 
     def store(self, array: Array) -> Callable[[], Array]:
-        """Call it after `digest`."""
+        """Call it after `digest`, unless nothing else holds the array."""
         if large_read_only_map(array):
             return lambda: array
-        version = self._versions.get(_key(array)) if array.nbytes >= LARGE_BYTES else None
+        version = self._version_of(array) if array.nbytes >= LARGE_BYTES else None
         if version and version.fetch:
             return version.fetch
         order = memory_order(array)
         fetch = functools.partial(self._read, self._file.seek(0, 2), array.nbytes, array.dtype, array.shape, order)
         self._file.write((array.transpose(order) if order else array).ravel().view(np.uint8).data)
         if version:
-            version.fetch = functools.cache(
-                functools.partial(self._unless_unchanged, weakref.ref(array), version, fetch)
-            )
+            version.live, version.fetch = weakref.ref(array), functools.partial(self._unless_unchanged, version, fetch)
         return version.fetch if version and version.fetch else fetch
 
-    def _unless_unchanged(
-        self, live: Callable[[], Array | None], version: _Version, fetch: Callable[[], Array]
-    ) -> Array:
-        return array if (array := live()) is not None and self.final_digest(array) == version.digest else fetch()
+    def forget(self, array: Array) -> int:
+        """Drop the weak references to an array, which would count as holders. It gives the array's size."""
+        if version := self._versions.pop(_key(array), None):
+            version.owner = version.live = lambda: None
+        return array.nbytes
+
+    def _version_of(self, array: Array) -> _Version | None:
+        version = self._versions.get(_key(array))
+        return version if version and version.owner() is not None else None
+
+    def _unless_unchanged(self, version: _Version, fetch: Callable[[], Array]) -> Array:
+        if (array := version.live()) is not None and self.final_digest(array) == version.digest:
+            return array
+        if (array := version.fetched()) is None:
+            version.fetched = weakref.ref(array := fetch())
+        return array
 
     def _read(self, offset: int, nbytes: int, *layout: Any) -> Array:
-        self._file.seek(offset)
-        self._file.readinto(memory := np.empty(nbytes, np.uint8).data)
+        with self._lock:
+            self._file.seek(offset)
+            self._file.readinto(memory := np.empty(nbytes, np.uint8).data)
         return array_over(memory, *layout)
 
 
@@ -176,14 +219,15 @@ def _weight(snapshot: Any) -> int:
 class _Drawing:
     def __init__(self, spool: _Spool) -> None:
         self._spool = spool
-        self._saved: list[tuple[int, Sequence[Any], bytes, Callable[[], Any]]] = []
+        self._saved: dict[int, tuple[Sequence[Any], bytes, Callable[[], Any]]] = {}
+        self._held_bytes, self._weigh_at = 0, _LAG
         self._long_constants: dict[int, Any] = {}
         self._trusted: tuple[Any, ...] = ()
         """Immutable objects with long pickles that have recurred. They are left out of each item."""
         self._last_objects: dict[int, Any] = {}
         self._reread_bytes = 0
 
-    def draw(self, iterator: Iterator[Any], code: dict[str, Any]) -> list[Any]:
+    def draw(self, iterator: Iterator[Any], code: dict[str, Any]) -> Sequence[Any]:
         items = list(itertools.islice(iterator, 1))
         if not items:
             return items
@@ -210,25 +254,43 @@ class _Drawing:
             is_safe = is_flat and (is_private or kind is not list)
             if not (is_safe or self._is_constant(items[-1]) or (is_private and holds_only_private_parts(items[-1]))):
                 self._save(items)
+            if len(items) > self._weigh_at:
+                self._weigh_at += 1 if self._let_go(items, len(items) - 1 - _LAG) else _SMALL_ITEMS_STEP
             if checks * check_bytes <= _CHECKS_BYTES + _CHECKS_BYTES_AN_ITEM * len(items):
                 check()
                 checks += 1
         check()
         self._restore(items)
-        return items
+        return _Drawn(items) if self._held_bytes > _MOST_HELD_BYTES else items
+
+    def _let_go(self, items: list[Any], index: int) -> bool:
+        """Count a record that only the list holds, or move it to the file. False for any other item."""
+        if sys.getrefcount(items[index]) > ONE_HOLDER or not is_larger([items[index]], _RECORD_BYTES):
+            return False
+        meeting = Meeting(items[index], objects_in(items[index + 1 : index + 2], NEAR_OBJECTS), ())
+        if meeting.common:
+            return False
+        nbytes = sum(map(len, meeting.frames))
+        nbytes += sum(self._spool.forget(each) for each, _ in meeting.arrays if type(each) is np.ndarray)
+        del meeting
+        if not (is_immutable(items[index]) or holds_only_private_parts(items[index])):
+            return False
+        self._held_bytes += nbytes
+        if self._held_bytes > _MOST_HELD_BYTES:
+            saved = self._saved.pop(index, None)
+            items[index] = _Stored(saved[-1] if saved else Snapshot(items[index]).save(self._spool.store))
+        return True
 
     def _restore(self, items: list[Any]) -> None:
         """The items that have changed since they were drawn."""
-        for index, trusted, digest, rebuild in self._saved:
+        for index, (trusted, digest, rebuild) in self._saved.items():
             if Snapshot(items[index], trusted).digest(self._spool.final_digest) != digest:
                 items[index] = rebuild()
 
     def _save(self, items: list[Any]) -> None:
         index, item = len(items) - 1, items[-1]
         snapshot = Snapshot(item, self._trusted)
-        self._saved.append(
-            (index, self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store))
-        )
+        self._saved[index] = self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store)
         if _weight(snapshot) >= LARGE_BYTES:
             trusted = {*map(id, self._trusted)}
             for key, each in Meeting(item, self._last_objects, trusted).common.items():

@@ -17,6 +17,7 @@ from treefold._ship.pickling import STAND_IN, Loader, Pickler, copy_of_globals, 
 from treefold._values.arrays import Array
 from treefold._values.garbage import no_collections
 
+_LONG_STREAM_BYTES = 4096
 _ITSELF = (-1,)
 """In the place of an array's order: what lies beside the stream is an object that is not copied."""
 
@@ -56,8 +57,10 @@ class Snapshot(Pickler):
     def save(self, store: Callable[[Any], Callable[[], Any]]) -> Callable[[], Any]:
         """A function that rebuilds the value. `store` keeps an array, and gives the function that fetches it."""
         stream = b"".join(self.frames)
+        is_long = len(stream) > _LONG_STREAM_BYTES
+        fetch_stream = store(np.frombuffer(stream, np.uint8)) if is_long else functools.partial(_same, stream)
         beside = [functools.partial(_same, each) if order is _ITSELF else store(each) for each, order in self.arrays]
-        return functools.partial(_rebuild, stream, beside, self._primed)
+        return functools.partial(_rebuild, fetch_stream, beside, self._primed)
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
@@ -110,8 +113,8 @@ def _same(value: Any, *_: Any) -> Any:
     return value
 
 
-def _rebuild(stream: bytes, beside: list[Callable[[], Any]], primed: Sequence[Any]) -> Any:
-    return Loader([stream], [fetch() for fetch in beside], primed=primed).load()
+def _rebuild(stream: Callable[[], Any], beside: list[Callable[[], Any]], primed: Sequence[Any]) -> Any:
+    return Loader([stream()], [fetch() for fetch in beside], primed=primed).load()
 
 
 def keep_in_memory(array: Array) -> Callable[[], Array]:
