@@ -5,6 +5,7 @@ import operator
 import os
 import re
 import secrets
+import shlex
 import subprocess
 import sys
 import time
@@ -76,6 +77,19 @@ def test_a_node_that_gets_the_folder_later_joins_in(without_folder):
         os.mkdir(f"/proc/{lacking.pid}/root{os.getcwd()}")
         cluster.map_reduce(lambda _: time.sleep(0.1) or 0, operator.add, range(8))
         assert [node.outcome for node in cluster.last_report.nodes] == ["ok", "ok"]
+
+
+@pytest.mark.skipif("x86" not in os.uname().machine or not DISPATCHED, reason="it names an x86 kernel")
+def test_the_settings_that_the_warning_gives_make_the_nodes_alike():
+    older = [*OLDER, "OPENBLAS_CORETYPE=Nehalem"]
+    with nodes(older, []) as (cluster, _), pytest.warns(UserWarning, match="start every node with") as caught:
+        cluster.map_reduce(abs, operator.add, range(4))
+    settings = ["env", *shlex.split(str(caught[0].message).partition("start every node with")[2])]
+    x = np.linspace(0.1, 3, 40_000, dtype=np.float32).reshape(200, 200)
+    with nodes([*older, *settings], settings) as (cluster, _):
+        found = cluster.map_reduce(lambda _: time.sleep(0.05) or {(np.exp(x) @ x).tobytes()}, operator.or_, range(8))
+        assert all(node.items_mapped for node in cluster.last_report.nodes)
+    assert len(found) == 1
 
 
 def test_where_no_node_has_the_folder_a_relative_path_names_it(without_folder):

@@ -69,7 +69,8 @@ class Kinds:
             return f"the job lost all its nodes ({self._replaced}), and started again on others ({self._chosen})"
         others = Counter(kind for kind in self._of.values() if kind and kind != self._chosen)
         listed = "; ".join(f"{count} of kind {kind}" for kind, count in others.items())
-        return listed and f"nodes sat the job out, since it ran on those of kind {self._chosen}: {listed}"
+        remedy = _how_to_match({kind.processor for kind in self._of.values() if kind})
+        return listed and f"nodes sat the job out, since it ran on those of kind {self._chosen}: {listed}.{remedy}"
 
     def _choose(self, answering: list[Member], now: float) -> None:
         slots = Counter[Kind]()
@@ -79,3 +80,18 @@ class Kinds:
         if slots:
             best = max(slots, key=lambda kind: (kind.has_folder, kind.has_callers_processor, slots[kind], kind))
             self._replaced, self._chosen, self._answered_at = self._chosen, best, now
+
+
+def _how_to_match(processors: set[str]) -> str:
+    """The settings under which they all compute as the oldest does. See `_machine.processor` for the text."""
+    features = {each: each.partition(", ")[0].split() for each in sorted(processors)}
+    if len({each[0] for each in features.values() if each}) > 1 or len(processors) < 2:
+        return ""
+    oldest = min(features, key=lambda each: len(features[each]))
+    newer = sorted(
+        {name for each in features.values() for name in each if not all(name in f for f in features.values())}
+    )
+    settings = [f'NPY_DISABLE_CPU_FEATURES="{" ".join(newer)}"'] * bool(newer)
+    if kernel := oldest.partition(", openblas ")[2]:
+        settings.append(f"OPENBLAS_CORETYPE={kernel}")
+    return f" To use them all, start every node with {' '.join(settings)}" if settings else ""
