@@ -66,7 +66,7 @@ ITEMS = {
     "overlapping windows of a private map": TRACES
     + "data.tofile('data')\ndata = np.memmap('data', data.dtype, 'c')\n"
     + "items = [data[i * SIZE : (i + 2) * SIZE] for i in range(COUNT)]\n"
-    + "fn = lambda view: float(np.clip(view, 1, 2).sum())",
+    + "fn = lambda view: float(np.clip(view, 1, 2, out=view).sum())",
     "columns that fn overwrites": TRACES
     + "fn, items = lambda view: float(np.add(view, 1, out=view).sum()), list(data.reshape(SIZE, -1).T)",
     "item that is also captured": """
