@@ -3,7 +3,6 @@
 import collections
 import gc
 import sys
-import time
 import types
 from collections.abc import Container, Sequence
 from typing import Any, NamedTuple
@@ -20,7 +19,7 @@ from treefold._ship.snapshot import Snapshot
 _SAMPLED_PAIRS = 128
 _MOST_SEARCHED_BYTES = 32 << 20
 _WORTH_SHARING_BYTES = 4096
-_SEARCH_S, _SEARCHED_TOGETHER = 0.3, 64
+_SEARCHED_EACH_WAY, _SEARCHED_TOGETHER = 32_768, 64
 _SHORT_TUPLE = 64
 NEAR_OBJECTS = 4096
 _TEXTS = {str, bytes}
@@ -82,7 +81,7 @@ def shared_objects(items: Sequence[Any]) -> Common:
 
 
 def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:
-    """Another item that holds one of the same records, if a short search finds one."""
+    """Another item that holds one of the same records, if there is one near it."""
     known = {*map(id, common.objects)}
 
     def held(start: int, stop: int) -> tuple[set[int], ranges.Ranges]:
@@ -91,7 +90,7 @@ def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:
         return common.seldom & meeting.common.keys(), ranges.union(extent_of(each)[:2] for each in arrays)
 
     def search(start: int, stop: int) -> int | None:
-        if start >= stop or time.monotonic() > deadline:
+        if start >= stop:
             return None
         if stop - start <= _SEARCHED_TOGETHER:
             other_objects, other_memory = held(start, stop)
@@ -102,8 +101,9 @@ def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:
         found = search(start, middle := (start + stop) // 2)
         return search(middle, stop) if found is None else found
 
-    (objects, memory), deadline = held(index, index + 1), time.monotonic() + _SEARCH_S
-    return search(index + 1, len(items)) or search(0, index) if objects or memory else None
+    objects, memory = held(index, index + 1)
+    first, stop = max(index - _SEARCHED_EACH_WAY, 0), min(index + _SEARCHED_EACH_WAY, len(items))
+    return search(index + 1, stop) or search(first, index) if objects or memory else None
 
 
 def objects_in(level: list[Any], most: int = sys.maxsize) -> dict[int, Any]:
