@@ -2,7 +2,7 @@
 
 smooth    Folded layers, smoothed for migration. It shrinks 2.9 times, as the smoothed Marmousi model does.
 inverted  The same with band-limited detail, as an inversion leaves it. It shrinks 2.1 times.
-noise     Random bits, which no codec can shrink
+noise     Random but for two bits of the exponent, which is too little for a codec to gain
 
 They are made with exactly rounded operations alone, so they have the same bits on any processor.
 """
@@ -20,7 +20,7 @@ _SECTIONS = 4  # of which each slice is a blend
 
 
 def make_model(kind: str, nbytes: int, seed: int) -> np.ndarray:
-    """Float32, of shape (slices, WIDTH, DEPTH) and at least `nbytes`. Noise is finite, and under 2 in size."""
+    """Float32, of shape (slices, WIDTH, DEPTH) and at least `nbytes`. Noise is from 2 ** -63 to 2 in size."""
     if kind not in KINDS:
         raise ValueError(f"{kind!r} is none of {KINDS}")
     model = np.empty((-(-nbytes // (4 * WIDTH * DEPTH)), WIDTH, DEPTH), np.float32)
@@ -33,7 +33,7 @@ def make_model(kind: str, nbytes: int, seed: int) -> np.ndarray:
     def fill(y: int) -> None:
         if kind == "noise":
             bits = np.random.PCG64([seed, 3, y]).random_raw(WIDTH * DEPTH // 2).view(np.uint32)
-            np.bitwise_and(bits.reshape(WIDTH, DEPTH), ~np.uint32(1 << 30), out=model[y].view(np.uint32))
+            model[y] = (bits & np.uint32(0xBFFFFFFF) | np.uint32(1 << 29)).view(np.float32).reshape(WIDTH, DEPTH)
             return
         total = sections[0] * shares[y, 0]
         for section, share in zip(sections[1:], shares[y, 1:], strict=True):

@@ -29,7 +29,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from testbed import keeper
+from testbed import delay_line, keeper
 
 MAX_HOSTS = 1001
 BURST_SECONDS = 0.002  # what an idle link may send at once ...
@@ -39,6 +39,7 @@ MIN_QUEUE_BYTES = 256 * 1024  # ... but at least a few such segments
 SMALL_PACKET_BYTES = 1400  # what passes a black hole
 ROUTER_ADDRESS = "10.99.255.254"
 ROUTER_MAC = "02:00:00:01:00:00"
+SPINE_TABLE, RACK_TABLES, DELAY_TABLES = 999, 1000, 3000  # the numbers of routing tables
 
 Undo = Callable[[], None]
 """Ends one fault of the network, and leaves the others."""
@@ -70,26 +71,34 @@ def _throttle(device: str, mbit: int | None) -> str:
 
 
 class Testbed:
-    """`hosts` hosts, each with a link of `mbit` Mbit/s each way (None: not throttled)."""
+    """`hosts` hosts, each with a link of `mbit` Mbit/s each way (None: not throttled).
+
+    With `rack_size`, every so many hosts from host 1 on share an uplink of `uplink_mbit`. Host 0 is in the first rack.
+    """
 
     __test__ = False  # not a pytest test class
 
-    def __init__(self, hosts: int, mbit: int | None = None) -> None:
+    def __init__(self, hosts: int, mbit: int | None = None, rack_size: int = 0, uplink_mbit: int | None = None) -> None:
         if not 1 <= hosts <= MAX_HOSTS:
             raise ValueError(f"hosts must be between 1 and {MAX_HOSTS}, not {hosts}")
         self.hosts = hosts
         self.mbit = mbit
+        self.rack_size, self.uplink_mbit = rack_size, uplink_mbit
+        self._cores: dict[int, Sequence[int]] = {}
         self._as_root = os.geteuid() == 0
         self._tools = {name: _tool(name) for name in ("ip", "tc", "nft", "nsenter", "unshare")}
         self._keeper: subprocess.Popen[str] | None = None
         self._holders: list[int] = []
         self._children: list[subprocess.Popen[Any]] = []
+        self._delay_lines: list[subprocess.Popen[Any]] = []
         self._fault_numbers = itertools.count()
 
     def __enter__(self) -> Testbed:
         try:
             self._make_namespaces()
             self._connect_hosts()
+            if self.rack_size:
+                self._connect_racks()
         except BaseException:
             self.close()
             raise
@@ -105,6 +114,8 @@ class Testbed:
         self._keeper, self._holders = None, []
         while self._children:
             self._children.pop().wait()
+        while self._delay_lines:
+            self._delay_lines.pop().communicate()
 
     # Hosts
 
@@ -115,12 +126,21 @@ class Testbed:
     def hostname(self, i: int) -> str:
         return keeper.hostname(self._checked(i))
 
+    def rack(self, i: int) -> int:
+        return max(self._checked(i) - 1, 0) // (self.rack_size or self.hosts)
+
+    def set_cores(self, i: int, cores: Sequence[int]) -> None:
+        """What starts on host i from now on runs only on these."""
+        self._cores[self._checked(i)] = cores
+
     def command(self, i: int, argv: Sequence[Any], *, from_inside: bool = False) -> list[str]:
         """A command line that runs `argv` on host i. `from_inside`: it will be run on another host.
 
         Every step execs, so the process's id is that of `argv`.
         """
         enter = [*self._enter(self._holder(i), from_inside), "--uts", "--mount"]
+        if i in self._cores:
+            enter += ["taskset", "--cpu-list", ",".join(map(str, self._cores[i]))]
         # Entering a mount namespace resets the working directory.
         return ["sh", "-c", f'exec {" ".join(enter)} env -C "$PWD" "$@"', "sh", *map(str, argv)]
 
@@ -140,6 +160,12 @@ class Testbed:
     def bytes(self, i: int) -> tuple[int, int]:
         """(received, sent) on host i's link so far, from the kernel's interface counters."""
         counters = Path(f"/proc/{self._holder(i)}/net/dev").read_text().partition("eth0:")[2].split()
+        return int(counters[0]), int(counters[8])
+
+    def uplink_bytes(self, rack: int) -> tuple[int, int]:
+        """(received, sent) on a rack's uplink so far."""
+        devices = Path(f"/proc/{self._running_keeper().pid}/net/dev").read_text()
+        counters = devices.partition(f"rise{rack}:")[2].split()
         return int(counters[0]), int(counters[8])
 
     # Faults
@@ -219,6 +245,20 @@ class Testbed:
         self._run(self._holder(i), "tc", "-batch", "-", lines=[_throttle("eth0", mbit)])
         self._in_router("tc", "-batch", "-", lines=[_throttle(f"port{i}", mbit)])
 
+    def delay(self, near: Iterable[int], far: Iterable[int], round_trip_ms: float) -> None:
+        """Set two groups of hosts this far apart for good. It needs /dev/net/tun, and carries a few Gbit/s in all."""
+        name, seconds = f"delay{len(self._delay_lines)}", str(round_trip_ms / 2000)
+        argv = [*self._enter(self._running_keeper().pid), sys.executable, "-I", delay_line.__file__, name, seconds]
+        self._delay_lines.append(line := subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        if not line.stdout.readline():
+            raise Unavailable("delaying packets needs /dev/net/tun")
+        lines, groups = [f"link set {name} txqueuelen 10000 up"], (list(near), list(far))
+        for way, (sources, targets) in enumerate((groups, groups[::-1])):
+            table = DELAY_TABLES + 2 * len(self._delay_lines) + way
+            lines += [f"route add {self.address(i)} dev {name} table {table}" for i in targets]
+            lines += [f"rule add iif port{i} priority 1 table {table}" for i in sources]
+        self._in_router("ip", "-batch", "-", lines=lines)
+
     # Internals
 
     def _checked(self, i: int) -> int:
@@ -266,6 +306,27 @@ class Testbed:
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(self._configure_host, hosts))
 
+    def _connect_racks(self) -> None:
+        """A packet for another rack rises through one pair of devices and falls through another, in the router."""
+        lines, racks = ["link set lo up"], range(self.rack(self.hosts - 1) + 1)
+        for rack in racks:
+            lines.append(
+                f"link add rise{rack} address {ROUTER_MAC} type veth peer name fall{rack} address {ROUTER_MAC}"
+            )
+            for device in (f"rise{rack}", f"fall{rack}"):
+                lines += [f"link set {device} addrgenmode none", f"link set {device} up"]
+                lines.append(f"neighbour add {ROUTER_ADDRESS} lladdr {ROUTER_MAC} dev {device} nud permanent")
+            lines.append(f"route add default via {ROUTER_ADDRESS} dev rise{rack} onlink table {RACK_TABLES + rack}")
+            lines.append(f"rule add iif fall{rack} priority 2 table {SPINE_TABLE}")
+        for i in range(self.hosts):
+            address, rack = self.address(i), self.rack(i)
+            lines.append(f"route add {address} dev port{i} table {RACK_TABLES + rack}")
+            lines.append(f"route add {address} via {ROUTER_ADDRESS} dev fall{rack} onlink table {SPINE_TABLE}")
+            lines.append(f"rule add iif port{i} priority 3 table {RACK_TABLES + rack}")
+        self._in_router("ip", "-batch", "-", lines=lines)
+        devices = (f"{way}{rack}" for rack in racks for way in ("rise", "fall"))
+        self._in_router("tc", "-batch", "-", lines=(_throttle(device, self.uplink_mbit) for device in devices))
+
     def _link(self, i: int) -> list[str]:
         return [
             f"link add port{i} address {ROUTER_MAC} type veth peer name eth0 address {_mac(i)} netns {self._holder(i)}",
@@ -294,6 +355,8 @@ class Testbed:
             raise ValueError(f"rate must be between 0 and 1, not {rate}")
         ends = (("saddr", source), ("daddr", target))
         terms = [f"ip {end} {self.address(i)}" for end, i in ends if i is not None]
+        if self.rack_size or self._delay_lines:  # a packet may pass the router several times
+            terms.append('iifname "port*"')
         if rate < 1:
             terms.append(f"numgen random mod 1000000 < {round(rate * 1_000_000)}")
         return " ".join(terms)

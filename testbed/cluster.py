@@ -42,7 +42,9 @@ class BedCluster:
         memory: str = "2GB",
         hosts: Iterable[int] | None = None,
         env: Mapping[str, str] | None = None,
+        tell_racks: bool = False,
     ) -> None:
+        self.tell_racks = tell_racks
         self.bed = bed
         self.logs = logs
         self.workers = workers
@@ -65,6 +67,8 @@ class BedCluster:
         """Start a node on `host`: a new one, or an empty one in place of one that was killed."""
         argv = [sys.executable, "-m", "treefold", "node", "--listen", self.address(host)]
         argv += ["--workers", workers or self.workers, "--memory", memory or self.memory]
+        if self.tell_racks:
+            argv += ["--rack", f"rack{self.bed.rack(host)}"]
         if host != self.hosts[0]:
             argv += ["--join", self.address(self.hosts[0])]
         self.processes[host] = start_logged(self.bed, host, argv, self.log(host), self.env)
