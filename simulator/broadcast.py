@@ -2,10 +2,9 @@
 
 from collections import deque
 from collections.abc import Callable
-from functools import cache
 from typing import TYPE_CHECKING
 
-from treefold._core.blocks import TREES, BlockKey, all_block_sizes, chunk_offsets
+from treefold._core.blocks import TREES, BlockKey, all_block_sizes, half
 from treefold._core.job.member import MOST_PATIENCE_S, PATIENCE_S
 from treefold._core.messages import DRIVER, Peer
 
@@ -19,10 +18,8 @@ if TYPE_CHECKING:
 STARVED_S = 0.1
 
 
-@cache
 def tree_bytes(block_bytes: int, tree: int) -> int:
-    offsets = chunk_offsets(block_bytes)
-    return sum(min(offsets.step, block_bytes - offset) for offset in offsets[tree::2])
+    return len(half(block_bytes, tree))
 
 
 class Block:
@@ -119,7 +116,7 @@ class Broadcast:
     def _arrived(self, block: Block, tree: int) -> None:
         node, job, nbytes = self._node, self._job, tree_bytes(block.key[1], tree)
         block.missing.remove(tree)
-        job.traffic.trees[tree].received += nbytes
+        job.traffic.trees[tree].count(nbytes, nbytes)
         received = node.model_received[job.driver]
         received[job.id] += nbytes
         if received[job.id] > sum(job.admit.buffer_sizes):

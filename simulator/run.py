@@ -3,7 +3,7 @@
 import hashlib
 from typing import TYPE_CHECKING
 
-from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
+from treefold._core.blocks import DIGEST_BYTES, all_block_sizes, chunk_size
 from treefold._core.job.coordinator import TICK_S, Fail, Reraise, Send, beat_s
 from treefold._core.job.member import PATIENCE_S
 from treefold._core.job.policy import Policy
@@ -40,6 +40,7 @@ class Run:
         spec = self.spec = driver.world.specs[job]
         sizes = (spec.buffer_sizes, spec.page_items, spec.page_bytes, spec.private_bytes)
         admit = Admit(job, spec.count, *sizes, bytes([spec.threads]), spec.threads, beat_s(len(driver.links)))
+        admit.chunk_bytes = chunk_size(sum(spec.buffer_sizes), len(driver.links), driver.link_rate)
         now = self._clock.now
         deadline = None if spec.timeout_s is None else now + spec.timeout_s
         self.coordinator = driver.world.coordinator_type(

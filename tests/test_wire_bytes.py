@@ -8,8 +8,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from benchmarks import models
 from testbed import Testbed
 from testbed.cluster import BedCluster, connection
+from treefold._core.blocks import digest
 
 MB = 10**6
 MODEL = 40 * MB
@@ -18,8 +20,8 @@ ITEMS = 64
 
 
 def make_model(seed, size=MODEL, edit_at=None):
-    """Whole numbers, so that any grouping of a sum gives the same bits. An edit changes 1% in one region."""
-    model = np.random.default_rng(seed).integers(1, 1000, size // 4, dtype=np.int32).astype(np.float32)
+    """Whole numbers, so that sums are exact, and noise, so that all of it travels. An edit changes 1%."""
+    model = np.random.default_rng(seed).integers(1 << 32, size=size // 4, dtype=np.uint32)
     if edit_at is not None:
         start = int(edit_at * len(model))
         model[start : start + len(model) // 100] += 1
@@ -31,7 +33,7 @@ def sum_rows(cluster, model, partial_bytes=PARTIAL):
     rows = partial_bytes // 4
 
     def fold(i):
-        return model.reshape(-1, rows).sum(axis=0) + i
+        return model.reshape(-1, rows).sum(axis=0, dtype=np.uint32) + np.uint32(i)
 
     total = cluster.map_reduce(fold, operator.add, range(ITEMS), rebalance=False)
     assert np.array_equal(total, fold(0) * ITEMS + sum(range(ITEMS)))
@@ -89,6 +91,24 @@ def test_a_model_crosses_each_link_once(sixteen):
     assert links.received[1:].max() <= 1.1 * MODEL
     assert MODEL <= links.sent[0] <= 1.1 * MODEL
     assert links.sent[1:].max() <= 1.1 * MODEL
+
+
+def test_a_smooth_model_crosses_each_link_encoded_also_from_a_cache(testbed, tmp_path):
+    def job(cluster):
+        model = models.make_model("smooth", MODEL, 0)
+        digests = cluster.map_reduce(lambda _: {digest(model.data.cast("B"))}, operator.or_, range(8), rebalance=False)
+        assert digests == {digest(model.data.cast("B"))}
+
+    nodes = BedCluster(bed := testbed(9, mbit=200), tmp_path)
+    with Meter(bed) as links:
+        nodes.run(job)
+    assert 0.3 * MODEL <= links.received[1:].min() <= links.received[1:].max() <= 0.42 * MODEL
+    bed.kill(4)
+    nodes.start_node(4)
+    with Meter(bed) as links:
+        nodes.start_driver().run(lambda: job(connection()))
+    assert links.sent[0] <= 0.05 * MODEL
+    assert 0.3 * MODEL <= links.received[4] <= 0.42 * MODEL
 
 
 def test_a_second_job_sends_no_model_and_one_partial_a_node(sixteen):

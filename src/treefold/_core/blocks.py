@@ -4,13 +4,20 @@ from collections.abc import Iterable
 
 from blake3 import blake3
 
-from .tree import ceil_power_of_two
+from .tree import ceil_power_of_two, floor_power_of_two
 
 DIGEST_BYTES = 16
 TREES = (0, 1)
+UNIT_BYTES = 32 << 10
+"""Chunks begin at multiples of this, so jobs whose chunks differ in size can share the fetch of a block."""
+MOST_CHUNK_BYTES = 2 << 20
+CHUNKS_PER_HOP = 128  # a chunk takes two turns on the link at each hop, so filling the trees adds 2 parts in this many
+LEAST_CHUNK_S = 0.0005  # about what a chunk costs a node in handovers of the GIL
 
 BlockKey = tuple[bytes, int]
 """A block's BLAKE3 digest and its size."""
+Place = tuple[int, int, int]
+"""A chunk: its block's number in the job, and where in that block it starts and stops."""
 
 
 def digest(block: memoryview) -> bytes:
@@ -19,7 +26,7 @@ def digest(block: memoryview) -> bytes:
 
 def block_sizes(buffer_bytes: int) -> list[int]:
     """At most 128 blocks up to 8 GiB, so that the names stay small and a 1% edit touches under 5%."""
-    block = min(max(ceil_power_of_two(-(-buffer_bytes // 128)), 256 << 10), 64 << 20)
+    block = min(max(ceil_power_of_two(-(-buffer_bytes // 128)), 512 << 10), 64 << 20)
     return [min(block, buffer_bytes - start) for start in range(0, buffer_bytes, block)]
 
 
@@ -27,6 +34,19 @@ def all_block_sizes(buffer_sizes: Iterable[int]) -> list[int]:
     return [size for buffer_bytes in buffer_sizes for size in block_sizes(buffer_bytes)]
 
 
-def chunk_offsets(block_bytes: int) -> range:
-    """Chunk k travels down tree k % 2. That depends on the block alone, so jobs can share a fetch."""
-    return range(0, block_bytes, min(max(ceil_power_of_two(block_bytes) // 8, 32 << 10), 1 << 20))
+def half(block_bytes: int, tree: int) -> range:
+    """The bytes that travel down a tree. That depends on the block alone, so no job's tree waits for the other tree."""
+    middle = min(-(-block_bytes // (2 * UNIT_BYTES)) * UNIT_BYTES, block_bytes)
+    return range(middle, block_bytes) if tree else range(middle)
+
+
+def chunks(number: int, block_bytes: int, tree: int, chunk_bytes: int) -> list[Place]:
+    part = half(block_bytes, tree)
+    return [(number, start, min(start + chunk_bytes, part.stop)) for start in part[::chunk_bytes]]
+
+
+def chunk_size(input_bytes: int, nodes: int, link_rate: float) -> int:
+    """Large chunks cost less to handle, and small ones reach the last node sooner."""
+    hops = max(nodes.bit_length() * 3 // 2 - 1, 1)
+    wanted = max(input_bytes // (hops * CHUNKS_PER_HOP), int(link_rate * LEAST_CHUNK_S), UNIT_BYTES)
+    return min(floor_power_of_two(wanted), MOST_CHUNK_BYTES)

@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from .blocks import UNIT_BYTES
 from .form import Form
 from .tree import Span
 
@@ -47,6 +48,8 @@ class Admit(Message):
     threads: int = 1
     beat_s: float = 0.2
     log_levels: dict[str, int] = field(default_factory=dict)
+    chunk_bytes: int = UNIT_BYTES
+    """How much of the inputs a node asks for at a time."""
     user: str = ""
     """A node shares its cores equally among users. If it is empty, the driver is one of its own."""
 
@@ -148,6 +151,12 @@ class TreeTraffic(Struct, array_like=True):
     done: bool = False
     borrowed: int = 0
     """Bytes that another job with the same input fetched first."""
+    on_wire: int = 0
+    """What the bytes received took on the link, where they may be encoded."""
+
+    def count(self, received: int, on_wire: int) -> None:
+        self.received += received
+        self.on_wire += on_wire
 
 
 class Traffic(Struct, array_like=True):

@@ -15,6 +15,7 @@ from concurrent.futures import InvalidStateError, wait
 from typing import Any, NoReturn, Self, TypeVar
 
 from .. import _worker
+from .._core.blocks import chunk_size
 from .._core.job.coordinator import Coordinator, beat_s, refusal
 from .._core.job.policy import Policy
 from .._core.messages import Admit, Names
@@ -247,7 +248,7 @@ class Cluster:
         if not packed.count:
             _finish_here(job, empty_result(options.initial), updates, is_submitted)
             return
-        admit = _admit(packed, options.threads, links)
+        admit = _admit(packed, options.threads, links, self._session.link_rate)
         packed.detach(self._copies)
         self._last_reporter = lambda: reporter.result()()
         self._launch(job, packed, admit, tally, updates, timeout, policy, is_submitted)
@@ -295,7 +296,7 @@ class Cluster:
             self._loop.call_soon_threadsafe(session.named, names)
 
 
-def _admit(packed: PackedJob, threads: int, links: list[Link]) -> Admit:
+def _admit(packed: PackedJob, threads: int, links: list[Link], link_rate: float) -> Admit:
     """Refuses, before any bytes move, a job that the nodes cannot run."""
     differences, fit = defaultdict(list), []
     for link in links:
@@ -318,6 +319,7 @@ def _admit(packed: PackedJob, threads: int, links: list[Link]) -> Admit:
         environment=packed.environment,
         threads=threads,
         beat_s=beat_s(len(links)),
+        chunk_bytes=chunk_size(sum(packed.buffer_sizes), len(links), link_rate),
         log_levels=logging_levels(),
     )
     if fit and (error := refusal(admit, [link.facts.memory for link in fit])):

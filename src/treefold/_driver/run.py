@@ -10,7 +10,6 @@ from collections.abc import Callable
 from concurrent.futures import InvalidStateError
 from typing import Any
 
-from .._core.blocks import chunk_offsets
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
 from .._core.job.kinds import Kind
 from .._core.job.member import PATIENCE_S
@@ -23,8 +22,10 @@ from .._report.model import Progress
 from .._ship.job import PackedJob
 from .._ship.joined import Buffer, memory_of
 from .._wire.channel import Channel
+from .._wire.chunks import send_chunk
+from .._wire.codec import Encoder
 from .._wire.pool import Cancelled, Pool, Scope, in_background
-from .._wire.protocol import AskStamp, Chunk, PullAnswer, PullChunks, PullPage
+from .._wire.protocol import AskStamp, PullAnswer, PullChunks, PullPage
 from .._wire.streams import send_value
 from . import reporting
 from .collector import Collector
@@ -71,7 +72,7 @@ class Run:
         self._updates, self._links = updates, links
         self._flush_output, self._on_closed = flush_output, on_closed
         self._loop = asyncio.get_running_loop()
-        self._scope = Scope()
+        self._scope, self._encoder = Scope(), Encoder()
         self._collector = Collector(self.id, pool, self._finish, self._collection_broke, self.fail)
         self._processors: dict[NodeId, str] = {}
         self._timer = self._loop.call_later(0, self._decide)
@@ -172,10 +173,10 @@ class Run:
         packed, blocks = self._packed, self._blocks
         with self._scope.using(channel):
             if isinstance(request, PullChunks):
-                for number, offset in request.chunks:
-                    body = blocks[number][offset : offset + chunk_offsets(len(blocks[number])).step]
+                for number, start, stop in request.chunks:
+                    body = memory_of(blocks[number][start:stop])
                     self.tally.model_sent += len(body)
-                    channel.send(Chunk(), memory_of(body))
+                    send_chunk(channel, body, self._encoder.encode(body))
             elif packed:
                 try:
                     if isinstance(request, PullPage):

@@ -5,30 +5,52 @@ import threading
 from concurrent.futures import Executor
 from typing import Protocol
 
-from .._core.blocks import BlockKey, chunk_offsets, digest
-from .._libc import prefault
+from .._core.blocks import UNIT_BYTES, BlockKey, digest, half
 from .arena import Segment, Storage
+from .pages_ahead import PagesAhead, Stretch
+from .relayed import Relayed
+
+
+def units(start: int, stop: int) -> int:
+    """A bit for each unit of a block that these bytes touch."""
+    return (1 << -(-stop // UNIT_BYTES)) - (1 << start // UNIT_BYTES)
 
 
 class Block:
-    def __init__(self, key: BlockKey, segment: Segment) -> None:
-        self.key, self.segment = key, segment
-        self.offsets = chunk_offsets(key[1])
-        self.missing = set(self.offsets)
-        self.claimed: set[int] = set()
-        """Asked for, by whichever job."""
+    def __init__(self, key: BlockKey, segment: Segment, stretches: list[Stretch]) -> None:
+        self.key, self.segment, self._stretches = key, segment, stretches
+        self.missing = units(0, key[1])
+        self.claimed = 0
+        """The units that have been asked for, by whichever job."""
         self.verified = False
         self.disputed = False
         """It came with the wrong bytes. Any job's source may have sent those, so each job now asks its own driver."""
+        self.waiters: dict[threading.Lock, int] = {}
+        """Each is released when those units are here."""
+
+    @property
+    def missing_bytes(self) -> int:
+        beyond_the_end = -self.key[1] % UNIT_BYTES * (self.missing >> (self.key[1] - 1) // UNIT_BYTES)
+        return self.missing.bit_count() * UNIT_BYTES - beyond_the_end
+
+    def has(self, wanted: int) -> bool:
+        return not (self.missing & wanted or self.disputed)
 
     def matches(self, data: memoryview) -> bool:
         return digest(data) == self.key[0]
 
     def tree_of(self, offset: int) -> int:
-        return self.offsets.index(offset) % 2
+        return int(offset in half(self.key[1], 1))
 
-    def chunk(self, offset: int) -> memoryview:
-        return self.segment.view[offset : offset + self.offsets.step]
+    def writable(self) -> Segment:
+        for stretch in self._stretches:
+            stretch.make()
+        return self.segment
+
+    def wake_waiters(self) -> None:
+        for waiter in [waiter for waiter, wanted in self.waiters.items() if self.has(wanted)]:
+            del self.waiters[waiter]
+            waiter.release()
 
 
 class Listener(Protocol):
@@ -38,23 +60,20 @@ class Listener(Protocol):
 
 class BlockStore:
     def __init__(self, memory: int, chores: Executor) -> None:
-        self._chores = chores
-        self._storage = Storage(memory, chores, for_values=False)
+        self._storage, self._pages = Storage(memory, chores, for_values=False), PagesAhead(chores)
         self.read_only_fds = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY) for fd in self._storage.fds]
         self.changed = threading.Condition()
-        """Guards every block, and the fetches' own state."""
+        """Guards every block, `relayed`, and the fetches' own state."""
         self.listeners: set[Listener] = set()
+        self.relayed = Relayed()
         self._blocks: dict[BlockKey, Block] = {}
 
     def get(self, keys: list[BlockKey]) -> list[Block]:
-        new = {
-            key: Block(key, self._storage.memory.allocate(key[1]))
-            for key in dict.fromkeys(keys)
-            if key not in self._blocks
-        }
-        self._blocks.update(new)
-        if any(len(block.offsets) > 1 for block in new.values()):
-            self._chores.submit(prefault, *(block.segment.view for block in new.values()))  # ahead of the receivers
+        new = {key: self._storage.memory.allocate(key[1]) for key in dict.fromkeys(keys) if key not in self._blocks}
+        is_large = any(size > UNIT_BYTES for _, size in new)
+        needs = self._pages.begin(list(new.values())) if is_large else [[] for _ in new]
+        for (key, segment), stretches in zip(new.items(), needs, strict=True):
+            self._blocks[key] = Block(key, segment, stretches)
         return [self._blocks[key] for key in keys]
 
     def held(self, keys: list[BlockKey]) -> list[Block]:
@@ -64,14 +83,28 @@ class BlockStore:
         for key in keys:
             self._blocks.pop(key, None)  # there may have been no room for it
 
-    def arrived(self, block: Block, offset: int, segment: Segment) -> None:
+    def wait_for(self, block: Block, wanted: int, timeout_s: float) -> bool:
+        """Only these units wake the thread. Waking every sender for every chunk would keep the GIL busy."""
+        with self.changed:
+            if block.has(wanted) or timeout_s <= 0:
+                return block.has(wanted)
+            waiter = threading.Lock()
+            waiter.acquire()
+            block.waiters[waiter] = wanted
+        if waiter.acquire(timeout=timeout_s):
+            return True
+        with self.changed:
+            return block.waiters.pop(waiter, None) is None
+
+    def arrived(self, block: Block, start: int, stop: int, segment: Segment) -> None:
         """A claimed chunk has been written to `segment`. It can be forwarded at once."""
         with self.changed:
             if segment is not block.segment:  # spilled meanwhile
-                block.chunk(offset)[:] = segment.view[offset : offset + block.offsets.step]
-            block.claimed.remove(offset)
-            block.missing.remove(offset)
+                block.segment.view[start:stop] = segment.view[start:stop]
+            block.claimed &= (others := ~units(start, stop))
+            block.missing &= others
             complete = not block.missing
+            block.wake_waiters()
             self.changed.notify_all()
         if complete:
             # The link is checked already. This catches a caller that changed its array after it was hashed.
@@ -93,7 +126,10 @@ class BlockStore:
 
     def _checked(self, block: Block, intact: bool) -> None:
         with self.changed:
+            if block.disputed or not intact:
+                self.relayed.clear()
             block.verified, block.disputed = intact, not intact
+            block.wake_waiters()
             for listener in list(self.listeners):
                 listener.block_checked(block)
             self.changed.notify_all()

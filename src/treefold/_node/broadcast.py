@@ -1,33 +1,49 @@
-"""One job's inputs on one node: pulls the chunks that it lacks, and serves those that it has."""
+"""One job's inputs on one node: pulls the chunks that it lacks, and serves those that it has.
 
-import heapq
+A lane is a thread and a connection that pull from one source. Each tree has one, and more while the link is so fast
+that one thread could not decrypt, decode and hash it all.
+"""
+
+import os
 import time
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass
 
-from .._core.blocks import TREES
+from .._core.blocks import MOST_CHUNK_BYTES, TREES, Place, all_block_sizes, chunks
 from .._core.job.member import MOST_PATIENCE_S, PATIENCE_S
-from .._core.messages import Peer, Traffic
+from .._core.messages import Admit, Peer, Traffic
 from .._wire.channel import Channel
+from .._wire.chunks import read_chunk, send_chunk
+from .._wire.codec import Encoder
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope
 from .._wire.protocol import Chunk, Later, PullChunks
-from .block_store import Block, BlockStore
+from .._wire.window import RequestWindow
+from .block_store import Block, BlockStore, units
+from .lacking import Lacking
 
-BATCH = 2
-MOST_ASKED = 6  # chunks: enough to fill a link, and all that a broken connection can lose
+LEAST_ASKED = 6  # chunks, or two of the largest
 STARVED_S = 0.1
 """A source says "later" after this long. The chunk is then free for another job, whose source may have it."""
+LANE_RATE = 400e6  # bytes a second, which keep a thread about a quarter busy
+LANE_BYTES = 8 << 20  # it takes this much to measure a rate, and to repay a new connection
+MOST_LANES = 3  # to a tree
 
-Place = tuple[int, int]
-"""A block's number in the job, and an offset in it."""
+
+@dataclass
+class _Lanes:
+    """Those from one source in one tree, and what they have brought since the rate was last judged."""
+
+    count: int = 1
+    since: float = 0.0
+    nbytes: int = 0
 
 
 class Broadcast:
     def __init__(
         self,
-        job: str,
-        block_count: int,
+        admit: Admit,
         store: BlockStore,
         pool: Pool,
         scope: Scope,
@@ -38,29 +54,31 @@ class Broadcast:
         on_disputed: Callable[[int, Block], None],
         on_unreachable: Callable[[Peer], None],
     ) -> None:
-        self._job, self._block_count, self._store, self._pool = job, block_count, store, pool
+        self._job, self._chunk_bytes, self._store, self._pool = admit.job, admit.chunk_bytes, store, pool
+        self._sizes = all_block_sizes(admit.buffer_sizes)
         self._scope, self._traffic, self._start = scope, traffic, start
         self._on_ready, self._on_disputed, self._on_unreachable = on_ready, on_disputed, on_unreachable
         self.blocks: list[Block] = []
         self._unverified: dict[Block, int] = {}
-        self._lacking: tuple[list[Place], list[Place]] = ([], [])  # a heap for each tree
-        self._asked_by_children: tuple[dict[Place, None], dict[Place, None]] = ({}, {})
-        self._fetched_early: set[Place] = set()
+        self._lacking = [Lacking(self.blocks, each) for each in traffic.trees]
         self._sources: list[Peer | None] = [None, None]
-        self._pulling: set[tuple[int, Peer]] = set()
+        self._lanes: dict[tuple[int, Peer], _Lanes] = {}
+        self._most_lanes = min(max(len(os.sched_getaffinity(0)) // 2, 1), MOST_LANES)
+        self._has_children = [False, False]
+        self._encoder = Encoder()
         with store.changed:
             store.listeners.add(self)
 
     def add(self, blocks: list[Block]) -> None:
         with self._store.changed:
             for block in blocks:
+                self.blocks.append(block)
                 if block.verified or block in self._unverified:
                     self._traffic.model_cached += block.key[1]
                 else:
-                    self._traffic.model_cached += block.key[1] - sum(len(block.chunk(at)) for at in block.missing)
-                    self._unverified[block] = len(self.blocks)
+                    self._traffic.model_cached += block.key[1] - block.missing_bytes
+                    self._unverified[block] = len(self.blocks) - 1
                     self._want(block)
-                self.blocks.append(block)
             self._advance()
 
     def pull_from(self, sources: tuple[Peer, Peer]) -> None:
@@ -72,6 +90,8 @@ class Broadcast:
     def close(self) -> None:
         with self._store.changed:
             self._store.listeners.discard(self)
+            if not self._store.listeners:
+                self._store.relayed.clear()
             self._store.changed.notify_all()
 
     def block_checked(self, block: Block) -> None:
@@ -83,46 +103,70 @@ class Broadcast:
             self._want(block)
         self._advance()
 
+    # Serving
+
     def serve(self, channel: Channel, request: PullChunks) -> None:
-        self._hurry(request.chunks)
-        deadline = 0.0
-        for number, offset in request.chunks:
-            with self._store.changed:
-                if waited := not self._has(number, offset):
-                    deadline = deadline or time.monotonic() + STARVED_S
-                    while not self._has(number, offset) and self._store.changed.wait(deadline - time.monotonic()):
-                        pass
-                body = self.blocks[number].chunk(offset) if self._has(number, offset) else None
-            if body is None:
-                channel.send(Later())
-            else:
-                deadline = 0.0
-                channel.send(Chunk(waited=waited), body)
-                self._traffic.model_sent += len(body)
-
-    def _hurry(self, places: list[Place]) -> None:
-        """A child that lacks only an edit should not wait for a relay that lacks the whole model."""
         with self._store.changed:
-            for number, offset in places:
-                if number < len(self.blocks) and offset in self.blocks[number].missing - self.blocks[number].claimed:
-                    self._asked_by_children[self.blocks[number].tree_of(offset)][number, offset] = None
+            for place in request.chunks:
+                self._note_request(place)
+        deadline = 0.0
+        for place in request.chunks:
+            if waited := not self._has(place):
+                deadline = deadline or time.monotonic() + STARVED_S
+                if not self._wait_for(place, deadline):
+                    channel.send(Later())
+                    continue
+            deadline = 0.0
+            self._send(channel, place, waited)
 
-    def _has(self, number: int, offset: int) -> bool:
-        return number < len(self.blocks) and not (offset in self.blocks[number].missing or self.blocks[number].disputed)
+    def _note_request(self, place: Place) -> None:
+        number, start, stop = place
+        if not (
+            0 <= number < len(self._sizes) and 0 <= start < stop <= min(self._sizes[number], start + MOST_CHUNK_BYTES)
+        ):
+            raise BadFrame("a request for a chunk that the job does not have")
+        if number < len(self.blocks):
+            tree = self.blocks[number].tree_of(start)
+            self._has_children[tree] = True
+            self._lacking[tree].hurry(place)
+
+    def _has(self, place: Place) -> bool:
+        return place[0] < len(self.blocks) and self.blocks[place[0]].has(units(*place[1:]))
+
+    def _wait_for(self, place: Place, deadline: float) -> bool:
+        number, start, stop = place
+        with self._store.changed:
+            if not self._store.changed.wait_for(lambda: number < len(self.blocks), deadline - time.monotonic()):
+                return False
+            self._has_children[self.blocks[number].tree_of(start)] = True
+        return self._store.wait_for(self.blocks[number], units(start, stop), deadline - time.monotonic())
+
+    def _send(self, channel: Channel, place: Place, waited: bool) -> None:
+        """A child that lags, or a relay that had the block already, does not make the chunk travel plain."""
+        number, start, stop = place
+        block, relayed = self.blocks[number], self._store.relayed
+        with self._store.changed:
+            plain, key = block.segment.view[start:stop], (block.key, start, stop)
+            encoded = relayed.take(key) if (is_at_hand := key in relayed) else None
+        send_chunk(channel, plain, encoded if is_at_hand else self._encoder.encode(plain), waited=waited)
+        self._traffic.model_sent += len(plain)
+
+    # Pulling
 
     def _want(self, block: Block) -> None:
         if block.disputed:
             self._on_disputed(self._unverified[block], block)
-        for offset in block.missing:
-            heapq.heappush(self._lacking[block.tree_of(offset)], (self._unverified[block], offset))
+        for tree in TREES:
+            for place in chunks(self._unverified[block], block.key[1], tree, self._chunk_bytes):
+                self._lacking[tree].add(place)
 
     def _advance(self) -> None:
-        if len(self.blocks) == self._block_count and not self._unverified:
+        if len(self.blocks) == len(self._sizes) and not self._unverified:
             self._on_ready()
         for tree in TREES:
             source = self._sources[tree]
-            if source and self._lacking[tree] and (tree, source) not in self._pulling:
-                self._pulling.add((tree, source))
+            if source and self._lacking[tree] and (tree, source) not in self._lanes:
+                self._lanes[tree, source] = _Lanes()
                 self._traffic.trees[tree].done = False
                 self._start(self._pull, tree, source)
         self._store.changed.notify_all()
@@ -151,68 +195,80 @@ class Broadcast:
         with self._store.changed:
             if self._is_wanted(tree, source):
                 return True
-            self._pulling.remove((tree, source))
-            self._traffic.trees[tree].done = not self._lacking[tree]
+            lanes = self._lanes[tree, source]
+            lanes.count -= 1
+            if not lanes.count:
+                del self._lanes[tree, source]
+                self._traffic.trees[tree].done = not self._lacking[tree]
             return False
 
     def _is_wanted(self, tree: int, source: Peer) -> bool:
         return bool(self._lacking[tree]) and self._sources[tree] == source and not self._scope.cancelled.is_set()
 
     def _exchange(self, channel: Channel, tree: int, source: Peer, asked: deque[Place]) -> None:
-        traffic = self._traffic.trees[tree]
+        window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trip_s())
+        asked_bytes, is_starved = 0, True
         while asked or self._is_wanted(tree, source):
-            while len(asked) <= MOST_ASKED - BATCH and (batch := self._claim(tree, source)):
-                asked.extend(batch)
-                channel.send(PullChunks(self._job, batch))
+            # A starved source gets one request at a time, since each holds its chunks for STARVED_S.
+            if not asked or (not is_starved and 3 * asked_bytes <= 2 * window.nbytes):
+                with self._store.changed:
+                    batch = self._lacking[tree].claim((window.nbytes - asked_bytes) * self._is_wanted(tree, source))
+                    asked += batch
+                if batch:
+                    asked_bytes += sum(stop - start for _, start, stop in batch)
+                    channel.send(PullChunks(self._job, batch))
             began = time.monotonic()
-            if not asked:  # another job, or an earlier source, is bringing the rest
+            if not asked:  # another lane, or another job, is bringing the rest
                 with self._store.changed:
                     if self._is_wanted(tree, source):
                         self._store.changed.wait(STARVED_S)
             elif isinstance(reply := channel.receive(), Chunk):
-                block, offset = self.blocks[asked[0][0]], asked[0][1]
-                segment = block.segment
-                traffic.received += len(channel.read_body(segment.view[offset : offset + block.offsets.step]))
-                asked.popleft()
-                self._store.arrived(block, offset, segment)
+                nbytes = self._read(channel, reply, tree, asked)
+                asked_bytes, is_starved = asked_bytes - nbytes, False
+                window.arrived(nbytes, time.monotonic())
+                self._add_lane_if_fast(tree, source, nbytes)
                 if not reply.waited:
                     continue
             elif isinstance(reply, Later):
-                self._release(tree, deque([asked.popleft()]))
-                time.sleep(0.001)  # lets another job claim it
+                place = asked.popleft()
+                asked_bytes, is_starved = asked_bytes - (place[2] - place[1]), True
+                self._release(tree, deque([place]))
+                if not asked:
+                    time.sleep(0.001)  # lets another job claim them
             else:
                 raise BadFrame(f"{type(reply).__name__} came in place of a chunk")
-            traffic.starved_s += time.monotonic() - began
+            self._traffic.trees[tree].starved_s += (time.monotonic() - began) / self._lanes[tree, source].count
 
-    def _claim(self, tree: int, source: Peer) -> list[Place]:
-        batch: list[Place] = []
-        taken_by_others = []
+    def _read(self, channel: Channel, reply: Chunk, tree: int, asked: deque[Place]) -> int:
+        number, start, stop = asked[0]
+        block, traffic = self.blocks[number], self._traffic.trees[tree]
+        segment = block.writable()
+        encoded = read_chunk(channel, reply, segment.view[start:stop])
+        asked.popleft()
         with self._store.changed:
-            while len(batch) < BATCH and self._is_wanted(tree, source):
-                hurried = self._asked_by_children[tree]
-                place = next(iter(hurried)) if hurried else heapq.heappop(self._lacking[tree])
-                block, offset = self.blocks[place[0]], place[1]
-                if place in hurried:
-                    del hurried[place]
-                    if offset in block.missing - block.claimed:
-                        block.claimed.add(offset)
-                        batch.append(place)
-                        self._fetched_early.add(place)
-                elif offset in block.claimed:
-                    taken_by_others.append(place)
-                elif offset in block.missing:
-                    block.claimed.add(offset)
-                    batch.append(place)
-                elif place not in self._fetched_early:
-                    self._traffic.trees[tree].borrowed += block.offsets.step
-            for place in taken_by_others:
-                heapq.heappush(self._lacking[tree], place)
-        return batch
+            traffic.count(stop - start, channel.body_bytes)
+            if self._has_children[tree]:
+                self._store.relayed.add((block.key, start, stop), encoded)
+        self._store.arrived(block, start, stop, segment)
+        return stop - start
+
+    def _add_lane_if_fast(self, tree: int, source: Peer, nbytes: int) -> None:
+        """Jobs share the link's rate, so however many there are, few have more than one lane."""
+        with self._store.changed:
+            lanes, now = self._lanes[tree, source], time.monotonic()
+            lanes.nbytes += nbytes
+            if lanes.since and lanes.nbytes < lanes.count * LANE_BYTES:
+                return
+            is_fast = lanes.nbytes > lanes.count * LANE_RATE * (now - lanes.since)
+            lanes.since, lanes.nbytes = now, 0
+            if is_fast and lanes.count < self._most_lanes and len(self._lacking[tree]) * nbytes > LANE_BYTES:
+                lanes.count += 1
+                self._start(self._pull, tree, source)
 
     def _release(self, tree: int, asked: deque[Place]) -> None:
         with self._store.changed:
-            for number, offset in asked:
-                self.blocks[number].claimed.remove(offset)
-                heapq.heappush(self._lacking[tree], (number, offset))
+            for place in asked:
+                self._lacking[tree].release(place)
             if not self._scope.cancelled.is_set():
                 self._advance()
+            self._store.changed.notify_all()

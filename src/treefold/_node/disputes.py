@@ -3,7 +3,9 @@
 from collections import deque
 from collections.abc import Callable
 
+from .._core.blocks import MOST_CHUNK_BYTES, TREES, Place, chunks
 from .._core.messages import DRIVER, JobId, Peer, Traffic
+from .._wire.chunks import read_chunk
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope
 from .._wire.protocol import Chunk, PullChunks
@@ -45,20 +47,22 @@ class Disputes:
         self._on_changed()
 
     def _settle(self, number: int, block: Block) -> bool:
-        data, offsets = new_buffer(block.key[1]), deque[int]()
+        data, places = new_buffer(block.key[1]), deque[Place]()
 
         def fetch() -> None:
             with self._pool.channel(Peer(DRIVER), DRIVER_PATIENCE_S, self._scope) as channel:
-                channel.send(PullChunks(self._job, [(number, offset) for offset in offsets]))
-                while offsets:
+                channel.send(PullChunks(self._job, list(places)))
+                while places:
                     if not isinstance(reply := channel.receive(), Chunk):
                         raise BadFrame(f"{type(reply).__name__} came in place of a chunk")
-                    body = channel.read_body(data[offsets[0] : offsets[0] + block.offsets.step])
-                    self._traffic.trees[block.tree_of(offsets.popleft())].received += len(body)
+                    _, start, stop = places[0]
+                    read_chunk(channel, reply, data[start:stop])
+                    places.popleft()
+                    self._traffic.trees[block.tree_of(start)].count(stop - start, channel.body_bytes)
 
         for _ in range(MOST_MISMATCHES):
             if block.disputed:  # another job may have settled it
-                offsets += block.offsets
+                places += (place for tree in TREES for place in chunks(number, len(data), tree, MOST_CHUNK_BYTES))
                 self._keep_trying(fetch)
                 if block.matches(data):
                     self._store.mend(block, data)

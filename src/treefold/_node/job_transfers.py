@@ -72,8 +72,7 @@ class JobTransfers:
         on_changed = functools.partial(events.job_failed, job, changed)
         disputes = Disputes(job, store, client.pool, self._scope, traffic, self._start, self._keep_trying, on_changed)
         self.broadcast = Broadcast(
-            job,
-            sum(self._block_counts),
+            admit,
             store,
             client.pool,
             self._scope,

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import struct
+import sys
 
 import msgspec
 
@@ -17,6 +18,7 @@ KEEPALIVE = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCN
 PATIENCE_SLICES = 8  # a call that times out with part of a chunk does not say for how long it heard nothing
 _DECODER: msgspec.msgpack.Decoder[Request | Reply] = msgspec.msgpack.Decoder(Request | Reply)
 _TCP_NOTSENT_LOWAT = 25  # conda-forge's Python does not name it
+_MIN_RTT_AT = 148  # tcpi_min_rtt in struct tcp_info
 
 
 class Channel:
@@ -32,6 +34,12 @@ class Channel:
         """How long `receive` bears complete silence. A kernel timeout lets one call wait for a whole chunk."""
         timeval = struct.pack("ll", *divmod(int(seconds / PATIENCE_SLICES * 1e6), 1_000_000))
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeval)
+
+    def round_trip_s(self) -> float:
+        """The shortest that TCP has seen lately, or 0 if the kernel does not say."""
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_RTT_AT + 4)
+        microseconds = int.from_bytes(info[_MIN_RTT_AT:], sys.byteorder, signed=True)  # -1 before the first
+        return max(microseconds, 0) / 1e6
 
     def send(self, message: Message, body: memoryview | None = None) -> None:
         self._socket.sendall(self._sending.seal(msgspec.msgpack.encode(message), body), socket.MSG_NOSIGNAL)

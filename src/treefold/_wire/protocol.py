@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 from msgspec import field
 
+from .._core.blocks import Place
 from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.tree import Span
 
@@ -105,10 +106,10 @@ NodeSays = Status | Members | Overview | Stamp | Dial | Busy | Output | Logged |
 
 
 class PullChunks(Message):
-    """Answered by a `Chunk` or a `Later` for each (block number, offset)."""
+    """Answered by a `Chunk` or a `Later` for each."""
 
     job: JobId
-    chunks: list[tuple[int, int]]
+    chunks: list[Place]
 
 
 class PullPage(Message):
@@ -161,6 +162,7 @@ class Chunk(Message):
     number: int = 0
     waited: bool = False
     """The sender did not have it when asked."""
+    encoded: bool = False
 
 
 class Later(Message):

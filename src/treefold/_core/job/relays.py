@@ -1,8 +1,10 @@
 """Keeps every node that lacks the inputs supplied with sources, as nodes come, go and prove slow."""
 
-from ..blocks import all_block_sizes, chunk_offsets
+from operator import attrgetter
+
 from ..messages import DRIVER, Admit, NodeId, Peer, Status
-from .fanout import LinkWatch, choose_sources
+from .fanout import choose_sources
+from .link_watch import LinkWatch
 from .member import Member
 from .roster import Roster
 
@@ -10,13 +12,13 @@ from .roster import Roster
 class Relays:
     def __init__(self, admit: Admit, roster: Roster) -> None:
         self._members, self._touched = roster.members, roster.touched
-        self._watch = LinkWatch(chunk_offsets(max(all_block_sizes(admit.buffer_sizes))).step)
+        self._watch = LinkWatch(admit.chunk_bytes)
         self.outdated = False
 
     @property
     def link_rate(self) -> float:
         """As measured, or 0."""
-        return 2 * self._watch.usual_rate
+        return self._watch.link_rate
 
     def observe(self, member: Member, status: Status) -> None:
         if member.sources and status.state == "fetching":
@@ -35,14 +37,14 @@ class Relays:
         self.outdated = False
 
     def _find_slow_links(self, live: list[Member]) -> None:
-        for node in sorted(self._watch.culprits()):
+        for node in sorted(self._watch.culprits(lambda node: self._members[node].rack)):
             member = self._members[node]
             if member.role != "slow" and sum(other.role == "slow" for other in live) < max(len(live) // 4, 1):
                 member.role, member.crawl_rate, self.outdated = "slow", self._watch.crawl_rate(node), True
 
     def _route(self, live: list[Member]) -> None:
-        relays, late, slow = ([m.id for m in live if m.role == role] for role in ("relay", "late", "slow"))
-        chosen = choose_sources(relays, late, slow, lambda node, source: source in self._members[node].cut_from)
+        in_order = sorted(live, key=attrgetter("order_key"))
+        chosen = choose_sources(in_order, lambda node, source: source in self._members[node].cut_from)
         for member in live:
             first, second = chosen[member.id]
             sources = (self._peer(first), self._peer(second))

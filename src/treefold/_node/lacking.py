@@ -1,0 +1,60 @@
+"""The chunks that one job still needs from one tree, in the order in which to ask for them.
+
+Jobs that need the same block claim its units, so each is fetched once. The store's lock must be held throughout.
+"""
+
+import heapq
+
+from .._core.blocks import UNIT_BYTES, Place
+from .._core.messages import TreeTraffic
+from .block_store import Block, units
+
+_HURRIED, _IN_TURN = 0, 1
+
+
+class Lacking:
+    def __init__(self, blocks: list[Block], traffic: TreeTraffic) -> None:
+        self._blocks, self._traffic = blocks, traffic
+        self._heap: list[tuple[int, Place]] = []
+        self._hurried: set[Place] = set()
+
+    def __len__(self) -> int:
+        return len(self._heap)
+
+    def add(self, place: Place) -> None:
+        if self._blocks[place[0]].missing & units(*place[1:]):
+            heapq.heappush(self._heap, (_IN_TURN, place))
+
+    def hurry(self, place: Place) -> None:
+        """A child that lacks only an edit should not wait for a relay that lacks the whole model."""
+        block = self._blocks[place[0]]
+        if self._heap and block.missing & ~block.claimed & units(*place[1:]) and place not in self._hurried:
+            self._hurried.add(place)
+            heapq.heappush(self._heap, (_HURRIED, place))
+
+    def claim(self, nbytes: int) -> list[Place]:
+        """The next chunks that nobody has asked for, until they make up `nbytes`."""
+        batch, taken_by_others = [], []
+        while self._heap and nbytes > 0:
+            rank, place = entry = heapq.heappop(self._heap)
+            number, start, stop = place
+            block, wanted = self._blocks[number], units(start, stop)
+            if (free := block.missing & ~block.claimed & wanted) == wanted:
+                block.claimed |= wanted
+                batch.append(place)
+                nbytes -= stop - start
+            elif free:  # a job with smaller chunks has fetched a part
+                middle = start + wanted.bit_count() // 2 * UNIT_BYTES
+                heapq.heappush(self._heap, (rank, (number, start, middle)))
+                heapq.heappush(self._heap, (rank, (number, middle, stop)))
+            elif block.missing & wanted:
+                taken_by_others.append(entry)
+            elif place not in self._hurried:
+                self._traffic.borrowed += stop - start
+        for entry in taken_by_others:
+            heapq.heappush(self._heap, entry)
+        return batch
+
+    def release(self, place: Place) -> None:
+        self._blocks[place[0]].claimed &= ~units(*place[1:])
+        heapq.heappush(self._heap, (_HURRIED if place in self._hurried else _IN_TURN, place))
