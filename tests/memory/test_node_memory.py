@@ -41,15 +41,30 @@ def test_an_op_in_place_keeps_to_the_same_peak(kept):
 
 
 @either_op
-def test_partials_that_wait_for_stragglers_do_not_raise_the_peak(op):
+def test_partials_that_wait_for_stragglers_keep_to_that_peak_if_there_is_no_more_memory(op):
     def fn(item):
         time.sleep(3 if item % 16 == 5 else 0.01)
         return model[: 100 * MB // 8] * item
 
-    model = distinct_model(500 * MB)
-    with WatchedNode(workers=8, memory=20_000 * MB) as node, node.watching():
+    model, peak = distinct_model(500 * MB), int(promised_peak(500 * MB, 100 * MB, 8, 96))
+    with WatchedNode(workers=8, memory=peak) as node, node.watching():
         assert node.cluster.map_reduce(fn, op, range(96))[1] == sum(range(96))
-    assert node.peak_bytes <= promised_peak(500 * MB, 100 * MB, 8, 96)
+    assert node.peak_bytes <= peak
+
+
+@either_op
+@pytest.mark.parametrize("memory", [20_000 * MB, 1500 * MB])
+def test_stragglers_hold_up_no_item_and_keep_only_the_partials_beside_their_paths(op, memory, tmp_path):
+    def fn(item):
+        (tmp_path / str(item)).touch()
+        while item % 16 == 13 and not (tmp_path / "95").exists():
+            time.sleep(0.01)
+        return np.full(64 * MB // 8, float(item))
+
+    with WatchedNode(workers=7, memory=memory) as node, node.watching():
+        assert node.cluster.map_reduce(fn, op, range(96), timeout=100)[1] == sum(range(96))
+    waiting_bytes = 6 * 4 * 64 * MB  # Each of six stragglers has four siblings on its way up to 16 items.
+    assert node.peak_bytes <= min(promised_peak(0, 64 * MB, 7, 96) + waiting_bytes, memory)
 
 
 @either_op

@@ -10,7 +10,6 @@ from typing import Any
 
 import numpy as np
 
-from treefold._core.node.folding import TRIED_PAIR_STOP
 from treefold._core.node.sizing import SMALL_PARTIAL_BYTES
 from treefold._core.tree import Span, children, cover
 from treefold._fold.associativity import (
@@ -42,6 +41,7 @@ from treefold._values.window import Window, densify
 _WIDEST_RECHECKED = 64
 """Looking through every long list that `op` joins, at every level, would cost more than the joins."""
 _BLOCK_ITEMS = 64
+TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`
 _NEVER_STOPPED = new_position()
 _PRODUCTS = (operator.mul, operator.imul, np.multiply)
 _NUMBERS = ATOMS - {str, bytes, np.str_, np.bytes_}

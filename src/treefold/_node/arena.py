@@ -3,6 +3,7 @@
 import bisect
 import errno
 import fcntl
+import functools
 import itertools
 import mmap
 import os
@@ -11,7 +12,7 @@ import tempfile
 import threading
 import time
 import weakref
-from collections import deque
+from collections import OrderedDict, deque
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from typing import IO
@@ -25,6 +26,7 @@ from .._machine import free_address_space, limit
 from .._sizes import format_size
 from .._values.arrays import Array
 from .._worker.protocol import INLINE_BYTES, MOST_FILES, Extent
+from .threads import Threads
 
 SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a process may have only 65,530
 LARGEST_FILE_BYTES = 1 << 43
@@ -104,6 +106,43 @@ class Gaps:
         return start, stop
 
 
+class _FreeRanges:
+    """Ranges that keep their pages for the next value. There may be many thousands, so nothing here scans them."""
+
+    def __init__(self) -> None:
+        self.nbytes = 0
+        self._freed_at: OrderedDict[_Range, float] = OrderedDict()
+        self._by_size: list[_Range] = []
+
+    def add(self, place: _Range, freed_at: float) -> None:
+        self._freed_at[place] = freed_at
+        self.nbytes += place.nbytes
+        bisect.insort(self._by_size, place, key=self._key)
+
+    def oldest(self) -> tuple[_Range, float]:
+        return next(iter(self._freed_at.items()))
+
+    def smallest(self, least_bytes: int = 0) -> _Range | None:
+        """Of several, it is the one that was used last."""
+        index = bisect.bisect_left(self._by_size, least_bytes, key=lambda place: place.nbytes)
+        return self._by_size[index] if index < len(self._by_size) else None
+
+    def take(self, place: _Range) -> _Range:
+        del self._by_size[bisect.bisect_left(self._by_size, self._key(place), key=self._key)]
+        del self._freed_at[place]
+        self.nbytes -= place.nbytes
+        return place
+
+    def _key(self, place: _Range) -> tuple[float, ...]:
+        return place.nbytes, -self._freed_at[place], place.start
+
+
+@functools.cache
+def _disk_chores() -> Threads:
+    """A slow disk must not hold up the threads that give back memory."""
+    return Threads(1, "treefold-disk")
+
+
 def _file_bytes() -> int:
     return min(limit(resource.RLIMIT_FSIZE), LARGEST_FILE_BYTES) // mmap.PAGESIZE * mmap.PAGESIZE
 
@@ -151,11 +190,12 @@ class Arena:
         self._slabs: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
         self._freed: deque[tuple[_Range, float]] = deque()  # a finalizer may run anywhere, so it takes no lock
         self._unwanted: deque[_Range] = deque()
-        self._pool: list[tuple[_Range, float]] = []
+        self._pool = _FreeRanges()
         self.is_budgeted = False
-        """Whether `trim` keeps the pool within the jobs' counts. If not, a new range replaces pooled ones."""
+        """Whether `trim` keeps the pool within what the jobs could fill. If not, a new range replaces pooled ones."""
         self._oversized: dict[_Range, int] = {}
         """Ranges of which only so many bytes are in use. The rest counts as pooled."""
+        self._unused_bytes = 0
 
     def allocate(self, nbytes: int) -> Segment:
         step = max(floor_power_of_two(nbytes) // 32, mmap.PAGESIZE)
@@ -175,12 +215,16 @@ class Arena:
     def trim(self, most_bytes: int) -> int:
         """Give back pooled ranges beyond `most_bytes`, and old ones. Returns the bytes that stay pooled."""
         with self._lock:
-            pooled = self._trim(most_bytes - self._unused_bytes())
-            while self._oversized and pooled + self._unused_bytes() > most_bytes:
+            self._collect_freed()
+            pool, too_old = self._pool, time.monotonic() - POOL_S
+            while pool.nbytes and (pool.nbytes + self._unused_bytes > most_bytes or pool.oldest()[1] < too_old):
+                self._give_back(pool.take(pool.oldest()[0]))
+            while self._oversized and pool.nbytes + self._unused_bytes > most_bytes:
                 place, used = self._oversized.popitem()
                 self._give_back(_Range(place.start + used, place.nbytes - used, place.view, 0))
+                self._unused_bytes -= place.nbytes - used
                 place.nbytes = used
-            return pooled + self._unused_bytes()
+            return pool.nbytes + self._unused_bytes
 
     def close(self) -> None:
         self.trim(0)  # first, or a range could be given back whole and then its end again
@@ -210,38 +254,26 @@ class Arena:
         with self._lock:
             self._gaps.give(start, start + nbytes)
 
-    def _pooled_bytes(self) -> int:
+    def _collect_freed(self) -> None:
         while self._freed:
-            self._pool.append(self._freed.popleft())
-            self._oversized.pop(self._pool[-1][0], None)
-        return sum(place.nbytes for place, _ in self._pool)
-
-    def _unused_bytes(self) -> int:
-        self._pooled_bytes()
-        return sum(place.nbytes - used for place, used in self._oversized.items())
-
-    def _trim(self, most_bytes: int) -> int:
-        pooled = self._pooled_bytes()
-        while self._pool and (pooled > most_bytes or time.monotonic() - self._pool[0][1] > POOL_S):
-            pooled -= self._pool[0][0].nbytes
-            self._give_back(self._pool.pop(0)[0])
-        return pooled
+            place, freed_at = self._freed.popleft()
+            self._unused_bytes -= place.nbytes - self._oversized.pop(place, place.nbytes)
+            self._pool.add(place, freed_at)
 
     def _reuse(self, nbytes: int) -> _Range | None:
         with self._lock:
-            self._pooled_bytes()
-            fitting = (each for each in reversed(self._pool) if nbytes <= each[0].nbytes <= MOST_OVERSIZE * nbytes)
-            if (best := min(fitting, key=lambda each: each[0].nbytes, default=None)) is None:
+            self._collect_freed()
+            best = self._pool.smallest(nbytes)
+            if best is None or best.nbytes > MOST_OVERSIZE * nbytes:
                 # The smallest go, and in time the rest fit any result.
-                while self._pool and nbytes > 0 and not self.is_budgeted:
-                    self._pool.remove(smallest := min(self._pool, key=lambda each: each[0].nbytes))
-                    self._give_back(smallest[0])
-                    nbytes -= smallest[0].nbytes
+                while nbytes > 0 and not self.is_budgeted and (smallest := self._pool.smallest()):
+                    self._give_back(self._pool.take(smallest))
+                    nbytes -= smallest.nbytes
                 return None
-            self._pool.remove(best)
-            if best[0].nbytes > nbytes:
-                self._oversized[best[0]] = nbytes
-            return best[0]
+            if best.nbytes > nbytes:
+                self._oversized[best] = nbytes
+                self._unused_bytes += best.nbytes - nbytes
+            return self._pool.take(best)
 
     def _new_range(self, nbytes: int) -> _Range:
         with self._lock:
@@ -290,7 +322,7 @@ class Storage:
         count = _file_count(memory)
         first = 2 * count * for_values
         self.memory = Arena(first, count, chores, on_disk=False, pooled=for_values)
-        self.disk = Arena(first + count, count, chores, on_disk=True)
+        self.disk = Arena(first + count, count, _disk_chores(), on_disk=True)
 
     @property
     def fds(self) -> list[int]:

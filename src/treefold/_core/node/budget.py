@@ -1,14 +1,15 @@
 """Keeps a node within its memory.
 
-When memory is short it evicts cached blocks, ends idle workers, waits for running tasks, and last spills to disk.
+When memory is short it evicts cached blocks, ends idle workers, waits for merges, moves the partials that wait for
+slow items to disk, and last leaves a core idle.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from ..._sizes import format_size
 from ..blocks import BlockKey
 from ..messages import JobId
-from .commands import Task, ValueId
+from .commands import Spill, Task, ValueId
 from .job import NodeJob
 from .ledger import HEADROOM, Ledger
 from .workers import Worker, WorkerTable
@@ -23,8 +24,11 @@ SHORT_SHARE = 0.25
 class MemoryBudget:
     def __init__(self, usable: int, ledger: Ledger, workers: WorkerTable, jobs: dict[JobId, NodeJob]) -> None:
         self._usable, self._ledger, self._workers, self._jobs = usable, ledger, workers, jobs
-        self.spills = 0
-        """How many are under way. The ledger has counted them already, so nothing may start meanwhile."""
+        self.spill: Spill | None = None
+        """The one that is under way."""
+        self._spilling_bytes = 0
+        """The ledger has counted these as gone already."""
+        self._is_spilling_inputs = False
 
     def used_bytes(self) -> int:
         return self._ledger.used_bytes + sum(worker.private_bytes for worker in self._workers.all.values())
@@ -33,7 +37,7 @@ class MemoryBudget:
         """What is neither used nor promised."""
         unnamed = sum(job.unnamed_bytes for job in self._jobs.values() if job.state == "fetching")
         in_workers = sum(worker.expected_bytes for worker in self._workers.all.values())
-        return self._usable - self._ledger.used_bytes - unnamed - in_workers
+        return self._usable - self._ledger.used_bytes - self._spilling_bytes - unnamed - in_workers
 
     def is_short(self) -> bool:
         return self.free_bytes() + self._ledger.cached_bytes < SHORT_SHARE * self._usable
@@ -62,13 +66,16 @@ class MemoryBudget:
 
     def make(self, nbytes: int, job: NodeJob, silent: list[NodeJob], warm: Worker | None = None) -> bool:
         """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
-        if self.spills:
-            return False
+        if self.spill:
+            return not self._is_spilling_inputs and self.free_bytes() >= nbytes
         if self.free_bytes() >= nbytes or self.reclaim(nbytes - self.free_bytes(), set(job.keys), warm):
             return True
         if any(worker.ending for worker in self._workers.all.values()):
             return False
-        at_rest = not any(other.folding.running for other in self._jobs.values()) and not self._workers.busy
+        at_rest = not self._workers.busy and not any(
+            other.folding.running or (other.admitted and other.folding.is_in_striped_round() and other not in silent)
+            for other in self._jobs.values()
+        )
         if warm and at_rest:
             self._workers.end(warm)
             return False
@@ -79,6 +86,24 @@ class MemoryBudget:
         ]
         # With nothing running and nothing left to spill, only trying can tell.
         return not self._spill(nbytes - self.free_bytes(), resting, job) and at_rest
+
+    def spill_for_a_task(self, nbytes: int, job: NodeJob, now: float) -> None:
+        """A core would be idle. Partials that wait for slow items go to disk, if that is enough and nothing else is."""
+        others = [other.folding for other in self._jobs.values() if other.admitted]
+        if self.spill or self._leaving_bytes() or any(other.is_merging() for other in others):
+            return
+        values = [value for other in others for value in other.long_waiting_values(now)]
+        if sum(map(self._ledger.in_memory, values)) >= (short := nbytes - self.free_bytes()):
+            self._begin_spill(short, values, set(), job)
+
+    def is_moving(self, values: Iterable[ValueId]) -> bool:
+        """Whether a task would find any of these on its way to disk."""
+        return self.spill is not None and not {value for _, value in self.spill.values}.isdisjoint(
+            self._ledger.with_parts(values)
+        )
+
+    def spilled(self) -> None:
+        self.spill, self._spilling_bytes, self._is_spilling_inputs = None, 0, False
 
     def reclaim(self, nbytes: int, keep: Collection[BlockKey] = (), warm: Worker | None = None) -> bool:
         """Give up what nothing is using. True if that has freed `nbytes` already."""
@@ -166,8 +191,15 @@ class MemoryBudget:
         return sum(ahead) - min(ahead, default=0)
 
     def _spill(self, nbytes: int, resting: list[NodeJob], needy: NodeJob) -> bool:
+        for job in resting:
+            if job.folding.is_in_striped_round():  # Its driver is silent.
+                job.folding.leave_round()
         values = [value for job in resting for value in job.folding.resting_values()]
-        others = {job.id for job in resting if job is not needy}
-        spilling = self._ledger.spill(nbytes, values, others, needy.admit.job)
-        self.spills += spilling
-        return spilling
+        self._begin_spill(nbytes, values, {job.id for job in resting if job is not needy}, needy)
+        self._is_spilling_inputs = self.spill is not None
+        return self.spill is not None
+
+    def _begin_spill(self, nbytes: int, values: list[ValueId], blocks_of: set[JobId], needy: NodeJob) -> None:
+        before = self._ledger.used_bytes
+        self.spill = self._ledger.spill(nbytes, values, blocks_of, needy.id)
+        self._spilling_bytes = before - self._ledger.used_bytes

@@ -80,6 +80,8 @@ class Dispatch:
         return self._cores - sum(worker.job.cores for worker in self._workers.busy.values() if worker.job)
 
     def _start(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float) -> bool:
+        if self._budget.is_moving(operand.value for operand in step.operands):
+            return False
         if step.kind == "add":
             return self._start_add(job, step, silent, now)
         if job.most_workers and len(self._workers.working_for(job)) >= job.most_workers:
@@ -87,7 +89,8 @@ class Dispatch:
         warm = self._workers.warm_for(job)
         private = max(job.worker_bytes - (warm.private_bytes if warm else 0), 0)
         owed = sum(map(self._budget.owed_bytes, self._workers.busy.values()))
-        if not self._budget.make(owed + private + job.folding.output_bytes(step), job, silent, warm):
+        if not self._budget.make(nbytes := owed + private + job.folding.output_bytes(step), job, silent, warm):
+            self._budget.spill_for_a_task(nbytes, job, now)
             return False
         task = job.folding.start(step, now)
         job.served_at = now
@@ -96,7 +99,7 @@ class Dispatch:
 
     def _start_add(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float) -> bool:
         nbytes = job.folding.output_bytes(step)
-        if self._budget.spills or (nbytes and not self._budget.make(nbytes, job, silent)):
+        if nbytes and not self._budget.make(nbytes, job, silent):
             return False
         free, task = self._budget.free_bytes(), job.folding.start(step, now)
         if nbytes > free:  # once its size is known, it goes to disk if need be

@@ -1,5 +1,6 @@
 """One job's tree inside one node: what to map next, what to merge, and what is a finished piece."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 from itertools import chain
 from math import inf
@@ -15,13 +16,14 @@ from ..ranges import Ranges
 from ..tree import Span, children, first_span, length, parent
 from .backlog import Backlog
 from .commands import Command, FetchPiece, Publish, SetRound, Task, ValueId
-from .ledger import DAEMON_BYTES, WORKER_BYTES, Ledger, least_bytes
+from .ledger import Ledger, least_bytes
 from .pages import Pages
-from .sizing import PRIVATE_PARTIAL_BYTES, SMALL_PARTIAL_BYTES, Sizing
+from .sizing import Sizing
 from .steps import Partial, Step, side_bytes
 
-TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`, which holds one more partial
 FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
+EARLY_SHARE = 1 / 8  # of the bytes in flight that would hold up the maps
+DISK_RATE = 200e6  # bytes a second
 SIDE_BYTES, SIDE_SHARE = 1 << 20, 1 / 64  # sides beyond both go to a worker, since `op` may shrink them
 
 
@@ -44,7 +46,6 @@ class Folding:
         self._fetched: dict[Span, Partial] = {}
         self._fetching: dict[ValueId, Span] = {}
         self._most_side_bytes = SIDE_BYTES
-        self._holds_two = False
         self._probe: Span | None = None
         self._round_buffers: list[ValueId] = []
         self.timings: list[tuple[int, int, float]] = []
@@ -75,7 +76,7 @@ class Folding:
         self._rethink()
         return replace(task, span=span)
 
-    def finished(self, task: Task, form: Form, seconds: float) -> Task | None:
+    def finished(self, task: Task, form: Form, seconds: float, now: float) -> Task | None:
         """Gives its remainder, which has begun in the same worker."""
         step, remainder = self.running.pop(task.id), None
         self.work.busy_s += seconds
@@ -103,7 +104,7 @@ class Folding:
             return None
         if step.for_round:
             self._ledger.discard(*(self._fetched.pop(s).value for s in children(step.span) if s in self._fetched))
-            self._publish(Partial(step.span, task.id, form))
+            self._publish(Partial(step.span, task.id, form, now))
             self._rethink()
             return None
         if step.kind == "add":
@@ -111,7 +112,7 @@ class Folding:
         if task.into is not None:
             self._ledger.move(task.into, task.id)
         self._ledger.discard(*(operand.value for operand in step.operands))
-        self._settle(step.span, (Partial(step.span, task.id, form),))
+        self._settle(step.span, (Partial(step.span, task.id, form, now),))
         return remainder
 
     def interrupted(self, task: Task, failure: FailedAttempt | None = None) -> None:
@@ -141,8 +142,7 @@ class Folding:
     def next_merge(self) -> Step | None:
         free = (step for step in reversed(self._merges) if not self.backlog.holds_back(step.span))
         merge = next(free, None) or self._next_round_merge()
-        merging = any(step.kind == "merge" for step in self.running.values())
-        if merge and merge.kind == "merge" and merging and self._partials() + 2 > self._most_partials():
+        if merge and merge.kind == "merge" and self._must_wait_for_merges(2 * self.sizing.mapped_bytes):
             return None
         return merge if merge and (merge.kind == "add" or self._may_start(merge.span)) else None
 
@@ -154,16 +154,23 @@ class Folding:
         step = Step("add", span, self._unpaired[span])
         is_adding = any(other.kind == step.kind for other in (*self.running.values(), *self._merges))
         is_ending = not self.backlog.queue and 2 * len(self.running) <= self._slots
-        if is_short_of_memory or (not is_adding and (is_ending or not self.running or self._is_full())):
+        is_due = (
+            is_ending or not self.running or self._addable_bytes() > EARLY_SHARE * self.sizing.most_in_flight_bytes()
+        )
+        if is_short_of_memory or (is_due and not is_adding):
             del self._unpaired[span]
             self._merges.append(step)
 
     def next_map(self, task_s: float) -> Step | None:
-        if not self.backlog.queue or (self.running and self._is_full()):
+        partials = 1 if self.work.dense_bytes else 3  # A worker's merge must find room too.
+        if not self.backlog.queue or self._must_wait_for_merges(partials * self.sizing.mapped_bytes):
             return None
         span = self.backlog.next_span(self.sizing.most_items(task_s, ranges.size(self.backlog.unstarted)))
         is_probe = span == self._probe and not ranges.contains(self.backlog.unstarted, span)
         return Step("map", span, is_probe=is_probe) if self._may_start(span) and not self.awaits_items() else None
+
+    def is_merging(self) -> bool:
+        return any(step.kind != "map" for step in self.running.values())
 
     def awaits_items(self) -> bool:
         """Whether the page of the next item has yet to come."""
@@ -179,17 +186,12 @@ class Folding:
         if step.kind == "merge":
             return max(sizes)
         most = step.operands[0].form.dense_bytes + side_bytes(step.operands)
-        return min(2 * sum(sizes), most) if step.into is None else 0
+        return min(2 * sum(sizes), most) if not step.targets else 0
 
     def start(self, step: Step, now: float) -> Task:
         operands = tuple(operand.value for operand in step.operands)
         if step.kind == "map":
             self.backlog.begin(step.span)
-            self._holds_two |= (
-                length(step.span) > 1
-                and self.sizing.has_large_leaves()
-                and self.sizing.most_held_bytes() > self.work.dense_bytes
-            )
             operands = self.pages.operands(step.span)
         elif not step.for_round:
             del self._merges[next(at for at in reversed(range(len(self._merges))) if self._merges[at] is step)]
@@ -197,17 +199,16 @@ class Folding:
         self.running[value] = replace(step, began_at=now)
         spans = tuple(operand.span for operand in step.operands)
         signature = step.operands[0].form.signature if step.kind == "add" else b""
+        into = max(step.targets, key=self._ledger.in_memory, default=None)
         held_bytes = self.sizing.most_held_bytes()
-        return Task(value, self._admit.job, step.kind, step.span, operands, spans, step.into, held_bytes, signature)
+        return Task(value, self._admit.job, step.kind, step.span, operands, spans, into, held_bytes, signature)
 
     def stream_items(self) -> None:
         self.pages.stream(self.backlog.queue, (step.span for step in self.running.values() if step.kind == "map"))
 
     def most_pooled_bytes(self) -> float:
-        """What the count of partials leaves for the memory that is kept for reuse, if partials are counted exactly."""
-        if not self.sizing.has_large_leaves():
-            return inf
-        return (self._most_partials() - self._partials() + self._results()) * self.work.dense_bytes
+        """Memory is kept for reuse only as far as results in flight could fill it."""
+        return self.sizing.most_in_flight_bytes() - self._addable_bytes() if self.sizing.has_large_leaves() else inf
 
     def done(self) -> Ranges:
         merges = (step.span for step in (*self.running.values(), *self._merges) if step.kind != "map")
@@ -224,14 +225,30 @@ class Folding:
         )
 
     def resting_values(self) -> list[ValueId]:
-        """The partials and pages that no task is using."""
+        """The partials and pages that no task or round is using."""
         waiting = [operand for step in self._merges for operand in step.operands]
         in_use = {operand for step in self.running.values() for operand in step.operands}
-        everything = (*self.pieces.values(), *chain(*self._unpaired.values()), *self._fetched.values(), *waiting)
+        everything = (*self._resting_pieces(), *chain(*self._unpaired.values()), *self._fetched.values(), *waiting)
         pages = [] if self.running else self.pages.arrived()
         return [partial.value for partial in everything if partial not in in_use] + pages
 
+    def long_waiting_values(self, now: float) -> list[ValueId]:
+        """The partials that nothing can be merged with, and that have waited for as long as a disk would take."""
+        alone = (partials[0] for partials in self._unpaired.values() if len(partials) == 1)
+        waiting = sorted((*alone, *(() if self.round else self.pieces.values())), key=lambda each: each.made_at)
+        return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
+
+    def is_in_striped_round(self) -> bool:
+        return bool(self.round and self.round.chunk_bytes)
+
+    def leave_round(self) -> None:
+        self._set_round(None)
+
     # Internals
+
+    def _resting_pieces(self) -> Iterable[Partial]:
+        """A striped round keeps its pieces in memory, even if they are copied to disk."""
+        return () if self.is_in_striped_round() else self.pieces.values()
 
     def _first_span(self, task: Task) -> Span:
         return first_span(*task.span, self._count, self._count)
@@ -266,7 +283,7 @@ class Folding:
             self._settle(above, left + right)
         elif len(left) == len(right) == 1 and not are_alike and (form := join_siblings(left[0].form, right[0].form)):
             value = self._ledger.join(left[0].value, right[0].value, left[0].form.nbytes)
-            self._settle(above, (Partial(above, value, form),))
+            self._settle(above, (Partial(above, value, form, max(left[0].made_at, right[0].made_at)),))
         elif len(left) == len(right) == 1:
             self._merges.append(Step("merge", above, left + right))
         else:
@@ -312,31 +329,19 @@ class Folding:
         in_workers = [step.span for step in self.running.values() if step.kind != "add"]
         return not in_workers or not any(item == span or item in in_workers for item in self.backlog.rulings.alone)
 
-    def _is_full(self) -> bool:
-        """A map needs a place for its result, and must leave one for a worker's merge."""
-        return self._partials() + (1 if self.sizing.leaf_bytes else 3) > self._most_partials()
+    def _in_flight_bytes(self) -> int:
+        """The running tasks' results, and what can be merged now, but no partial that waits for its sibling."""
+        steps = (*self.running.values(), *self._merges)
+        sizes = [each.form.nbytes for step in steps if step.kind == "merge" for each in step.operands]
+        sizes += map(self.output_bytes, self.running.values())
+        # Values that grow as they are merged take their memory whether or not the maps wait.
+        return self._addable_bytes() + sum(min(nbytes, self.sizing.mapped_bytes) for nbytes in sizes)
 
-    def _partials(self) -> float:
-        """How many take up memory, in full-size ones. Each worker keeps room for one or two, even while it is idle."""
-        operands = chain(*self._unpaired.values(), *(step.operands for step in (*self._merges, *self.running.values())))
-        stored = sum(each.form.nbytes / each.form.dense_bytes if each.form.sparse else 1 for each in operands)
-        in_workers: float = self._slots * (1 + self._holds_two)
-        if (
-            full_bytes := self.work.dense_bytes if self.sizing.leaf_bytes else self.sizing.mapped_bytes
-        ) >= SMALL_PARTIAL_BYTES:
-            in_workers += (DAEMON_BYTES + self._slots * WORKER_BYTES) / full_bytes
-        spans = (*self._unpaired, *(step.span for step in (*self.running.values(), *self._merges)))
-        for_the_trial = any(stop <= TRIED_PAIR_STOP for _, stop in spans)
-        return in_workers + stored + self._results() + for_the_trial
+    def _addable_bytes(self) -> int:
+        """What adds could free now."""
+        adds = (step.operands for step in (*self.running.values(), *self._merges) if step.kind == "add")
+        sizes = ([each.form.nbytes for each in group] for group in (*self._unpaired.values(), *adds) if len(group) > 1)
+        return sum(sum(each) - max(each) for each in sizes)
 
-    def _results(self) -> float:
-        """Those of the running tasks, in full-size partials."""
-        dense_bytes = self.work.dense_bytes
-        return sum(
-            min(self.output_bytes(step) / dense_bytes, 1) if dense_bytes and step.kind != "merge" else 1
-            for step in self.running.values()
-        )
-
-    def _most_partials(self) -> int:
-        if_small = min(self._spare_bytes, PRIVATE_PARTIAL_BYTES) // max(self.sizing.mapped_bytes, 1)
-        return max(3 * self._slots + self._count.bit_length() - 1, if_small)
+    def _must_wait_for_merges(self, nbytes: int) -> bool:
+        return self.is_merging() and self._in_flight_bytes() + nbytes > self.sizing.most_in_flight_bytes()

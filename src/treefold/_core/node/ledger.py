@@ -120,13 +120,13 @@ class Ledger:
         self._commands.append(Join(job, value, (left, right), left_bytes))
         return value
 
-    def _with_parts(self, values: Iterable[ValueId]) -> Iterator[ValueId]:
+    def with_parts(self, values: Iterable[ValueId]) -> Iterator[ValueId]:
         for value in values:
             yield value
-            yield from self._with_parts(self._values[value].joins)
+            yield from self.with_parts(self._values[value].joins)
 
     def discard(self, *values: ValueId) -> None:
-        values = tuple(dict.fromkeys(self._with_parts(values)))
+        values = tuple(dict.fromkeys(self.with_parts(values)))
         for value in values:
             self.value_bytes -= self.in_memory(value)
             del self._values[value]
@@ -157,11 +157,11 @@ class Ledger:
         most_blocks = MOST_TINY_BLOCKS + self.cached_bytes // LEAST_MEAN_BLOCK_BYTES
         self.evict(self.cached_bytes - share, keep | self._oversized, most_blocks)
 
-    def spill(self, nbytes: int, values: Iterable[ValueId], blocks_of: set[JobId], needy: JobId) -> bool:
-        """Move `nbytes` to disk: of `values`, then of the blocks that only `blocks_of` pin. False if nothing moves."""
+    def spill(self, nbytes: int, values: Iterable[ValueId], blocks_of: set[JobId], needy: JobId) -> Spill | None:
+        """Move `nbytes` to disk: of `values`, then of the blocks that only `blocks_of` pin."""
         spill, target = Spill([], [], needy), self.used_bytes - nbytes
         for value in values:
-            for part in filter(self.in_memory, self._with_parts([value])) if self.used_bytes > target else ():
+            for part in filter(self.in_memory, self.with_parts([value])) if self.used_bytes > target else ():
                 self.resize(part, self._values[part].nbytes, on_disk=True)
                 spill.values.append((self._values[part].job, part))
         for key, block in self._blocks.items():
@@ -169,9 +169,10 @@ class Ledger:
                 block.on_disk = True
                 self.pinned_bytes -= key[1]
                 spill.blocks.append(key)
-        if spill.values or spill.blocks:
-            self._commands.append(spill)
-        return bool(spill.values or spill.blocks)
+        if not (spill.values or spill.blocks):
+            return None
+        self._commands.append(spill)
+        return spill
 
     def unspill(self, values: Iterable[ValueId], blocks: Iterable[BlockKey]) -> None:
         """These did not fit on the disk, and are still in memory."""

@@ -103,7 +103,7 @@ class Scheduler:
             job.broken = [*job.broken[-31:], Broken(next(self._broken_serials), peer, round_id, unreachable)]
 
     def spilled(self) -> None:
-        self.budget.spills -= 1
+        self.budget.spilled()
 
     def job_failed(self, job_id: JobId, failure: Failure) -> None:
         if (job := self.jobs.get(job_id)) and job.state != "failed":
@@ -175,7 +175,7 @@ class Scheduler:
         is_kept = job is not None and task.id in job.folding.running
         if job and is_kept:
             job.progress_at = now
-            remainder = job.folding.finished(task, form, seconds)
+            remainder = job.folding.finished(task, form, seconds, now)
         if worker and remainder:
             worker.task, worker.waits_until = remainder, None
         elif worker:
@@ -231,7 +231,7 @@ class Scheduler:
         if not needs_room:
             self._dispatch.share_cores(ready, silent, now)
         self._dispatch.stop_maps(ready, now)
-        self._spilling_since = min(self._spilling_since, now) if self.budget.spills else inf
+        self._spilling_since = min(self._spilling_since, now) if self.budget.spill else inf
         for job in self.jobs.values():
             if job.admitted:
                 job.folding.stream_items()

@@ -6,6 +6,7 @@ from ..form import Form
 from ..messages import Admit, Work
 from ..tree import Span, floor_power_of_two, length
 from .commands import Task
+from .ledger import DAEMON_BYTES, WORKER_BYTES
 
 TASK_S = 0.25  # long enough to hide the cost of a task and of its merge, short enough to move work
 TURN_S = 0.05  # instead, while others wait for a core or for items
@@ -60,6 +61,13 @@ class Sizing:
         if self.leaf_bytes <= COSTLY_RATE * self.item_s:
             return min(PRIVATE_PARTIAL_BYTES, share, dense_bytes)
         return min(max(PRIVATE_PARTIAL_BYTES, HELD_COSTLY_LEAVES * self.leaf_bytes), 2 * share, 2 * dense_bytes)
+
+    def most_in_flight_bytes(self) -> int:
+        """The maps may run ahead of the merges by one wave of results, or by less if workers hold leaves."""
+        partial_bytes = max(self._work.dense_bytes, self.mapped_bytes)
+        waves = 1.25 if self.has_large_leaves() and self.most_held_bytes() > partial_bytes else 2
+        own_bytes = DAEMON_BYTES + self._slots * WORKER_BYTES if partial_bytes >= SMALL_PARTIAL_BYTES else 0
+        return max(int(waves * self._slots * partial_bytes) - own_bytes, min(PRIVATE_PARTIAL_BYTES, self._spare_bytes))
 
     def has_large_leaves(self) -> bool:
         return bool(self.leaf_bytes) and self._work.dense_bytes >= SMALL_PARTIAL_BYTES

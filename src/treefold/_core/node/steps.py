@@ -13,6 +13,7 @@ class Partial:
     span: Span
     value: ValueId
     form: Form
+    made_at: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -29,9 +30,10 @@ class Step:
     began_at: float = 0.0
 
     @property
-    def into(self) -> ValueId | None:
+    def targets(self) -> list[ValueId]:
+        """The operands that an add could overwrite with its sum."""
         dense = (operand.value for operand in self.operands if not (operand.form.sparse or operand.form.side_bytes))
-        return next(dense, None) if self.kind == "add" else None
+        return list(dense) if self.kind == "add" else []
 
 
 def side_bytes(partials: tuple[Partial, ...]) -> int:
