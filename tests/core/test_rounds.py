@@ -1,3 +1,4 @@
+import functools
 from collections import Counter
 
 from generated import for_all
@@ -9,6 +10,7 @@ from treefold._core.job.rounds import plan_round, why_whole
 from treefold._core.messages import DRIVER, Peer, Round
 from treefold._core.tree import children, length
 
+DENSE, SLIVER = Form(1 << 30, b"a", 1 << 30), Form(1 << 20, b"a", 1 << 30, sparse=True)
 periods = st.sampled_from([1, 2, 4, 8, 16, 32])
 
 
@@ -25,10 +27,16 @@ def tilings(draw):
     return count, {span: f"node{random.randrange(nodes)}" for span in cut((0, count))}
 
 
-def plan(count, holders, period, stand_ins=()):
-    return plan_round(
-        count, holders, lambda: Round(1, 1024, period, 0, 1.0), lambda _, source: Peer(source), dict(stand_ins)
-    )
+def plan(count, holders, period, stand_ins=(), form=DENSE, absent=()):
+    forms = {span: form for span in holders if span not in absent}
+    new_part = functools.partial(Round, 1, 1024, period, 0, 1.0)
+    return plan_round(count, holders, new_part, lambda _, source: Peer(source), dict(stand_ins), forms)
+
+
+def busiest(parts, direction):
+    """In results."""
+    flows = (getattr(part, direction) for part in parts.values())
+    return max(sum(flow.phases.bit_count() for flow in each) for each in flows) / parts[DRIVER].period
 
 
 def value(parts, node, span, phase):
@@ -42,10 +50,10 @@ def value(parts, node, span, phase):
     return op(*(value(parts, node, child, phase) for child in children(span)))
 
 
-@for_all(tilings(), periods)
-def test_every_phase_follows_the_tree(tiling, period):
+@for_all(tilings(), periods, st.sampled_from([DENSE, SLIVER]))
+def test_every_phase_follows_the_tree(tiling, period, form):
     count, holders = tiling
-    parts = plan(count, holders, period)
+    parts = plan(count, holders, period, form=form)
     assert {value(parts, DRIVER, (0, count), phase) for phase in range(period)} == {reference(0, 0, count)}
     assert {span: node for node, part in parts.items() for span in part.pieces} == holders
 
@@ -80,6 +88,23 @@ def test_stripes_load_all_links_alike():
     parts = plan(32, {(item, item + 1): f"node{item}" for item in range(32)}, period=32)
     received = {sum(flow.phases.bit_count() for flow in part.inbound) for node, part in parts.items() if node != DRIVER}
     assert received == {31}
+
+
+def test_a_node_that_lost_its_last_item_gets_that_back_and_sends_one_partial():
+    holders = {(0, 8): "victim", (8, 12): "victim", (12, 14): "victim", (14, 15): "victim", (15, 16): "thief"}
+    parts = plan(16, holders, period=8)
+    assert (busiest(parts, "inbound"), busiest(parts, "outbound")) == (1, 1)
+
+
+def test_slivers_are_merged_without_being_shared_out():
+    parts = plan(4, {(item, item + 1): f"node{item}" for item in range(4)}, period=4, form=SLIVER)
+    assert sum(len(part.outbound) for part in parts.values()) == 4
+
+
+def test_a_node_whose_piece_is_absent_takes_no_part():
+    parts = plan(4, {(item, item + 1): f"node{item}" for item in range(4)}, period=4, absent=[(1, 2)])
+    assert parts.keys() == {DRIVER, "node0", "node2", "node3"}
+    assert all(part.absent == [(1, 2)] for part in parts.values() if (0, 4) in part.merges)
 
 
 def test_only_partials_of_one_signature_are_striped():

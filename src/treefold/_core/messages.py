@@ -68,6 +68,8 @@ class Flow(Struct, frozen=True, array_like=True):
     span: Span
     phases: int
     peer: Peer
+    lanes: int = 1
+    """How many connections take turns with its chunks."""
 
 
 class Round(Struct, array_like=True):
@@ -86,6 +88,9 @@ class Round(Struct, array_like=True):
     outbound: list[Flow] = field(default_factory=list)
     buffer_bytes: int = 0
     """What the node's own process allocates for it."""
+    participant: NodeId = DRIVER
+    absent: list[Span] = field(default_factory=list)
+    """Spans below its merges that have no value. The merge with one is the other operand, unchanged."""
 
 
 class Probe(Struct, frozen=True, array_like=True):

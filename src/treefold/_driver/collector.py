@@ -10,22 +10,22 @@ import numpy as np
 
 from .._core.form import Form
 from .._core.job.reduction import Collect
-from .._core.messages import Flow, JobId, NodeId, Round
+from .._core.messages import DRIVER, Flow, JobId, NodeId, Round
 from .._core.tree import Span
 from .._errors import OutOfMemory
 from .._launch.resources import available_memory
 from .._sizes import format_size
 from .._values.joined import lay_out
-from .._values.layout import aligned
+from .._values.layout import add_flags, aligned
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope, in_background, in_background_for
-from .._wire.protocol import Chunk, PullPiece, PullStripes
-from .._wire.streams import new_buffer, pull_stripes, pull_value
+from .._wire.protocol import PullPiece, PullStripes, StripeFrame
+from .._wire.streams import pull_value
+from .._wire.stripe_frames import Stream, chunks_in, pull_stripes, read_body, streams_of
+from .pacer import QUEUE_BYTES, Pacer
 
-IN_FLIGHT_BYTES = 2 << 20
-"""Dozens of flows left to themselves overflow the queue of the driver's link, and heartbeats are lost with them."""
-UNPACED_FLOWS = 8
+UNPACED_STREAMS = 8
 _memory_bytes = functools.cache(available_memory)
 
 
@@ -70,7 +70,7 @@ class Collector:
         self._thread: threading.Thread | None = None
         self._root = memoryview(b"")
         self._have: set[int] = set()
-        self._chunk_count = 0
+        self._chunk_count = self._flags = 0
         self._prefix = (0, 0)
         self.received_bytes = 0
 
@@ -117,7 +117,7 @@ class Collector:
             flow = part.inbound[number]
             self._pull_piece(part, flow, _into(places[flow.span]), scope)
 
-        _share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_FLOWS), scope)
+        _share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_STREAMS), scope)
         return root
 
     def _pull_piece(self, part: Round, flow: Flow, allocate: Callable[[int], memoryview], scope: Scope) -> memoryview:
@@ -136,7 +136,7 @@ class Collector:
         form, sizes = plan.form, [nbytes for _, nbytes in plan.sides]
         nbytes, starts = _root_bytes(form, sum(sizes)), list(accumulate(sizes, initial=aligned(form.dense_bytes)))
         if plan.first_round != self._prefix[0]:
-            self._root = memoryview(b"")  # so that two never take up memory at once
+            self._root, self._flags = memoryview(b""), 0  # so that two never take up memory at once
             self._root, self._have, self._prefix = _new_root(nbytes), set(), (plan.first_round, 0)
         root = self._root
 
@@ -147,44 +147,45 @@ class Collector:
                 place = _into(root[starts[number - 1] : starts[number]])
                 self._pull_piece(plan.part, plan.sides[number - 1][0], place, scope)
 
-        _share_out(pull, 1 + len(sizes), 1 + min(len(sizes), UNPACED_FLOWS), scope)
+        _share_out(pull, 1 + len(sizes), 1 + min(len(sizes), UNPACED_STREAMS), scope)
         return root
 
     def _collect_stripes(self, part: Round, root: memoryview, scope: Scope) -> None:
-        at_once = min(max(IN_FLIGHT_BYTES // part.chunk_bytes, 3), 16)
-        turns = threading.Semaphore(at_once) if len(part.inbound) > max(at_once, UNPACED_FLOWS) else None
-        receive = functools.partial(self._in_background, self._receive, part)
-        others = [receive(flow, root, turns, scope) for flow in part.inbound[1:]]
-        self._receive(part, part.inbound[0], root, turns, scope)
+        streams = streams_of(part.inbound)
+        is_crowded = len(streams) > max(UNPACED_STREAMS, QUEUE_BYTES // part.chunk_bytes)
+        turn = Pacer().turn if is_crowded else None
+
+        def receive(stream: Stream) -> None:
+            request = PullStripes(self._job, part.id, DRIVER, stream.lane, paced=is_crowded)
+            read = functools.partial(self._read, root)
+            try:
+                pull_stripes(self._pool, stream.peer, request, part.patience_s, scope, read, turn)
+            except OSError:
+                self._on_broken(part.id, stream.peer.id)
+
+        others = [self._in_background(receive, stream) for stream in streams[1:]]
+        receive(streams[0])
         for thread in others:
             thread.join()
         if not self._have or len(self._have) < self._chunk_count:
             raise ConnectionError("the round ended with chunks missing")
+        add_flags(root, self._flags)
 
-    def _receive(
-        self,
-        part: Round,
-        flow: Flow,
-        root: memoryview,
-        turns: threading.Semaphore | None,
-        scope: Scope,
-    ) -> None:
-        def read(channel: Channel, chunk: Chunk) -> None:
-            if nbytes := channel.body_bytes:
-                again = chunk.number in self._have
-                channel.read_body(new_buffer(nbytes) if again else root[chunk.offset : chunk.offset + nbytes])
-            with self._lock:
-                self.received_bytes += nbytes
-                self._chunk_count = chunk.total
-                self._have.add(chunk.number)
-                while self._prefix[1] in self._have:
-                    self._prefix = (self._prefix[0], self._prefix[1] + 1)
-
-        try:
-            request = PullStripes(self._job, part.id, flow.span, flow.phases)
-            pull_stripes(self._pool, flow.peer, request, part.patience_s, scope, read, turns)
-        except OSError:
-            self._on_broken(part.id, flow.peer.id)
+    def _read(self, root: memoryview, channel: Channel, frame: StripeFrame) -> None:
+        (_, number, nbytes), offset = frame.chunks[0], frame.offsets[0]
+        if len(frame.chunks) == 1 and number not in self._have:
+            read_body(channel, frame, root[offset : offset + nbytes])
+        else:
+            chunks = chunks_in(frame, read_body(channel, frame))
+            for (_, number, chunk), offset in zip(chunks, frame.offsets, strict=True):
+                if chunk and number not in self._have:  # the caller may have the result by now
+                    root[offset : offset + len(chunk)] = chunk
+        with self._lock:
+            self.received_bytes += channel.body_bytes
+            self._chunk_count, self._flags = frame.total, self._flags | frame.flags
+            self._have.update(number for _, number, _ in frame.chunks)
+            while self._prefix[1] in self._have:
+                self._prefix = (self._prefix[0], self._prefix[1] + 1)
 
 
 def _share_out(work: Callable[[int], None], count: int, most_threads: int, scope: Scope) -> None:

@@ -4,6 +4,7 @@ import functools
 import itertools
 import operator
 import threading
+import weakref
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -15,6 +16,7 @@ from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round,
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
 from .._core.tree import Span
 from .._values.sides import stored_sides
+from .._values.stripes import Stripes
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope
@@ -107,13 +109,14 @@ class JobTransfers:
                 self.joined_round = plan.id
         # A node that has had to start the job afresh lacks its pieces, and the driver is about to learn that.
         if plan and plan.chunk_bytes and all(span in self._pieces for span in plan.pieces):
-            pieces = {span: self._values[self._pieces[span]].view for span in plan.pieces}
-            self._start(self._join_round, plan, pieces, self._round_scope)
+            self._start(self._join_round, plan, self._round_scope)
 
-    def _join_round(self, plan: Round, pieces: dict[Span, memoryview], scope: Scope) -> None:
+    def _join_round(self, plan: Round, scope: Scope) -> None:
         """Not on the loop, because it takes a while if the values are huge."""
         on_broken = functools.partial(self._flow_broke, plan.id)
-        striped = StripedRound(self._job, plan, pieces, self.client.pool, scope, self._traffic, on_broken, self._start)
+        stripes_of = _StripesOf({span: self._pieces[span] for span in plan.pieces}, self._values, plan.chunk_bytes)
+        pool = self.client.pool
+        striped = StripedRound(self._job, plan, stripes_of, pool, scope, self._traffic, on_broken, self._start)
         with self._changed:
             if scope is self._round_scope:
                 self._striped, self.joined_round = striped, plan.id
@@ -218,6 +221,23 @@ class JobTransfers:
         self._damage[peer.id] += isinstance(error, BadFrame)
         passing = isinstance(error, PASSING_ERRORS)
         self._events.transfer_broke(self._job, peer.id, round_id, not passing or self._damage[peer.id] >= MOST_DAMAGE)
+
+
+class _StripesOf:
+    """A piece's chunks from wherever it is now. It keeps no view of memory that the piece has been spilled from."""
+
+    def __init__(self, pieces: dict[Span, ValueId], values: dict[ValueId, Segment], chunk_bytes: int) -> None:
+        self._pieces, self._values, self._chunk_bytes = pieces, values, chunk_bytes
+        self._known: dict[Span, tuple[Stripes, weakref.ref[Segment]]] = {}
+
+    def __call__(self, span: Span) -> Stripes:
+        known = self._known
+        if not (found := known.get(span)):
+            if not (segment := self._values.get(self._pieces[span])):  # the job has just ended
+                raise Cancelled
+            stripes = Stripes(segment.view, self._chunk_bytes)
+            found = known[span] = stripes, weakref.ref(segment, lambda _: known.pop(span, None))
+        return found[0]
 
 
 def _in_a_row(parts: list[Segment]) -> list[memoryview]:

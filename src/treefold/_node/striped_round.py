@@ -1,165 +1,315 @@
 """A node's part in a striped round: chunks flow in, are combined with its own, and flow on.
 
-Each outgoing flow has a thread, which computes its chunks as it goes. Every chunk is used once, so only
-the last few are kept, for a connection that breaks.
+Each stream has a thread. An outgoing one computes the chunks whose operands have come, lowest numbers first. Every
+chunk is used once, so only the last few are kept, for a connection that breaks. Whatever the limits on running ahead,
+the node's lowest unsent chunk and its operands may always move, so nodes cannot wait for each other in a circle.
 """
 
-import contextlib
+import heapq
 import threading
-from collections import defaultdict, deque
+import time
+from collections import deque
 from collections.abc import Callable, Iterator
+from math import inf
+from typing import NamedTuple
 
-from .._core.messages import Flow, Peer, Round, Traffic
+from .._core.messages import Flow, JobId, Peer, Round, Traffic
 from .._core.tree import Span, children
 from .._values.stripes import Stripes
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
-from .._wire.pool import Pool, Scope
-from .._wire.protocol import Chunk, Done, Later, PullStripes, Ready
-from .._wire.streams import KEEPALIVE_S, new_buffer, pull_stripes
+from .._wire.pool import Cancelled, Pool, Scope
+from .._wire.protocol import Done, Later, PullStripes, Ready, StripeFrame
+from .._wire.streams import KEEPALIVE_S, new_buffer
+from .._wire.stripe_frames import (
+    Stream,
+    chunks_in,
+    leave_out_zeros,
+    padded,
+    pull_stripes,
+    read_body,
+    streams_of,
+)
 
-LEAD_PERIODS = 2  # how far one outgoing flow may get ahead of another; further, and early levels starve late ones
-INBOX_CHUNKS = 64
-RESEND_BYTES = 4 << 20  # a flow; if a broken connection loses more, the round is planned again
+LEAD_PERIODS, LEAD_S = 2, 0.1
+"""How far one outgoing flow may get ahead of another, by the larger. Further, and early levels starve late ones."""
+FRAME_S = 0.005
+"""A frame is what the node moves in this time. Less costs processor time, and more fills the pipeline late."""
+MOST_FRAME_BYTES, MOST_FRAME_CHUNKS = 1 << 20, 256
 
 
-class _Inbox:
-    def __init__(self) -> None:
-        self.changed = threading.Condition()
-        self.chunks: dict[int, memoryview | None] = {}
+class _Sent(NamedTuple):
+    frame: StripeFrame
+    body: memoryview | None
+    """None if it is a view of a piece, which would keep that in memory after it has been spilled."""
+    nbytes: int
 
 
 class _Outbox:
-    def __init__(self, numbers: list[int]) -> None:
-        self.lock = threading.Lock()
+    def __init__(self, stream: Stream, unsent: list[deque[int]], lock: threading.Lock, most_bytes: float) -> None:
+        self.stream, self.unsent, self.most_bytes = stream, unsent, most_bytes
+        self.changed = threading.Condition(lock)
+        self.turn = threading.Lock()
         self.channel: Channel | None = None
-        self.unsent = deque(numbers)
-        self.recent: deque[tuple[int, memoryview | None]] = deque()
-        self.forgotten = -1
+        self.recent: deque[_Sent] = deque()
+        self.recent_bytes = self.forgotten = 0
+
+
+class _Inbox:
+    def __init__(self, stream: Stream, owed: list[deque[int]], lock: threading.Lock, most_bytes: float) -> None:
+        self.stream, self.owed, self.most_bytes = stream, owed, most_bytes
+        self.changed = threading.Condition(lock)
+        self.held_bytes = 0
 
 
 class StripedRound:
     def __init__(
         self,
-        job: str,
+        job: JobId,
         plan: Round,
-        pieces: dict[Span, memoryview],
+        stripes_of: Callable[[Span], Stripes],
         pool: Pool,
         scope: Scope,
         traffic: Traffic,
         on_broken: Callable[[Peer, OSError], None],
         start: Callable[..., None],
     ) -> None:
-        self._job, self.plan, self._pool, self._scope = job, plan, pool, scope
+        self.plan, self._stripes_of, self._pool, self._scope = plan, stripes_of, pool, scope
         self._traffic, self._on_broken = traffic, on_broken
-        self._pieces = {span: Stripes(view, plan.chunk_bytes) for span, view in pieces.items()}
-        self._stripes = next(iter(self._pieces.values()))
-        self._inboxes: dict[Span, dict[int, _Inbox]] = defaultdict(dict)
-        self._moved = threading.Condition()
-        self._outboxes = {(flow.span, flow.phases): _Outbox(self._numbers(flow)) for flow in plan.outbound}
-        for flow in plan.inbound:
-            inbox = _Inbox()
-            self._inboxes[flow.span].update({p: inbox for p in range(plan.period) if flow.phases >> p & 1})
-            start(self._receive, flow, inbox)
+        self._pieces, self._bounds = set(plan.pieces), stripes_of(plan.pieces[0]).bounds
+        self._absent, self._flags = set(plan.absent), 0
+        self._inbound = {(flow.span, phase) for flow in plan.inbound for phase in self._phases(flow)}
+        self._lock = threading.Lock()
+        self._making = threading.Lock()
+        """Threads that made frames at once would hand the GIL to and fro at every call of numpy."""
+        self._arrived: dict[tuple[Span, int], tuple[memoryview | None, _Inbox]] = {}
+        self._outboxes = {
+            (stream.peer.id, stream.lane): _Outbox(stream, numbers, self._lock, most_bytes)
+            for stream, numbers, most_bytes in self._streams(plan.outbound)
+        }
+        self._operands = {
+            (flow.span, phase): list(self._operands_of(flow.span, phase))
+            for flow in plan.outbound
+            for phase in self._phases(flow)
+        }
+        """The inbound values that each outbound one is made from."""
+        self._users: dict[tuple[Span, int], list[_Outbox]] = {}
+        for outbox in self._outboxes.values():
+            for flow in outbox.stream.flows:
+                for phase in self._phases(flow):
+                    for operand in self._operands[flow.span, phase]:
+                        self._users.setdefault((operand, phase), []).append(outbox)
+        self._period_bytes = plan.chunk_bytes * sum(flow.phases.bit_count() for flow in plan.outbound)
+        self._began, self._moved_bytes = time.monotonic(), 0
+        self._slowest: float = plan.skip
+        self._horizon: float = plan.skip + LEAD_PERIODS * plan.period
+        self._held_back: set[_Outbox] = set()
+        self._full: set[_Inbox] = set()
+        for stream, numbers, most_bytes in self._streams(plan.inbound):
+            request = PullStripes(job, plan.id, plan.participant, stream.lane)
+            start(self._receive, _Inbox(stream, numbers, self._lock, most_bytes), request)
 
     def serve(self, channel: Channel, request: PullStripes) -> None:
-        if not (outbox := self._outboxes.get((request.span, request.phases))):
-            raise BadFrame("that flow is not this node's to send")
-        first = request.first
-
-        def send_what_was_lost() -> None:
-            nonlocal first
-            with self._moved:
-                if first <= outbox.forgotten:
-                    raise BadFrame("chunks were lost that cannot be sent again")
-                lost = [(number, body) for number, body in outbox.recent if number >= first]
-            for number, body in lost:
-                self._send(channel, number, body, request.paced)
-                first = number + 1
-
-        with self._scope.using(channel), self._turn_at(outbox, channel, send_what_was_lost):
-            send_what_was_lost()
-            while outbox.unsent:
-                number = outbox.unsent[0]
-                self._wait(self._moved, lambda: self._is_in_step(number), channel)  # noqa: B023
-                body = self._value(request.span, number, channel)
-                with self._moved:
-                    outbox.recent.append((number, body))
-                    if len(outbox.recent) * self.plan.chunk_bytes > RESEND_BYTES:
-                        outbox.forgotten, _ = outbox.recent.popleft()
-                try:
-                    self._send(channel, number, body, request.paced)
-                finally:
-                    with self._moved:
-                        outbox.unsent.popleft()
-                        self._moved.notify_all()
-            channel.send(Done())
-
-    @contextlib.contextmanager
-    def _turn_at(self, outbox: _Outbox, channel: Channel, meanwhile: Callable[[], None]) -> Iterator[None]:
-        """The thread of a broken connection first finishes its chunk, which may itself depend on the lost ones."""
-        if earlier := outbox.channel:
-            earlier.interrupt()
-        while not outbox.lock.acquire(timeout=KEEPALIVE_S):
-            meanwhile()
-            channel.send(Later())
+        if not (outbox := self._outboxes.get((request.puller, request.lane))):
+            raise BadFrame("that stream is not this node's to send")
+        with self._lock:
+            earlier, outbox.channel = outbox.channel, channel
+            if earlier:
+                earlier.interrupt()
+                outbox.changed.notify_all()
         try:
-            outbox.channel = channel
-            yield
+            with self._scope.using(channel), outbox.turn:
+                self._send_all(outbox, channel, request)
         finally:
-            outbox.channel = None
-            outbox.lock.release()
+            with self._lock:
+                if outbox.channel is channel:
+                    outbox.channel = None
 
-    def _send(self, channel: Channel, number: int, body: memoryview | None, paced: bool) -> None:
+    def _streams(self, flows: list[Flow]) -> Iterator[tuple[Stream, list[deque[int]], float]]:
+        """Each with its flows' chunks and its share of the buffers. Frames under way take a third of those."""
+        phases, chunks = sum(flow.phases.bit_count() for flow in flows), range(self.plan.skip, len(self._bounds))
+        for stream in streams_of(flows):
+            numbers = [deque(stream.numbers(flow, self.plan.period, chunks)) for flow in stream.flows]
+            yield stream, numbers, self.plan.buffer_bytes / 3 * stream.phases / phases
+
+    def _phases(self, flow: Flow) -> list[int]:
+        return [phase for phase in range(self.plan.period) if flow.phases >> phase & 1]
+
+    def _operands_of(self, span: Span, phase: int) -> Iterator[Span]:
+        if (span, phase) in self._inbound:
+            yield span
+        elif span not in self._pieces and span not in self._absent:
+            for child in children(span):
+                yield from self._operands_of(child, phase)
+
+    # Sending
+
+    def _send_all(self, outbox: _Outbox, channel: Channel, request: PullStripes) -> None:
+        if request.first < outbox.forgotten:
+            raise BadFrame("chunks were lost that cannot be sent again")
+        for sent in list(outbox.recent)[request.first - outbox.forgotten :]:
+            self._send(channel, *self._again(outbox, sent), request.paced)
+        while any(outbox.unsent):
+            with self._lock:
+                outbox.changed.wait_for(lambda: outbox.channel is not channel or self._ready(outbox), KEEPALIVE_S)
+            self._scope.check()
+            if outbox.channel is not channel:
+                raise Cancelled
+            # A paced frame waits for a round trip, so it takes all that is ready.
+            most_bytes = min(inf if request.paced else self._rate() * FRAME_S, outbox.most_bytes / 4, MOST_FRAME_BYTES)
+            with self._making:
+                frame, body, is_view = self._make_frame(outbox, int(most_bytes))
+            if frame.chunks:
+                self._send(channel, frame, self._keep(outbox, frame, body, is_view), request.paced)
+            else:
+                channel.send(Later())
+        channel.send(Done())
+
+    def _send(self, channel: Channel, frame: StripeFrame, body: memoryview, paced: bool) -> None:
         if paced and body:
-            channel.send(Ready())
+            channel.send(Ready(len(body)))
             channel.receive()
-        self._traffic.partials_sent += len(body) if body else 0
-        channel.send(Chunk(self._stripes.bounds[number][0], len(self._stripes.bounds), number), body)
+        self._traffic.partials_sent += len(body)
+        channel.send(frame, body)
 
-    def _numbers(self, flow: Flow) -> list[int]:
-        numbers = range(self.plan.skip, len(self._stripes.bounds))
-        return [number for number in numbers if flow.phases >> number % self.plan.period & 1]
+    def _keep(self, outbox: _Outbox, frame: StripeFrame, body: memoryview, is_view: bool) -> memoryview:
+        """Gives what travels for `body`."""
+        travels = leave_out_zeros(frame, body)
+        outbox.recent.append(_Sent(frame, None if is_view and travels is body else travels, len(travels)))
+        outbox.recent_bytes += len(travels)
+        while outbox.recent_bytes > outbox.most_bytes and len(outbox.recent) > 1:
+            outbox.recent_bytes -= outbox.recent.popleft().nbytes
+            outbox.forgotten += 1
+        return travels
 
-    def _is_in_step(self, number: int) -> bool:
-        slowest = min(outbox.unsent[0] for outbox in self._outboxes.values() if outbox.unsent)
-        return number < slowest + LEAD_PERIODS * self.plan.period
+    def _rate(self) -> float:
+        """Bytes a second so far. What has come tells that better than what has gone, which may be in a queue."""
+        return self._moved_bytes / (time.monotonic() - self._began + 1e-3)
 
-    def _value(self, span: Span, number: int, channel: Channel) -> memoryview | None:
+    def _again(self, outbox: _Outbox, sent: _Sent) -> tuple[StripeFrame, memoryview]:
+        if sent.body is not None:
+            return sent.frame, sent.body
+        ((flow, number, _),) = sent.frame.chunks
+        return sent.frame, self._stripes_of(outbox.stream.flows[flow].span).read(number) or memoryview(b"")
+
+    def _ready(self, outbox: _Outbox) -> list[tuple[int, int]]:
+        """The number and flow of each flow's next chunk, if it can be made now."""
+        return [(numbers[0], flow) for flow, numbers in enumerate(outbox.unsent) if self._can_make(outbox, flow)]
+
+    def _can_make(self, outbox: _Outbox, flow: int) -> bool:
+        if not (numbers := outbox.unsent[flow]):
+            return False
+        if numbers[0] >= self._horizon:
+            self._held_back.add(outbox)
+            return False
+        operands = self._operands[outbox.stream.flows[flow].span, numbers[0] % self.plan.period]
+        return all((operand, numbers[0]) in self._arrived for operand in operands)
+
+    def _make_frame(self, outbox: _Outbox, most_bytes: int) -> tuple[StripeFrame, memoryview, bool]:
+        """With its body, and whether that is a view of a piece."""
+        frame, used = StripeFrame([], len(self._bounds)), list[tuple[Span, int]]()
+        room = body = memoryview(b"")
+        is_view = False
+        with self._lock:
+            heapq.heapify(ready := self._ready(outbox))
+        while ready and len(frame.chunks) < MOST_FRAME_CHUNKS and not is_view:
+            number, flow = ready[0]
+            span, (start, stop), at = outbox.stream.flows[flow].span, self._bounds[number], padded(len(body))
+            if len(room) < at + stop - start:
+                if body:
+                    break
+                room = new_buffer(max(most_bytes, stop - start))
+            place = room[at : at + stop - start]
+            chunk = self._value(span, number, place, used)
+            if chunk and span in self._pieces and not frame.chunks and 2 * len(chunk) > most_bytes:
+                body, is_view = chunk, True
+            elif chunk:
+                if span in self._pieces:
+                    place[:] = chunk
+                room[len(body) : at] = bytes(at - len(body))
+                body = room[: at + len(chunk)]
+            frame.chunks.append((flow, number, len(chunk) if chunk else 0))
+            frame.offsets.append(start)
+            with self._lock:
+                outbox.unsent[flow].popleft()
+                if self._can_make(outbox, flow):
+                    heapq.heapreplace(ready, (outbox.unsent[flow][0], flow))
+                else:
+                    heapq.heappop(ready)
+        frame.flags = self._flags
+        self._release(used, 0 if self.plan.inbound else len(body))
+        # The body may be kept for a while, and would keep all of the room.
+        return frame, body if is_view or 2 * len(body) > len(room) else memoryview(bytes(body)), is_view
+
+    def _value(
+        self, span: Span, number: int, out: memoryview | None, used: list[tuple[Span, int]]
+    ) -> memoryview | None:
+        """A merge's result is in `out`, if that is given."""
         if span in self._pieces:
-            return self._pieces[span].read(number)
-        if inbox := self._inboxes.get(span, {}).get(number % self.plan.period):
-            self._wait(inbox.changed, lambda: number in inbox.chunks, channel)
-            with inbox.changed:
-                if len(inbox.chunks) >= INBOX_CHUNKS:
-                    inbox.changed.notify_all()
-                return inbox.chunks.pop(number)
-        left, right = (self._value(child, number, channel) for child in children(span))
-        start, stop = self._stripes.bounds[number]
-        return self._stripes.combine(number, left, right, new_buffer(stop - start))
+            return self._stripes_of(span).read(number)
+        if (span, number % self.plan.period) in self._inbound:
+            used.append((span, number))
+            return self._arrived[span, number][0]
+        operands = [self._value(child, number, None, used) for child in children(span) if child not in self._absent]
+        if len(operands) == 1 or not any(operands):
+            return operands[0]
+        (left, right), stripes = operands, self._stripes_of(self.plan.pieces[0])
+        merged = stripes.combine(number, left, right, out or new_buffer(len(left or right or b"")))
+        with self._lock:
+            self._flags |= stripes.flags
+        return merged
 
-    def _receive(self, flow: Flow, inbox: _Inbox) -> None:
-        def read(channel: Channel, chunk: Chunk) -> None:
-            body = channel.read_body(new_buffer(channel.body_bytes)) if channel.body_bytes else None
+    def _release(self, used: list[tuple[Span, int]], moved_bytes: int) -> None:
+        """Forget operands, and wake whoever waited for room or for the slowest flow."""
+        with self._lock:
+            self._moved_bytes += moved_bytes
+            for key in used:
+                chunk, inbox = self._arrived.pop(key)
+                inbox.held_bytes -= len(chunk) if chunk else 0
+            unsent = (numbers[0] for outbox in self._outboxes.values() for numbers in outbox.unsent if numbers)
+            self._slowest = min(unsent, default=inf)
+            ahead_bytes = min(self._rate() * LEAD_S, self.plan.buffer_bytes)
+            horizon = self._slowest + self.plan.period * max(LEAD_PERIODS, ahead_bytes / self._period_bytes)
+            if horizon > self._horizon:
+                self._horizon = horizon
+                held_back, self._held_back = self._held_back, set()
+                for outbox in held_back:
+                    if self._ready(outbox):
+                        outbox.changed.notify_all()
+            for inbox in self._full:
+                if self._has_room(inbox):
+                    inbox.changed.notify()
+
+    # Receiving
+
+    def _receive(self, inbox: _Inbox, request: PullStripes) -> None:
+        def read(channel: Channel, frame: StripeFrame) -> None:
+            body, users = read_body(channel, frame), set[_Outbox]()
             self._traffic.partials_received += channel.body_bytes
-            with inbox.changed:
-                inbox.chunks[chunk.number] = body
-                inbox.changed.notify_all()
-            self._wait(inbox.changed, lambda: len(inbox.chunks) < INBOX_CHUNKS, None)
+            with self._lock:
+                self._moved_bytes += len(body)
+                self._flags |= frame.flags
+                for flow, number, chunk in chunks_in(frame, body):
+                    if not inbox.owed[flow] or inbox.owed[flow].popleft() != number:
+                        raise BadFrame("a chunk came out of turn")
+                    span = inbox.stream.flows[flow].span
+                    self._arrived[span, number] = chunk, inbox
+                    inbox.held_bytes += len(chunk) if chunk else 0
+                    users.update(self._users[span, number % self.plan.period])
+                for outbox in users:
+                    if self._ready(outbox):
+                        outbox.changed.notify_all()
+                self._full.add(inbox)
+                while not inbox.changed.wait_for(lambda: self._has_room(inbox), KEEPALIVE_S):
+                    self._scope.check()
+                self._full.remove(inbox)
 
         try:
-            request = PullStripes(self._job, self.plan.id, flow.span, flow.phases)
-            pull_stripes(self._pool, flow.peer, request, self.plan.patience_s, self._scope, read)
+            pull_stripes(self._pool, inbox.stream.peer, request, self.plan.patience_s, self._scope, read)
         except OSError as error:
             if not self._scope.cancelled.is_set():
-                self._on_broken(flow.peer, error)
+                self._on_broken(inbox.stream.peer, error)
 
-    def _wait(self, condition: threading.Condition, ready: Callable[[], bool], to_reassure: Channel | None) -> None:
-        while True:
-            with condition:
-                if condition.wait_for(ready, KEEPALIVE_S):
-                    return
-            self._scope.check()
-            if to_reassure:
-                with contextlib.suppress(OSError):  # a chunk that is half computed cannot be given up
-                    to_reassure.send(Later())
+    def _has_room(self, inbox: _Inbox) -> bool:
+        owed = min((numbers[0] for numbers in inbox.owed if numbers), default=0)
+        return inbox.held_bytes < inbox.most_bytes or owed <= self._slowest

@@ -79,13 +79,15 @@ _cut = lru_cache(maxsize=16)(_Bounds)
 
 
 class Stripes:
-    """The dense form of a stored partial that has a signature, in chunks. Chunk 0 is the header. Thread-safe."""
+    """The dense form of a stored partial that has a signature, in chunks. Chunk 0 is the header."""
 
     def __init__(self, partial: memoryview, chunk_bytes: int) -> None:
         self._partial, self._flat = partial, stored_flat(partial)
         self._layout = self._flat.layout
         self._is_sparse = read_index(partial)[0] != self._layout
         self.bounds = _cut(self._layout, chunk_bytes)
+        self.flags = 0
+        """The floating-point flags that `combine` has raised in arrays."""
 
     def read(self, i: int) -> memoryview | None:
         """Chunk `i` of this partial, or None if it is all zeros because no run touches it."""
@@ -110,15 +112,14 @@ class Stripes:
             return None
         start, stop = self.bounds[i]
         out = out[: stop - start]
-        with np.errstate(all="ignore"):
-            if i == 0:
-                assert left is not None and right is not None, "a header is never all zeros"
-                combine_headers(self._layout, left, right, out)
-            for run in self.bounds.runs(i):
-                # Zeros are really added: the other operand may come from a dense array, and -0.0 + 0.0 is +0.0.
-                first = _zeros(run.length, run.dtype) if left is None else run.over(left)
-                second = _zeros(run.length, run.dtype) if right is None else run.over(right)
-                self._layout.arrays[run.array].operation.on_arrays(first, second, run.over(out))
+        if i == 0:
+            assert left is not None and right is not None, "a header is never all zeros"
+            combine_headers(self._layout, left, right, out)
+        for run in self.bounds.runs(i):
+            # Zeros are really added: the other operand may come from a dense array, and -0.0 + 0.0 is +0.0.
+            first = _zeros(run.length, run.dtype) if left is None else run.over(left)
+            second = _zeros(run.length, run.dtype) if right is None else run.over(right)
+            self.flags |= self._layout.arrays[run.array].operation.on_arrays(first, second, run.over(out))
         return out
 
     def _part(self, run: _Run) -> Array | None:

@@ -135,13 +135,16 @@ class PullPiece(Message):
 
 
 class PullStripes(Message):
+    """Answered by the `StripeFrame`s of all flows to `puller` in one lane, and `Done`."""
+
     job: JobId
     round: int
-    span: Span
-    phases: int
+    puller: NodeId
+    lane: int = 0
     first: int = 0
-    """Chunks with lower numbers came before the connection broke."""
+    """So many frames came before the connection broke."""
     paced: bool = False
+    """Each frame is announced by a `Ready`."""
 
 
 class Relay(Message):
@@ -165,12 +168,27 @@ class Chunk(Message):
     encoded: bool = False
 
 
+class StripeFrame(Message):
+    chunks: list[tuple[int, int, int]]
+    """Each one's flow among those of the stream, its number, and its size, which is 0 if it is all zeros."""
+    total: int
+    """How many chunks the result has."""
+    offsets: list[int] = field(default_factory=list)
+    """Where in the result each begins."""
+    kept: bytes = b""
+    """If zeros are left out of the body, a bit for each block that is not."""
+    flags: int = 0
+    """The floating-point flags that the round's merges are known to have raised."""
+
+
 class Later(Message):
     """The sender is alive, but has nothing to send yet."""
 
 
 class Ready(Message):
-    """In a paced flow: the next chunk is at hand, and follows when the receiver says this too."""
+    """In a paced stream: the next frame is at hand, and follows when the receiver says this too."""
+
+    nbytes: int
 
 
 class Done(Message):
@@ -178,4 +196,4 @@ class Done(Message):
 
 
 Request = PullChunks | PullPage | PullAnswer | PullPiece | PullStripes | Relay | Register
-Reply = Chunk | Later | Ready | Done | Members
+Reply = Chunk | StripeFrame | Later | Ready | Done | Members

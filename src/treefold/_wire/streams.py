@@ -3,7 +3,6 @@
 import contextlib
 import operator
 import ssl
-import threading
 from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
@@ -13,7 +12,7 @@ from .._core.messages import Peer
 from .channel import Channel
 from .frames import BadFrame
 from .pool import Pool, Scope
-from .protocol import Chunk, Done, Later, PullAnswer, PullPage, PullPiece, PullStripes, Ready, Request
+from .protocol import Chunk, Done, Later, PullAnswer, PullPage, PullPiece, Request
 
 CHUNK_BYTES = 512 << 10
 KEEPALIVE_S = 0.25
@@ -32,19 +31,6 @@ def answer_requests(channel: Channel, answer: Callable[[Channel, Request], None]
     with contextlib.closing(channel), contextlib.suppress(OSError):
         while isinstance(request := channel.receive(), Request):
             answer(channel, request)
-
-
-def _chunks(channel: Channel, turns: threading.Semaphore | None) -> Iterator[Chunk]:
-    """A stream's chunks, whose bodies the caller reads."""
-    while not isinstance(reply := channel.receive(), Done):
-        if isinstance(reply, Ready) and turns:
-            with turns:
-                channel.send(Ready())
-                reply = channel.receive()
-        if isinstance(reply, Chunk):
-            yield reply
-        elif not isinstance(reply, Later):
-            raise BadFrame(f"{type(reply).__name__} came in a stream of chunks")
 
 
 def send_value(
@@ -73,61 +59,33 @@ def pull_value(
     """`retry` may call its argument again after an error, and that goes on from where it was."""
     value, offset, serial = memoryview(b""), 0, 0
 
-    def read(channel: Channel, chunk: Chunk) -> None:
+    def pull(channel: Channel) -> Iterator[None]:
         nonlocal value, offset, serial
-        if not value:
-            value, serial = allocate(chunk.total), chunk.number
-        if (chunk.offset, chunk.total, chunk.number) != (offset, len(value), serial):
-            raise BadFrame("a chunk came out of turn, or is of a value that has been made anew")
-        offset += len(channel.read_body(value[offset : offset + channel.body_bytes]))
+        channel.send(msgspec.structs.replace(request, offset=offset))
+        while not isinstance(chunk := channel.receive(), Done):
+            if isinstance(chunk, Chunk):
+                if not value:
+                    value, serial = allocate(chunk.total), chunk.number
+                if (chunk.offset, chunk.total, chunk.number) != (offset, len(value), serial):
+                    raise BadFrame("a chunk came out of turn, or is of a value that has been made anew")
+                offset += len(channel.read_body(value[offset : offset + channel.body_bytes]))
+                yield
+            elif not isinstance(chunk, Later):
+                raise BadFrame(f"{type(chunk).__name__} came in a stream of chunks")
 
-    def the_rest() -> Request:
-        return msgspec.structs.replace(request, offset=offset)
-
-    retry(lambda: _pull(pool, source, the_rest, patience_s, scope, read))
+    retry(lambda: resuming(pool, source, patience_s, scope, pull))
     return value
 
 
-def pull_stripes(
-    pool: Pool,
-    source: Peer,
-    request: PullStripes,
-    patience_s: float,
-    scope: Scope,
-    read: Callable[[Channel, Chunk], None],
-    turns: threading.Semaphore | None = None,
+def resuming(
+    pool: Pool, source: Peer, patience_s: float, scope: Scope, pull_the_rest: Callable[[Channel], Iterator[None]]
 ) -> None:
-    """Has `read` take each chunk's body once. With `turns`, a chunk travels only while this flow holds one."""
-    first = 0
-
-    def read_and_count(channel: Channel, chunk: Chunk) -> None:
-        nonlocal first
-        read(channel, chunk)
-        first = chunk.number + 1
-
-    def the_rest() -> PullStripes:
-        return msgspec.structs.replace(request, first=first, paced=turns is not None)
-
-    _pull(pool, source, the_rest, patience_s, scope, read_and_count, turns)
-
-
-def _pull(
-    pool: Pool,
-    source: Peer,
-    request_the_rest: Callable[[], Request],
-    patience_s: float,
-    scope: Scope,
-    read: Callable[[Channel, Chunk], None],
-    turns: threading.Semaphore | None = None,
-) -> None:
-    """Resumes after a break for as long as that gets anywhere."""
+    """Resumes after a break for as long as that gets anywhere. `pull_the_rest` yields whenever it has."""
     fruitless = 0
     while True:
         try:
             with pool.channel(source, patience_s, scope) as channel:
-                channel.send(request_the_rest())
-                for chunk in _chunks(channel, turns):
-                    read(channel, chunk)
+                for _ in pull_the_rest(channel):
                     fruitless = 0
             return
         except PASSING_ERRORS:

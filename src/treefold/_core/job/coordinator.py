@@ -115,6 +115,7 @@ class Coordinator:
             member = Member(node, address, slots, now, now, patience_s, rack=rack, is_newcomer=self._started)
             self._roster.add(member)
             member.role, member.was_missing = "late" if self._started else "relay", silent
+            member.memory = memory
             if unfit := unfit or str(refusal(self.admit, [memory]) or ""):
                 self._roster.mark(member, Cause.UNFIT, now, unfit)
             self._health.joined(member, now)

@@ -36,6 +36,7 @@ class Member:
     causes: dict[Cause, str] = field(default_factory=dict)
     """Its standing, with the details for the report. Only the roster changes it."""
     past_causes: set[Cause] = field(default_factory=set)
+    memory: int = 0
     is_newcomer: bool = False
     was_missing: bool = False
     """It was silent before the job began, and has been ever since."""

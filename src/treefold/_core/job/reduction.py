@@ -10,7 +10,7 @@ from ..tree import Span, tile
 from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
 from .member import MOST_PATIENCE_S, PATIENCE_S, Member
 from .roster import Roster
-from .rounds import plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
+from .rounds import buffer_bytes, plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
 from .standing import Cause
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
@@ -131,6 +131,8 @@ class Reduction:
         self.holders, self._round_broken_at, self._moved_at = holders, None, now
         self.reducing_since = now if self.reducing_since is None else self.reducing_since
         pieces = {span: self._members[node].pieces[span] for span, node in holders.items()}
+        present = {span: form for span, form in pieces.items() if not form.is_absent}
+        pieces = present if present and not why_whole(present.values()) else pieces
         joined = join_pieces(pieces, self._count) if why_whole(pieces.values()) else None
         forms = [joined] if joined else list(pieces.values())
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
@@ -158,7 +160,7 @@ class Reduction:
             parts = plan_gathering(holders, new_part, reach)
         else:
             stand_ins = dict.fromkeys(self._shunned, stand_in) if stand_in else {}
-            parts = plan_round(self._count, holders, new_part, reach, stand_ins)
+            parts = plan_round(self._count, holders, new_part, reach, stand_ins, pieces)
         relayed = sum(flow.peer.via_driver for part in parts.values() for flow in part.inbound)
         if relayed > MOST_RELAYED_ON_TRUST and self._flow_patience_s < PROOF_OF_CUTS_S:
             # So many time-outs at once are likelier a stall than cut links, and relaying them would swamp the driver.
@@ -167,6 +169,10 @@ class Reduction:
             self._flow_patience_s *= 2
             return self._start_round(holders, live, now)
         self.rounds += 1
+        for node, part in parts.items():
+            part.participant = node
+            if chunk_bytes and node != DRIVER:
+                part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
         for member in self._members.values():
             if member.round or member.id in parts:
                 member.round = parts.get(member.id)

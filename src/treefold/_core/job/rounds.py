@@ -1,13 +1,25 @@
 """Plans for combining pieces across nodes. The tree fixes every merge; a plan only says where each happens."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Callable, Collection
+from math import ceil
+from typing import NamedTuple
 
 from ..form import Form
 from ..messages import DRIVER, Flow, NodeId, Peer, Round
 from ..tree import Span, ceil_power_of_two, children, floor_power_of_two
 
 LEAST_PERIOD, MOST_PERIOD = 4, 32
+LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES, LEAST_CHUNKS = 32 << 10, 1 << 20, 16
+MOST_LANES, LANE_BYTES = 4, 8 << 20  # one connection is slower than a fast link
+MOST_BUFFER_BYTES, BUFFER_SHARE = 64 << 20, 1 / 32  # of a node's memory
+LEAST_WEIGHT = 1 / 64  # each chunk costs something, however few of its bytes travel
+LIGHT = 1 / 16
+"""A node receives so much of a result before it is worth the further peers to share its merges out."""
+
+Owners = dict[NodeId, int]
+"""Which node has which phases of a value."""
 
 
 def why_whole(forms: Collection[Form]) -> str:
@@ -22,11 +34,21 @@ def why_whole(forms: Collection[Form]) -> str:
 
 def stripe_bytes(dense_bytes: int) -> int:
     """Enough chunks that filling the pipeline takes a small share of the time."""
-    return min(max(floor_power_of_two(dense_bytes / 256), 32 << 10), 1 << 20)
+    return min(max(floor_power_of_two(dense_bytes / 256), LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
 
 
 def stripe_period(pieces: int, chunks: int) -> int:
     return min(MOST_PERIOD, ceil_power_of_two(max(pieces, LEAST_PERIOD)), floor_power_of_two(chunks / 4))
+
+
+def weight(form: Form) -> float:
+    """What a piece takes on the wire, as a share of the result. Its zeros do not travel."""
+    return min(max(form.nbytes / form.dense_bytes, LEAST_WEIGHT), 1.0) if form.sparse else 1.0
+
+
+def buffer_bytes(part: Round, dense_bytes: int, memory: int) -> int:
+    phases = sum(flow.phases.bit_count() for flow in (*part.inbound, *part.outbound))
+    return min(2 * dense_bytes * phases // part.period, MOST_BUFFER_BYTES, int(memory * BUFFER_SHARE))
 
 
 def plan_gathering(
@@ -47,52 +69,128 @@ def plan_round(
     new_part: Callable[[], Round],
     peer: Callable[[NodeId, NodeId], Peer],
     stand_ins: dict[NodeId, NodeId],
+    forms: dict[Span, Form],
 ) -> dict[NodeId, Round]:
     """Each participant's part, the driver's too. `holders` tiles the items; `peer(a, b)` is how a reaches b.
 
-    A merge happens where one of its operands is, so each piece's worth of bytes leaves its node once. One bit of the
-    chunk's number says which operand, and neighbouring levels use different bits, so all links share the load.
-    A node in `stand_ins` does no merges: the other operand's node does, or else its stand-in.
+    A merge happens where one of its operands is, so a piece's worth of bytes leaves its node at most once. The chunk's
+    phase says which operand. A node in `stand_ins` does no merges: the other operand's node does, or else its stand-in.
+    A piece that is not in `forms` is absent.
     """
-    parts: dict[NodeId, Round] = defaultdict(new_part)
-    period = parts[DRIVER].period
-    every_phase = (1 << period) - 1
-    bits = period.bit_length() - 1
-    goes_right = [sum(1 << phase for phase in range(period) if phase >> bit & 1) for bit in range(bits)] or [0]
+    planner = _Planner(holders, new_part, peer, stand_ins, forms)
+    root = planner.place((0, count), None)
+    for node, phases in root.owners.items():
+        planner.send(root, phases, node, DRIVER)
+    planner.enlarge_chunks()
+    return dict(planner.parts)
 
-    def send(span: Span, phases: int, source: NodeId, target: NodeId) -> None:
-        if phases and source != target:
-            parts[source].outbound.append(Flow(span, phases, Peer(target)))
-            parts[target].inbound.append(Flow(span, phases, peer(target, source)))
 
-    def merger(usual: NodeId, other: NodeId) -> NodeId:
-        return stand_ins.get(other, other) if usual in stand_ins else usual
+class _Value(NamedTuple):
+    span: Span
+    owners: Owners
+    weight: float
+    absent: tuple[Span, ...] = ()
+    """What it has been merged with since it last changed. A value with no owners is absent itself."""
 
-    def place(span: Span, depth: int) -> dict[NodeId, int]:
-        """Which node ends up with which phases of the span's value."""
-        if span in holders:
-            parts[holders[span]].pieces.append(span)
-            return {holders[span]: every_phase}
-        left, right = children(span)
-        lefts, rights = place(left, depth + 1), place(right, depth + 1)
-        rightwards = goes_right[depth % len(goes_right)]
-        owners: dict[NodeId, int] = defaultdict(int)
-        for left_node, left_phases in lefts.items():
-            for right_node, right_phases in rights.items():
+
+class _Planner:
+    def __init__(
+        self,
+        holders: dict[Span, NodeId],
+        new_part: Callable[[], Round],
+        peer: Callable[[NodeId, NodeId], Peer],
+        stand_ins: dict[NodeId, NodeId],
+        forms: dict[Span, Form],
+    ) -> None:
+        self._holders, self._peer, self._stand_ins, self._forms = holders, peer, stand_ins, forms
+        self.parts: dict[NodeId, Round] = defaultdict(new_part)
+        self._period = self.parts[DRIVER].period
+        self._dense_bytes = max(form.dense_bytes for form in forms.values())
+        self._received: dict[NodeId, float] = defaultdict(float)
+        self._to_send: dict[NodeId, float] = defaultdict(float)
+        """Both are in results. A node sends all its pieces, but for what it merges with its own."""
+        for span, form in forms.items():
+            self._to_send[holders[span]] += weight(form)
+
+    def place(self, span: Span, next_holder: NodeId | None) -> _Value:
+        """`next_holder` has the piece that this span's value is merged with next, if that is a piece."""
+        if span in self._holders and span not in self._forms:
+            return _Value(span, {}, 0.0)
+        if span in self._holders:
+            self.parts[self._holders[span]].pieces.append(span)
+            return _Value(span, {self._holders[span]: (1 << self._period) - 1}, weight(self._forms[span]))
+        first, second = children(span)
+        left, right = self.place(first, self._holders.get(second)), self.place(second, self._holders.get(first))
+        if not (left.owners and right.owners):
+            other, absent = (left, second) if left.owners else (right, first)
+            return other._replace(absent=(*other.absent, absent))
+        owners: Owners = defaultdict(int)
+        for left_node, left_phases in left.owners.items():
+            for right_node, right_phases in right.owners.items():
                 if shared := left_phases & right_phases:
+                    rightwards = self._rightwards(shared, left, left_node, right, right_node, next_holder)
                     for phases, node in (
-                        (shared & rightwards, merger(right_node, left_node)),
-                        (shared & ~rightwards, merger(left_node, right_node)),
+                        (rightwards, self._merger(right_node, left_node)),
+                        (shared & ~rightwards, self._merger(left_node, right_node)),
                     ):
-                        send(left, phases, left_node, node)
-                        send(right, phases, right_node, node)
-                        owners[node] |= phases
-        placed = {node: phases for node, phases in owners.items() if phases}
-        for node in placed:
-            parts[node].merges.append(span)
-        return placed
+                        if phases:
+                            self.send(left, phases, left_node, node)
+                            self.send(right, phases, right_node, node)
+                            owners[node] |= phases
+        for node in owners:
+            self.parts[node].merges.append(span)
+            self.parts[node].absent += (*left.absent, *right.absent)
+        return _Value(span, owners, min(left.weight + right.weight, 1.0))
 
-    for node, phases in place((0, count), 0).items():
-        for phase in range(period):  # a flow each, since one connection is slower than a fast link
-            send((0, count), phases & 1 << phase, node, DRIVER)
-    return dict(parts)
+    def send(self, value: _Value, phases: int, source: NodeId, target: NodeId) -> None:
+        if source != target:
+            share = self._share(value, phases)
+            self._received[target] += share
+            lanes = max(min(ceil(share * MOST_LANES), int(share * self._dense_bytes / LANE_BYTES)), 1)
+            self.parts[source].outbound.append(Flow(value.span, phases, Peer(target), lanes))
+            self.parts[target].inbound.append(Flow(value.span, phases, self._peer(target, source), lanes))
+
+    def enlarge_chunks(self) -> None:
+        """Each chunk of each flow costs processor time. Where a link has several results to carry, the pipeline need
+        not fill as soon: that link is the bottleneck, and it is busy from the start."""
+        chunk_bytes = self.parts[DRIVER].chunk_bytes
+        results = max(*self._received.values(), *self._to_send.values())
+        sent_phases = max(sum(flow.phases.bit_count() for flow in part.outbound) for part in self.parts.values())
+        wanted = chunk_bytes * max(results**2, sent_phases / self._period)
+        most = min(self._dense_bytes / max(self._period, LEAST_CHUNKS), MOST_CHUNK_BYTES)
+        for part in self.parts.values():
+            part.chunk_bytes = chunk_bytes and max(floor_power_of_two(min(wanted, most)), chunk_bytes)
+
+    def _rightwards(
+        self, shared: int, left: _Value, left_node: NodeId, right: _Value, right_node: NodeId, holder: NodeId | None
+    ) -> int:
+        """Of the phases whose operands these two nodes have, those that the right one merges."""
+        if left_node == right_node:
+            self._to_send[left_node] -= min(self._share(left, shared), self._share(right, shared))
+            return 0
+
+        def busier(rightwards: int) -> float:
+            return max(
+                self._received[left_node] + self._share(right, shared & ~rightwards),
+                self._received[right_node] + self._share(left, rightwards),
+            )
+
+        # The next operand's holder need not send that, which pays while it has more to send than to receive.
+        if holder in (left_node, right_node):
+            moved, kept = (right, left) if holder == left_node else (left, right)
+            received = self._received[holder] + self._share(moved, shared)
+            if received <= self._to_send[holder] - self._share(kept, shared):
+                return shared * (holder == right_node)
+        undivided = min((0, shared), key=busier)
+        return undivided if busier(undivided) <= LIGHT else min((undivided, _every_other(shared)), key=busier)
+
+    def _merger(self, usual: NodeId, other: NodeId) -> NodeId:
+        return self._stand_ins.get(other, other) if usual in self._stand_ins else usual
+
+    def _share(self, value: _Value, phases: int) -> float:
+        return value.weight * phases.bit_count() / self._period
+
+
+@functools.lru_cache(maxsize=4096)
+def _every_other(phases: int) -> int:
+    return sum([1 << phase for phase in range(phases.bit_length()) if phases >> phase & 1][1::2])

@@ -1,0 +1,132 @@
+"""Nodes' parts in a striped round and the driver's, on real connections in one process."""
+
+import contextlib
+import functools
+import itertools
+import os
+import queue
+import random
+import socket
+
+import numpy as np
+import pytest
+
+import treefold
+from tests.values.samples import rule
+from treefold._core.job.reduction import Collect
+from treefold._core.job.rounds import plan_round
+from treefold._core.messages import DRIVER, Peer, Round, Traffic
+from treefold._driver.collector import Collector
+from treefold._node.striped_round import StripedRound
+from treefold._ship.identity import Originals
+from treefold._values.encoding import decode, encode
+from treefold._values.stripes import Stripes
+from treefold._wire.channel import Channel
+from treefold._wire.frames import Cipher
+from treefold._wire.handshake import Connection
+from treefold._wire.pool import Pool, Scope, in_background
+from treefold._wire.protocol import StripeFrame
+from treefold._wire.streams import answer_requests
+
+SHAPE, CHUNK_BYTES = (1000, 1001), 32 << 10
+
+
+def dense(item):
+    return np.random.default_rng(item).standard_normal(SHAPE, "f4")
+
+
+def window(item):
+    return treefold.Window(dense(item)[:300, :400], (17 * item, 13 * item), SHAPE)
+
+
+def some_absent(item):
+    return None if item in (2, 3, 4, 9) else -0.0 * np.abs(dense(item)) if item % 2 else dense(item)
+
+
+def only_one_present(item):
+    return -0.0 * np.abs(dense(item)) if item == 5 else None
+
+
+class Breaking(Channel):
+    """It loses a frame, and the connection with it, whenever `breaks` says so."""
+
+    def send(self, message, body=None):
+        if isinstance(message, StripeFrame) and next(self.breaks):
+            raise ConnectionResetError
+        super().send(message, body)
+
+
+class Network:
+    def __init__(self, stack, breaks):
+        self.rounds, self._breaks = {}, breaks
+        self._listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self._ports = queue.SimpleQueue()
+        self._ports.put(self._listener.getsockname())
+        self.pool = stack.enter_context(contextlib.closing(Pool(self._connect)))
+
+    def _connect(self, peer, *_):
+        address = self._ports.get()  # so that each dial accepts its own connection
+        near, far = socket.create_connection(address), self._listener.accept()[0]
+        self._ports.put(address)
+        there, back = os.urandom(32), os.urandom(32)
+        served = Breaking(Connection(far, Cipher(back), Cipher(there)))
+        served.breaks = self._breaks
+        in_background(answer_requests, served, self.rounds[peer.id].serve)
+        return Channel(Connection(near, Cipher(there), Cipher(back)))
+
+
+def stored(value):
+    encoded = encode(value, rule("treefold.add"), Originals())
+    encoded.write_into(piece := np.zeros(encoded.form.nbytes, np.uint8).data)
+    return encoded.form, piece
+
+
+def run_round(fn, count, nodes, period, buffer_bytes, breaks):
+    """The sum, and each node's traffic."""
+    holders = {(item, item + 1): f"node{random.Random(item).randrange(nodes)}" for item in range(count)}
+    pieces = {span: stored(value) for span in holders if (value := fn(span[0])) is not None}
+    forms = {span: form for span, (form, _) in pieces.items()}
+    new_part = functools.partial(Round, 1, CHUNK_BYTES, period, 0, 30.0, buffer_bytes=buffer_bytes)
+    parts = plan_round(count, holders, new_part, lambda _, source: Peer(source), {}, forms)
+    outcome, to_start, scope, traffic = queue.SimpleQueue(), [], Scope(), {node: Traffic() for node in parts}
+    stripes = {span: Stripes(piece, parts[DRIVER].chunk_bytes) for span, (_, piece) in pieces.items()}
+    with contextlib.ExitStack() as stack:
+        network = Network(stack, breaks)
+        stack.callback(scope.cancel)
+        for node in parts.keys() - {DRIVER}:
+            parts[node].participant = node
+            callbacks = lambda _, error: outcome.put(error), lambda *work: to_start.append(work)
+            network.rounds[node] = StripedRound(
+                "job", parts[node], stripes.get, network.pool, scope, traffic[node], *callbacks
+            )
+        for work in to_start:
+            in_background(*work)
+        collector = Collector("job", network.pool, outcome.put, lambda *why: outcome.put(why), outcome.put)
+        stack.callback(collector.close)
+        collector.collect(Collect(parts[DRIVER], next(iter(forms.values())), {}, [], 1), b"")
+        root = outcome.get(timeout=60)
+    assert isinstance(root, memoryview), root
+    return np.asarray(decode(root, Originals())), traffic
+
+
+def assert_right(total, fn, count):
+    assert total.tobytes() == np.asarray(treefold.serial_map_reduce(fn, treefold.add, range(count))).tobytes()
+
+
+@pytest.mark.parametrize("buffer_bytes", [1, 64 << 20])
+@pytest.mark.parametrize(("count", "nodes", "period"), [(10, 1, 4), (26, 7, 32), (37, 20, 8)])
+@pytest.mark.parametrize("fn", [dense, window, some_absent, only_one_present])
+def test_scattered_pieces_give_the_trees_bits_with_any_room(fn, count, nodes, period, buffer_bytes):
+    total, _ = run_round(fn, count, nodes, period, buffer_bytes, itertools.repeat(False))
+    assert_right(total, fn, count)
+
+
+@pytest.mark.parametrize("fn", [dense, window])
+def test_lost_frames_are_sent_again_while_other_streams_wait_for_them(fn):
+    total, _ = run_round(fn, 26, 7, 8, 64 << 20, itertools.cycle([False] * 22 + [True]))
+    assert_right(total, fn, 26)
+
+
+def test_the_zeros_beside_a_window_do_not_travel():
+    _, traffic = run_round(window, 1, 1, 4, 64 << 20, itertools.repeat(False))
+    assert sum(each.partials_sent for each in traffic.values()) < 1.25 * 300 * 400 * 4
