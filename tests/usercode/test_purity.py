@@ -233,7 +233,7 @@ def test_a_pass_is_remembered_and_checked_again_on_the_second_and_fourth_call(tm
         return (tmp_path / "calls").stat().st_size - 8
 
     with treefold.Cluster.local(workers=1) as cluster, pytest.warns(UserWarning, match="work"):
-        assert [replays() for _ in range(6)] == [5, 1, 0, 1, 0, 0]
+        assert [replays() for _ in range(6)] == [2, 1, 0, 1, 0, 0]
         clears = False
         with pytest.raises(ImpureFunction):
             replays()

@@ -77,4 +77,4 @@ def holds_a_generator(originals: dict[int, Any], packaging: list[Any], exempt: I
         ours.update(new)
         level = [found[key] for key in new if isinstance(found[key], _PACKAGING) or type(found[key]) not in kinds]
         del found
-    return any(type(each) in kinds and id(each) not in ours for each in originals.values())
+    return next(id(each) for each in originals.values() if type(each) in kinds) not in ours

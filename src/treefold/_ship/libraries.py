@@ -1,5 +1,6 @@
 """Libraries whose own pickling would copy a model into each worker. These rebuild it around memory that is shared."""
 
+import contextlib
 import functools
 import sys
 from collections.abc import Callable, Collection
@@ -7,7 +8,6 @@ from typing import Any
 
 import numpy as np
 
-from treefold._ship.arrays import LARGE_BYTES, extent_of
 from treefold._values.arrays import Array
 from treefold._values.layout import ALIGNMENT
 
@@ -58,14 +58,12 @@ def _devito_function(kind: Any, arguments: Any, keywords: Any, data: Array, with
     return function
 
 
-def let_go(objects: list[Any], addresses: list[range]) -> None:
-    """Devito's caches never forget a Function that an Operator has used. This takes its data, if they lie there."""
-    kind: Any = getattr(sys.modules.get("devito.types.dense"), "DiscreteFunction", None)
-    for function in (each for each in objects if kind in type(each).__mro__) if kind else ():
-        data = vars(function).get("_data")
-        is_large = isinstance(data, np.ndarray) and data.nbytes >= LARGE_BYTES  # so no cache that is kept has read it
-        if is_large and any(extent_of(function._data)[0] in each for each in addresses):
-            function._data = None
+def let_go() -> None:
+    """Devito's and SymPy's caches never forget a Function that an Operator has used, and so hold its data."""
+    if devito := sys.modules.get("devito"):
+        with contextlib.suppress(AttributeError):  # older releases lack these caches
+            devito.tools.CacheInstances.clear_caches()
+        devito.clear_cache(force=False)
 
 
 def _reduce_jax_array(array: Any) -> Any:

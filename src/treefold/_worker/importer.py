@@ -62,6 +62,7 @@ class _Finder(importlib.abc.MetaPathFinder):
         """These four are the current job's."""
         self._files: dict[str, ModuleFile] = {}
         self._last_bundle = b""
+        self.nodes_temp_folder = ""
 
     def add(self, bundle: bytes) -> None:
         if bundle != self._last_bundle:
@@ -96,6 +97,8 @@ class _Finder(importlib.abc.MetaPathFinder):
         apply_settings(self.settings, [library])
         if library == "torch":
             generators.install_for_torch()
+        elif library == "devito":  # it keeps compiled kernels in $TMPDIR, and a worker's own goes with the worker
+            sys.modules["devito.tools.os_helper"].gettempdir = lambda: self.nodes_temp_folder  # type: ignore[attr-defined]
         elif library == "numba":  # its pool has the job's number of threads, and asking for more would raise
             numba = sys.modules["numba"]
             set_threads, most = numba.set_num_threads, numba.config.NUMBA_NUM_THREADS
@@ -123,7 +126,8 @@ _SET_UP = {*LIBRARIES, "numba"}
 finder = _Finder()
 
 
-def install() -> None:
+def install(nodes_temp_folder: str) -> None:
+    finder.nodes_temp_folder = nodes_temp_folder
     namespaces.adopt_script()
     sys.meta_path.insert(0, finder)
     os.register_at_fork(before=lambda: finder.before_fork())

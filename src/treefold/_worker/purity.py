@@ -33,7 +33,7 @@ from treefold._worker.watch import Watch
 _ITEMS_A_REPLAY = 100
 """Beyond its first two, a worker replays one item in so many."""
 _CHEAP_ITEM_S = 1.0
-"""Items 0 and 1 are mapped again as a `Pair` only if they are shorter than this. With a worker for each item that would
+"""The first items are mapped again as a `Pair` only if they are shorter than this. With a worker for each item that would
 multiply the call's time. No bits depend on it, since there every item starts from the caller's state."""
 _Observers = dict[int, Callable[[Any], object]]
 
@@ -45,6 +45,7 @@ class Pair(NamedTuple):
     reader: int
     names: list[str]
     key: bytes
+    with_those_between: bool = False
 
     def waits_in(self, span: Span) -> bool:
         """Whether that span's partial has to carry it further."""
@@ -110,7 +111,9 @@ class Guard:
             self._check(actual, functools.partial(_value_of, index, page), [*self._changes], self._key)
             self._awaits_nonzero = actual.is_zeros and not self._has_raised
         if new:
-            self._check_new_changes(new, values, page, is_cheap)
+            self._check_new_changes(new, values, page)
+        if span[0] == 0 and is_cheap and not self.pair:
+            self._pair_the_first_items()
         if (pair := self.pair) and any(a <= min(pair[:2]) and max(pair[:2]) < b for a, b in values):
             self._check_pair(pair, page)
         return values
@@ -166,14 +169,12 @@ class Guard:
             observers[index] = functools.partial(observe, index, observers.get(index))
         return seen
 
-    def _check_new_changes(
-        self, new: dict[str, Change], values: dict[Span, Any], page: memoryview | None, is_cheap: bool
-    ) -> None:
+    def _check_new_changes(self, new: dict[str, Change], values: dict[Span, Any], page: memoryview | None) -> None:
         manifest, start, stop = self.job.manifest, min(values)[0], max(values)[1]
         is_due = manifest.passes.get(self._key)
-        if is_due is False:
+        if is_due is False or (is_due and not ranges.contains(self._mapped, (0, 1))):  # one worker checks it again
             self._due = []
-            self._say(Finding("passed", key=self._key))
+            self._say(Finding("passed", key=b"" if is_due else self._key))
             return
         drawn = [name for name, change in new.items() if change.is_generator]
         written = [name for name in new if name not in drawn]
@@ -190,16 +191,22 @@ class Guard:
             self._due = [0] if is_due else self._first_call_replays()
         # If the change came late, this worker may get no further item that would show what follows from it.
         if stop - start > 1:
-            self._check_after((start, stop - 1), stop - 1, page, written)
+            self._check_after([(start, stop - 1)], stop - 1, page, written)
         if self._harmless_item is not None:
-            self._check_after((start, stop), self._harmless_item, None, written)
+            self._check_after([(start, stop)], self._harmless_item, None, written)
             self._harmless_item = None
         if manifest.has_records and any(SHARED in name for name in written):
             writer, reader = self._ask("pair", note=b"%d" % start)[0]
             self.pair = None if reader is None else Pair(writer, reader, written, self._key)
-        is_worth_a_pair = self._share == 1 or (is_due is None and not self._replays_are_dear())
-        if start == 0 and is_cheap and is_worth_a_pair and not self.pair:  # other workers may map all the rest
-            self.pair = Pair(0, 1, written, self._key)
+
+    def _pair_the_first_items(self) -> None:
+        """Other workers may map all the items but the first, so its changes are tried on those that follow it."""
+        manifest = self.job.manifest
+        is_due, names = manifest.passes.get(self._key), [n for n, c in self._changes.items() if not c.is_generator]
+        is_worthwhile = is_due is not False if self._share == 1 else is_due is None and not self._replays_are_dear()
+        if names and is_worthwhile and min(manifest.item_count, manifest.workers) > 1:
+            reader = 1 if self._share < 4 else 3
+            self.pair = Pair(0, reader, names, self._key, with_those_between=True)
 
     def _first_call_replays(self) -> list[int]:
         """The next item, and then some up to the last of an even share, by which most state has built up."""
@@ -214,15 +221,17 @@ class Guard:
     # Replays
 
     def _check_pair(self, pair: Pair, page: memoryview | None) -> None:
-        self._check_after((pair.writer, pair.writer + 1), pair.reader, page, pair.names, pair.key)
+        before = range(pair.writer, pair.reader if pair.with_those_between else pair.writer + 1)
+        self._check_after([(index, index + 1) for index in before], pair.reader, page, pair.names, pair.key)
 
     def _check_after(
-        self, before: Span, index: int, page: memoryview | None, names: list[str], key: bytes = b""
+        self, before: list[Span], index: int, page: memoryview | None, names: list[str], key: bytes = b""
     ) -> None:
         """An item must have the same value after those of `before` as it has alone."""
 
         def after(job: LoadedJob) -> Any:
-            job.fold(before, page)
+            for span in before:
+                job.fold(span, page)
             return _value_of(index, page, job)
 
         self._check(after, functools.partial(_value_of, index, page), names, key)

@@ -125,6 +125,7 @@ class Runner:
         while self._jobs:
             self._discard(self._jobs[-1])
         close_cached_files()
+        libraries.let_go()
         for step in (garbage.collect_if_due, garbage.collect, self._cut_leftovers):  # each is needed less often
             step()
             if not any(mapping.is_in_use() for mapping in self._mappings):
@@ -181,7 +182,6 @@ class Runner:
             if type(obj) is types.FrameType and not obj.f_code.co_flags & _RESUMABLE:
                 with contextlib.suppress(RuntimeError):  # it is still running
                     obj.clear()
-        libraries.let_go(gc.get_objects(), [range(each.address, each.address + each.nbytes) for each in self._mappings])
         gc.collect()
         if any(mapping.is_in_use() for mapping in self._mappings):
             kept_caches.clear()

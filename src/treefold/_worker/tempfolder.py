@@ -31,6 +31,8 @@ class _Listing(NamedTuple):
 class TempFolder:
     def __init__(self, path: str) -> None:
         os.environ["TMPDIR"] = tempfile.tempdir = self._path = path
+        self.nodes_own = os.path.dirname(os.path.dirname(path))
+        """The node's $TMPDIR. See `new_parent`."""
         self._listings: dict[str, _Listing] = {}
         self._before: dict[str, frozenset[str]] = {}
         self._state = b""
