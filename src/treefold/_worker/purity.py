@@ -33,7 +33,7 @@ from treefold._worker.watch import Watch
 _ITEMS_A_REPLAY = 100
 """Beyond its first two, a worker replays one item in so many."""
 _CHEAP_ITEM_S = 1.0
-"""The first items are mapped again as a `Pair` only if they are shorter than this. With a worker for each item that would
+"""The first items are mapped again as a `Pair` only if shorter than this. With a worker for each item that would
 multiply the call's time. No bits depend on it, since there every item starts from the caller's state."""
 _Observers = dict[int, Callable[[Any], object]]
 
