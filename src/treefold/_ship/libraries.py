@@ -62,7 +62,7 @@ def let_go() -> None:
     """Devito's and SymPy's caches never forget a Function that an Operator has used, and so hold its data."""
     if devito := sys.modules.get("devito"):
         with contextlib.suppress(AttributeError):  # older releases lack these caches
-            devito.tools.CacheInstances.clear_caches()
+            sys.modules["devito.tools"].CacheInstances.clear_caches()
         devito.clear_cache(force=False)
 
 
