@@ -40,13 +40,14 @@ class Run:
         spec = self.spec = driver.world.specs[job]
         sizes = (spec.buffer_sizes, spec.page_items, spec.page_bytes, spec.private_bytes)
         admit = Admit(job, spec.count, *sizes, bytes([spec.threads]), spec.threads, beat_s(len(driver.links)))
+        admit.user = driver.id
         admit.chunk_bytes = chunk_size(sum(spec.buffer_sizes), len(driver.links), driver.link_rate)
         now = self._clock.now
         deadline = None if spec.timeout_s is None else now + spec.timeout_s
         self.coordinator = driver.world.coordinator_type(
             admit,
             now,
-            Policy(spec.rebalance, spec.speculate, spec.retries),
+            Policy(spec.rebalance, spec.speculate, spec.retries, spec.costs),
             deadline=deadline,
             link_rate=driver.link_rate,
         )

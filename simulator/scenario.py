@@ -7,6 +7,8 @@ from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Literal
 
+import numpy as np
+
 from treefold._core.node.ledger import DAEMON_BYTES, HEADROOM, WORKER_BYTES
 
 KB, MB = 1 << 10, 1 << 20
@@ -50,6 +52,8 @@ class JobSpec:
     starts_at: float = 0.05
     model: int = 0
     """Jobs with the same number and sizes share their inputs."""
+    costs: np.ndarray | None = field(default=None, repr=False, compare=False)
+    """The hint that the call gives."""
     timeout_s: float | None = None
     bad_item: tuple[Literal["raises", "errs", "crashes"], int] | None = None
     """To err is to raise an exception that the machine might have caused."""
@@ -123,6 +127,7 @@ def draw(seed: int) -> Scenario:
     later = Random(f"{seed} later")
     jobs = [replace(job, kind="gathered") if job.kind == "whole" and later.random() < 0.4 else job for job in jobs]
     jobs += _draw_crowd(later, workers, len(jobs)) if size < 10 and later.random() < 0.03 else []
+    jobs = [replace(job, costs=_draw_hint(Random(f"{seed} {job.count}"), job)) for job in jobs]
     healthy = random.random() < 0.12
     largest = max(max(sum(job.buffer_sizes), job.partial_bytes, job.item_bytes / 10) for job in jobs)
     return Scenario(
@@ -184,6 +189,13 @@ def _draw_crowd(random: Random, workers: list[int], first: int) -> list[JobSpec]
         replace(job, driver=job.model, starts_at=0.05 + random.random(), elapsed_s=[s / 8 for s in job.elapsed_s])
         for job in jobs
     ]
+
+
+def _draw_hint(random: Random, job: JobSpec) -> np.ndarray | None:
+    """None, a right one, or one that is wrong. It has a generator of its own, so the rest of a seed is the same."""
+    right = np.diff(job.elapsed_s)
+    wrong = np.diff(item_costs(random, job.count, 1.0, "noisy"))
+    return random.choice([None, None, None, None, right, right[::-1], wrong**3, wrong * (wrong > 1)])
 
 
 def _draw_nodes(random: Random, workers: list[int], enough: int, healthy: bool) -> list[NodeSpec]:

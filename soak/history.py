@@ -12,8 +12,7 @@ from typing import NamedTuple
 from soak.jobs import Spec
 from soak.record import Event
 
-WAITED_FOR_MEMORY = "it waited for memory"
-HARMLESS_NOTES = ("", WAITED_FOR_MEMORY, "its link was slow")  # load alone can cause these
+HARMLESS_NOTES = ("", "its link was slow")  # load alone can cause these
 STALL_S = 1.5
 AFTERMATH_S = 5.0  # connections are made again, and suspicion ends, some time after a fault does
 
@@ -147,5 +146,5 @@ class History:
         if self.faults:
             return not self.faults_during(call.start, call.stop)
         redone = any(activity["kind"] == "redo" for node in call.nodes for activity in node["timeline"])
-        noted = any(node["note"] or node["worker_crashes"] for node in call.nodes)
+        noted = any(node["note"] or node["waited"] or node["worker_crashes"] for node in call.nodes)
         return not (redone or noted or (call.report and call.report["rounds"] > 1))

@@ -6,7 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import combinations, pairwise
 
 from soak import reference
-from soak.history import AFTERMATH_S, WAITED_FOR_MEMORY, Attempt, Call, History
+from soak.history import AFTERMATH_S, Attempt, Call, History
 from soak.jobs import METERED_MODEL_BYTES, MIB
 from soak.record import Event
 from testbed.sickness import IN_FN, SICKNESSES
@@ -272,7 +272,7 @@ def only_changes_travel(history: History) -> Findings:
 
 def one_partial(history: History) -> Findings:
     for call in history.succeeded:
-        waited = any(node["note"] == WAITED_FOR_MEMORY for node in call.nodes)  # so others took its items
+        waited = any(node["waited"] for node in call.nodes)  # so others took its items
         if not call.spec["rebalance"] and not waited and history.was_healthy(call):
             for node in call.nodes:
                 yield _unless(node["partials"] <= 1, call, f"{node['address']} gave {node['partials']} partials")

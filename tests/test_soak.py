@@ -130,6 +130,7 @@ class SoundRecord:
                 **{"address": NODE, "outcome": "ok", "note": "", "worker_crashes": 0, "timeline": [{"kind": "map"}]},
                 **{"model_bytes_received": received, "model_bytes_cached": MODEL_BYTES - received},
                 **{"partials": 1, "partial_bytes_sent": 4000, "items_mapped": spec["count"], "peak_memory_bytes": 0},
+                "waited": False,
             }
             report = {"items": spec["count"], "wall_s": 0.5, "phases_s": {"map": 0.5}, "nodes": [events["node"]]}
             sizes = {"model_bytes": MODEL_BYTES, "result_bytes": 4000, "reduction": "striped", "rounds": 1}

@@ -23,11 +23,12 @@ from ._errors import (
 )
 
 if TYPE_CHECKING:
-    from ._api import accumulate, map_reduce
+    from ._api import accumulate, last_report, map_reduce
     from ._driver.cluster import Cluster
     from ._driver.job import Job
     from ._fold.serial import serial_map_reduce
-    from ._report.model import Progress, Report
+    from ._report.model import Progress
+    from ._report.report import Report
     from ._values.add import add
     from ._values.chunked import elementwise
     from ._values.collect import Collect
@@ -58,6 +59,7 @@ __all__ = [
     "accumulate",
     "add",
     "elementwise",
+    "last_report",
     "map_reduce",
     "serial_map_reduce",
 ]
@@ -68,11 +70,12 @@ _HOMES = {
     "Collect": "._values.collect",
     "Job": "._driver.job",
     "Progress": "._report.model",
-    "Report": "._report.model",
+    "Report": "._report.report",
     "Window": "._values.window",
     "add": "._values.add",
     "elementwise": "._values.chunked",
     "accumulate": "._api",
+    "last_report": "._api",
     "map_reduce": "._api",
     "serial_map_reduce": "._fold.serial",
 }

@@ -3,6 +3,7 @@
 import functools
 import os
 import threading
+import weakref
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -11,11 +12,13 @@ from ._driver.cluster import Cluster, Item, ProgressOption, Result, Scratch
 from ._fold.accumulate import add_block, blocks, with_scalars, zeros
 from ._fold.initial import NO_INITIAL
 from ._fold.serial import serial_map_reduce
+from ._report.report import Report
 from ._ship.iterators import as_sequence
 from ._values.add import add
 
 _lock = threading.Lock()
 _defaults: dict[tuple[int, str], Cluster] = {}
+_last_used: list[weakref.ref[Cluster]] = []
 
 
 def map_reduce(
@@ -29,6 +32,7 @@ def map_reduce(
     timeout: float | None = None,
     threads_per_worker: int = 1,
     rebalance: bool = True,
+    costs: Iterable[float] | None = None,
     speculate: bool = False,
     retries: int = 2,
     scratch: Scratch = False,
@@ -46,6 +50,7 @@ def map_reduce(
     timeout: seconds after which the call raises `JobTimeout`.
     threads_per_worker: the size of each worker's BLAS and OpenMP pools. It can change the bits of `fn`.
     rebalance: False keeps to one partial a node, even if that leaves cores idle.
+    costs: what each item is expected to cost, in any unit. Only a hint; by default, what the last such call showed.
     speculate: True lets an item that is slow run on a second node at the same time.
     retries: the attempts after the first at an item that crashes its worker, or raises `OSError` or `MemoryError`.
     scratch: the captured objects that `fn` may change with no check and no warning, or True for all.
@@ -58,6 +63,7 @@ def map_reduce(
         return result
     if not isinstance(cluster, Cluster):
         cluster = _default_cluster(cluster or os.environ.get("TREEFOLD_CLUSTER", ""))
+    _last_used[:] = [weakref.ref(cluster)]
     return cluster.map_reduce(
         fn,
         op,
@@ -67,6 +73,7 @@ def map_reduce(
         timeout=timeout,
         threads_per_worker=threads_per_worker,
         rebalance=rebalance,
+        costs=costs,
         speculate=speculate,
         retries=retries,
         scratch=scratch,
@@ -100,6 +107,11 @@ def accumulate(
     if not (leaves := blocks(as_sequence(items, {"kernel": kernel}), block)):
         return add(options.get("initial"), empty)
     return map_reduce(functools.partial(add_block, kernel, shape, dtype), add, leaves, **options)
+
+
+def last_report() -> Report | None:
+    """The report of the last `map_reduce` or `accumulate`: where its time went, and what to change."""
+    return cluster.last_report if _last_used and (cluster := _last_used[0]()) else None
 
 
 def _default_cluster(address: str) -> Cluster:

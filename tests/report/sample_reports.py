@@ -2,7 +2,8 @@
 
 from dataclasses import replace
 
-from treefold._report.model import Activity, NodeReport, Report
+from treefold._report.model import Activity, NodeReport
+from treefold._report.report import Report
 
 
 def node(index, **changes):

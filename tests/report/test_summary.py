@@ -9,12 +9,17 @@ def nodes(**changes):
     return tuple(node(index, **changes) for index in range(4))
 
 
+def idle(cause):
+    return nodes(idle_s={cause: 80.0})
+
+
 def test_a_healthy_job_in_six_lines():
-    assert str(report()).splitlines() == [
+    assert str(report(nodes=nodes(idle_s={"no items left": 1.5}))).splitlines() == [
         "1,024 items in 20 s on 4 nodes (8 workers): 75% math, 18% transfer, 5% idle workers, 2% preparing.",
         "  prepare     500 ms  pickling and hashing",
         "  broadcast    2.5 s  2 GB of inputs; 4 nodes received 2 GB; no cache hits",
-        "  map           16 s  workers 94% busy; longest item 200 ms",
+        "  map           16 s  workers 94% busy (idle: 5% no items left, 2% starting workers and tasks);"
+        " longest item 200 ms",
         "  reduce         1 s  400 MB result; 1 partial a node; striped (op is elementwise)",
         "What to change: Add nodes, or make fn faster.",
     ]
@@ -34,8 +39,15 @@ def test_a_healthy_job_in_six_lines():
         (report(map=60, longest_item_s=50), "idle workers", "one took 50 s"),
         (report(map=60, longest_item_s=50, items=3), "idle workers", "3 items can't occupy 8 workers"),
         (report(map=60, nodes=nodes(worker_crashes=1)), "idle workers", "lost work"),
-        (report(map=60, driver_item_bytes_sent=6 * 10**9), "idle workers", "6 GB of items"),
-        (report(map=60), "idle workers", "serving other jobs"),
+        (report(map=60, driver_item_bytes_sent=6 * 10**9, nodes=idle("items on their way")), "idle workers", "6 GB of"),
+        (report(map=60, nodes=idle("other jobs")), "idle workers", "Other jobs had the cores"),
+        (report(map=60, nodes=idle("memory")), "idle workers", "waited for memory"),
+        (report(map=60, nodes=idle("late inputs")), "idle workers", "long after the others"),
+        (report(map=60, nodes=idle("no items left")), "idle workers", "Pass costs="),
+        (report(map=60), "idle workers", "Workers were starting"),
+        (report(map=28, nodes=idle("memory")), "math", "waited for memory"),
+        (report(reduce=60, result_bytes=563_000), "transfer", "round trips"),
+        (report(reduce=60, nodes=nodes(partials=9)), "transfer", "sent 9 partials"),
         (report(prepare=0.001, broadcast=0, map=0, reduce=0), "preparing", "too short to tune"),
     ],
 )
@@ -43,6 +55,11 @@ def test_the_largest_cost_comes_first_and_picks_the_advice(job, cost, advice):
     headline, *_, last = str(job).splitlines()
     assert headline.split("% ")[1].startswith(cost)
     assert advice in last
+
+
+def test_nodes_that_other_jobs_had_throughout_do_not_count_as_idle():
+    text = str(report(nodes=(*nodes(), *nodes(workers=0, busy_s=0, partials=0, waited=True))))
+    assert "on 4 nodes (8 workers)" in text and "94% busy" in text
 
 
 def test_everything_unusual_is_mentioned():

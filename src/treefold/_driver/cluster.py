@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import os
 import queue
 import secrets
@@ -17,6 +18,7 @@ from typing import Any, NoReturn, Self, TypeVar
 from .. import _worker
 from .._core.blocks import chunk_size
 from .._core.job.coordinator import Coordinator, beat_s, refusal
+from .._core.job.costs import ItemTimes
 from .._core.job.policy import Policy
 from .._core.messages import Admit, Names
 from .._cores import use_own_cores
@@ -25,9 +27,10 @@ from .._fold.initial import NO_INITIAL, empty_result
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
 from .._machine import raise_descriptor_limit
-from .._report.model import Progress, Report
+from .._report.model import Progress
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
+from .._report.report import Report
 from .._ship.copies import Copies
 from .._ship.findings import Passes
 from .._ship.hashers import Hashers
@@ -36,6 +39,7 @@ from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
 from .._wire.pool import in_background
 from .job import Job
+from .known_costs import KnownCosts, checked_costs, kind_of_call
 from .links import Link
 from .naming import name_blocks
 from .reporting import Tally, empty_report
@@ -80,6 +84,7 @@ class Cluster:
         self._passes = Passes()
         self._hashers = Hashers()
         self._copies = Copies(self._hashers)
+        self._known_costs = KnownCosts()
         self._last_reporter: Callable[[], Report] | None = None
         self._loop = asyncio.new_event_loop()
         self._resources = contextlib.ExitStack()
@@ -121,6 +126,7 @@ class Cluster:
         timeout: float | None = None,
         threads_per_worker: int = 1,
         rebalance: bool = True,
+        costs: Iterable[float] | None = None,
         speculate: bool = False,
         retries: int = 2,
         scratch: Scratch = False,
@@ -130,7 +136,7 @@ class Cluster:
     ) -> Result:
         """`functools.reduce(op, map(fn, items))`, grouped by the fixed tree. See `treefold.map_reduce`."""
         options = Options(initial, scratch, setup, verify, check_op, threads_per_worker)
-        policy = Policy(rebalance, speculate, retries)
+        policy = Policy(rebalance, speculate, retries, checked_costs(costs))
         job: Job[Callable[[], Result]] = Job()
         with progress_sink(progress) as sink:
             updates = Updates() if sink else None
@@ -153,6 +159,7 @@ class Cluster:
         timeout: float | None = None,
         threads_per_worker: int = 1,
         rebalance: bool = True,
+        costs: Iterable[float] | None = None,
         speculate: bool = False,
         retries: int = 2,
         scratch: Scratch = False,
@@ -162,7 +169,7 @@ class Cluster:
     ) -> Job[Result]:
         """Start a job on a snapshot of the inputs, and return its future."""
         options = Options(initial, scratch, setup, verify, check_op, threads_per_worker)
-        policy = Policy(rebalance, speculate, retries)
+        policy = Policy(rebalance, speculate, retries, checked_costs(costs))
         job: Job[Result] = Job()
         updates = Updates() if progress is not False else None
         try:
@@ -245,10 +252,17 @@ class Cluster:
             deadline=None if timeout is None else tally.called_at + timeout,
             passes=self._passes,
         )
+        if policy.costs is not None and len(policy.costs) != packed.count:
+            raise ValueError(f"costs has {len(policy.costs)} numbers, for {packed.count} items")
         if not packed.count:
             _finish_here(job, empty_result(options.initial), updates, is_submitted)
             return
         admit = _admit(packed, options.threads, links, self._session.link_rate)
+        admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
+        tally.item_times = ItemTimes(packed.count)
+        known = self._known_costs.recall(kind_of_call(fn, items, packed.count), tally.item_times, workers)
+        if policy.costs is None and policy.rebalance:  # without moves, a wrong guess could not be made good
+            policy = dataclasses.replace(policy, costs=known)
         packed.detach(self._copies)
         self._last_reporter = lambda: reporter.result()()
         self._launch(job, packed, admit, tally, updates, timeout, policy, is_submitted)

@@ -6,7 +6,7 @@ from concurrent.futures import Future, InvalidStateError
 from typing import Any, TypeVar
 
 from .._errors import JobError, OutOfMemory
-from .._report.model import Report
+from .._report.report import Report
 from .._wire.pool import in_background
 
 Result = TypeVar("Result")

@@ -1,14 +1,16 @@
 """Turns what a job's coordinator knows into progress and a report."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 from statistics import median_low
 
 from .._core.job.coordinator import Coordinator
+from .._core.job.costs import ItemTimes
 from .._core.job.member import Member
 from .._core.job.standing import TERMS, Cause
 from .._core.messages import NodeId, Traffic
-from .._report.model import Activity, NodeReport, Phase, Progress, Report
+from .._report.model import Activity, IdleCause, NodeReport, Phase, Progress
+from .._report.report import Report
 
 PHASES = ("prepare", "broadcast", "map", "reduce")
 
@@ -26,6 +28,7 @@ class Tally:
     relayed: int = 0
     result_bytes: int = 0
     error: str = ""
+    item_times: ItemTimes = field(default_factory=lambda: ItemTimes(0))
 
 
 def phase(coordinator: Coordinator) -> Phase:
@@ -58,7 +61,7 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
     reducing_at = coordinator.reduction.reducing_since or tally.ended_at
     ready_at = min(median_low([member.ready_at for member in members if member.ready_at] or [reducing_at]), reducing_at)
     marks = pairwise([tally.called_at, tally.admitted_at, ready_at, reducing_at, tally.ended_at])
-    plan = coordinator.reduction
+    plan, map_phase = coordinator.reduction, (ready_at, reducing_at)
     if pieces <= 1:
         reason = "one node held the whole result" if pieces else "the job ended before the map did"
     else:
@@ -83,12 +86,15 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         else "striped",
         reduction_reason=reason,
         rounds=coordinator.reduction.rounds,
-        nodes=tuple(_node_report(coordinator, member, tally, processors[member.id]) for member in members),
+        nodes=tuple(_node_report(coordinator, member, tally, processors[member.id], map_phase) for member in members),
         error=tally.error,
+        item_costs=() if tally.error else tuple(tally.item_times.filled().round(9).tolist()),
     )
 
 
-def _node_report(coordinator: Coordinator, member: Member, tally: Tally, processor: str) -> NodeReport:
+def _node_report(
+    coordinator: Coordinator, member: Member, tally: Tally, processor: str, map_phase: tuple[float, float]
+) -> NodeReport:
     traffic, work = member.status.traffic if member.status else Traffic(), member.work
     notes = [
         member.reason,
@@ -100,7 +106,7 @@ def _node_report(coordinator: Coordinator, member: Member, tally: Tally, process
     ]
     return NodeReport(
         address=member.address,
-        workers=member.slots,
+        workers=0 if member.cause is Cause.WAITING and member.ready_at is None else member.slots,
         processor=processor,
         outcome=member.outcome,
         note=next(filter(None, notes), ""),
@@ -119,7 +125,27 @@ def _node_report(coordinator: Coordinator, member: Member, tally: Tally, process
             for (start, doing), (stop, _) in pairwise(member.timeline)
             if doing
         ),
+        idle_s=_idle_s(member, *map_phase),
+        waited=Cause.WAITING in member.past_causes,
     )
+
+
+def _idle_s(member: Member, map_began: float, map_ended: float) -> dict[IdleCause, float]:
+    if member.outcome == "sat out" or (member.cause is Cause.WAITING and member.ready_at is None):
+        return {}
+    silent = [(start, stop) for (start, doing), (stop, _) in pairwise(member.timeline) if doing == "silent"]
+    began = min(max(member.ready_at or (silent[0][0] if silent else map_ended), map_began), map_ended)
+    late_s, has_waited = member.slots * (began - map_began), Cause.WAITING in member.past_causes
+    silent_s = sum(max(min(stop, map_ended) - max(start, began), 0) for start, stop in silent)
+    idle_s: dict[IdleCause, float] = {
+        "no items left": member.itemless_s,
+        "memory": member.work.for_memory_s,
+        "items on their way": member.work.for_items_s,
+        "other jobs": member.work.for_other_jobs_s + late_s * has_waited,
+        "late inputs": late_s * (not has_waited),
+        "lost nodes": member.slots * silent_s,
+    }
+    return {cause: seconds for cause, seconds in idle_s.items() if seconds > 0}
 
 
 def empty_report() -> Report:

@@ -126,6 +126,7 @@ class Run:
     def heard(self, node: NodeId, status: Status) -> None:
         if packed := self._packed:
             packed.notes.update(status.notes)
+        self.tally.item_times.add(status.timings)
         self.coordinator.heard(node, status, time.monotonic())
         if self._yet_to_end is None:
             self._decide_soon()

@@ -1,15 +1,17 @@
 """Where a job's time went, and what would shorten it."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import Literal
 
-from treefold._report.model import NodeReport, Report
+from treefold._report.model import NodeReport, ReportData
 from treefold._report.words import count, duration
 from treefold._sizes import format_size
 
 _TOO_SHORT_TO_TUNE_S = 0.05
-# Items of this many bytes a second of mapping, in all, keep a gigabit link busy for half of that time.
-_HEAVY_ITEM_BYTES_PER_S = 60e6
+_WORTH_TUNING = 0.2  # of the wall time; more nodes would only make such a part larger
+_SMALL_RESULT_BYTES = 4_000_000  # a gigabit link carries that in 30 ms
+_UNEXPLAINED = "starting workers and tasks"
 
 Cost = Literal["math", "transfer", "idle workers", "preparing"]
 
@@ -20,18 +22,20 @@ class Diagnosis:
     """The wall time in parts, largest first."""
     busy_fraction: float
     """Of the workers' time in the map phase."""
+    idle_fractions: dict[str, float]
+    """The rest of that time, by cause, largest first."""
     advice: str
 
 
-def working_nodes(report: Report) -> list[NodeReport]:
-    return [node for node in report.nodes if node.outcome != "sat out"]
+def working_nodes(report: ReportData) -> list[NodeReport]:
+    return [node for node in report.nodes if node.outcome != "sat out" and node.workers]
 
 
-def worker_count(report: Report) -> int:
+def worker_count(report: ReportData) -> int:
     return sum(node.workers for node in working_nodes(report))
 
 
-def diagnose(report: Report) -> Diagnosis:
+def diagnose(report: ReportData) -> Diagnosis:
     phases_s = report.phases_s
     # Nodes that already hold the inputs map during the broadcast, so there can be more math than map phase.
     math_s = min(phases_s["map"], sum(node.busy_s for node in report.nodes) / max(1, worker_count(report)))
@@ -43,13 +47,29 @@ def diagnose(report: Report) -> Diagnosis:
     }
     costs_s = dict(sorted(costs_s.items(), key=lambda cost: -cost[1]))
     busy_fraction = math_s / phases_s["map"] if phases_s["map"] else 0.0
-    return Diagnosis(costs_s, busy_fraction, _advice(report, largest=next(iter(costs_s))))
+    idle_fractions = _idle_fractions(report, busy_fraction)
+    overhead = next(cost for cost in costs_s if cost != "math")
+    target = overhead if costs_s[overhead] >= _WORTH_TUNING * report.wall_s else "math"
+    return Diagnosis(costs_s, busy_fraction, idle_fractions, _advice(report, target, next(iter(idle_fractions), "")))
 
 
-def _advice(report: Report, largest: Cost) -> str:
+def _idle_fractions(report: ReportData, busy_fraction: float) -> dict[str, float]:
+    if not (all_s := report.phases_s["map"] * worker_count(report)) or busy_fraction >= 1:
+        return {}
+    idle_s: dict[str, float] = defaultdict(float)
+    for node in working_nodes(report):
+        for cause, seconds in node.idle_s.items():
+            idle_s[cause] += seconds
+    # Nodes' counts begin and end a moment away from the phase, so they may add up to more than there was.
+    idle_s[_UNEXPLAINED] = max((1 - busy_fraction) * all_s - sum(idle_s.values()), 0)
+    scale = (1 - busy_fraction) / sum(idle_s.values())
+    return {cause: seconds * scale for cause, seconds in sorted(idle_s.items(), key=lambda each: -each[1]) if seconds}
+
+
+def _advice(report: ReportData, target: Cost, idle_cause: str) -> str:
     if report.wall_s < _TOO_SHORT_TO_TUNE_S:
         return "Nothing: the job is too short to tune. If you run many like it, join them into one."
-    match largest:
+    match target:
         case "math" if report.items <= worker_count(report):
             return "Make fn faster, or split the items: each has a worker already, so more nodes won't help."
         case "math":
@@ -60,33 +80,44 @@ def _advice(report: Report, largest: Cost) -> str:
                 "and pass a range of indices in place of many small objects."
             )
         case "idle workers":
-            return _idle_advice(report)
+            return _idle_advice(report, idle_cause)
         case "transfer" if report.phases_s["broadcast"] > report.phases_s["reduce"]:
             return _broadcast_advice(report)
         case "transfer":
             return _reduce_advice(report)
 
 
-def _idle_advice(report: Report) -> str:
+def _idle_advice(report: ReportData, cause: str) -> str:
     map_s, workers = report.phases_s["map"], worker_count(report)
-    if report.longest_item_s > map_s / 2:
-        if report.items < workers:
-            return f"Split the work further: {count(report.items, 'item')} can't occupy {count(workers, 'worker')}."
-        return f"Split the longest items: one took {duration(report.longest_item_s)} of the map's {duration(map_s)}."
-    if any(node.outcome == "lost" or node.worker_crashes for node in report.nodes):
+    match cause:
+        case "memory":
+            return "Workers waited for memory. Give the nodes more, or make the partials smaller, as a Window does."
+        case "items on their way":
+            return (
+                f"Workers waited for {format_size(report.driver_item_bytes_sent)} of items from the caller. "
+                "Pass file names or indices, and read the data in fn."
+            )
+        case "other jobs":
+            return "Other jobs had the cores. `treefold status` shows them."
+        case "late inputs":
+            return (
+                "Some nodes got the inputs long after the others. Look at their links; a second call finds them cached."
+            )
+    if cause == "lost nodes" or any(node.outcome == "lost" or node.worker_crashes for node in report.nodes):
         return "Workers waited while lost work was done again. Find out why nodes or workers were lost."
-    if report.driver_item_bytes_sent > _HEAVY_ITEM_BYTES_PER_S * map_s:
-        return (
-            f"Workers waited for {format_size(report.driver_item_bytes_sent)} of items from the caller. "
-            "Pass file names or indices, and read the data in fn."
-        )
+    if report.items < workers:
+        return f"Split the work further: {count(report.items, 'item')} can't occupy {count(workers, 'worker')}."
+    if report.longest_item_s > map_s / 2:
+        return f"Split the longest items: one took {duration(report.longest_item_s)} of the map's {duration(map_s)}."
+    if cause == _UNEXPLAINED:
+        return "Workers were starting, or loading the job. A second call finds them warm; or give each call more items."
     return (
-        "Workers were starting up, serving other jobs, short of memory, or left without items (rebalance=False). "
-        "A second call finds them warm, and `treefold status` shows other jobs and memory."
+        "Some workers ran out of items while others went on. Pass costs= or repeat the call, so that long items begin "
+        "early; and leave rebalance on."
     )
 
 
-def _broadcast_advice(report: Report) -> str:
+def _broadcast_advice(report: ReportData) -> str:
     if not any(node.model_bytes_received for node in report.nodes):
         return "No inputs had to travel, so the job was waiting for nodes to take it. See `treefold status`."
     return (
@@ -95,7 +126,7 @@ def _broadcast_advice(report: Report) -> str:
     )
 
 
-def _reduce_advice(report: Report) -> str:
+def _reduce_advice(report: ReportData) -> str:
     if report.rounds > 1:
         return "The reduction had to start again after a failure. Find out why nodes were lost or silent."
     if report.driver_bytes_relayed:
@@ -107,4 +138,11 @@ def _reduce_advice(report: Report) -> str:
             "Partials were merged whole, one transfer a level. If op sums arrays, pass operator.add or treefold.add, "
             "which use every link at once. If not, make op faster or the partials smaller."
         )
+    if (most := max(node.partials for node in report.nodes)) > 2:
+        return (
+            f"A node sent {most} partials, because items had to move. Pass costs=, or rebalance=False if items are "
+            "even; a repeated call knows the costs already."
+        )
+    if report.result_bytes < _SMALL_RESULT_BYTES:
+        return "The result is small, so the reduction's time went to round trips. Give each call more items."
     return "Make the result smaller (a narrower type, a smaller region), or give each call more items."

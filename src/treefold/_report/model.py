@@ -1,12 +1,10 @@
 """What a job did, as plain data. Times are seconds from the call."""
 
-import json
-import os
-from dataclasses import asdict, dataclass
-from pathlib import Path
+from dataclasses import dataclass, field
 from typing import Literal
 
 Phase = Literal["waiting", "broadcast", "map", "reduce", "done"]
+IdleCause = Literal["no items left", "memory", "items on their way", "other jobs", "late inputs", "lost nodes"]
 
 
 @dataclass(frozen=True)
@@ -34,6 +32,7 @@ class Activity:
 class NodeReport:
     address: str
     workers: int
+    """0 if other jobs had the node throughout."""
     processor: str
     outcome: Literal["ok", "lost", "sat out"]
     note: str
@@ -51,10 +50,14 @@ class NodeReport:
     worker_crashes: int
     peak_memory_bytes: int
     timeline: tuple[Activity, ...]
+    idle_s: dict[IdleCause, float] = field(default_factory=dict)
+    """Time that its workers were not mapping, summed over them, by cause."""
+    waited: bool = False
+    """It turned the job away at some time, because other jobs had its memory or its share."""
 
 
 @dataclass(frozen=True)
-class Report:
+class ReportData:
     items: int
     wall_s: float
     phases_s: dict[str, float]
@@ -72,22 +75,5 @@ class Report:
     nodes: tuple[NodeReport, ...]
     error: str = ""
     """Why the job gave no result, or "" if it gave one."""
-
-    def __str__(self) -> str:
-        from treefold._report.summary import summarize  # it imports this module
-
-        return str(summarize(self))
-
-    def save(self, path: str | os.PathLike[str]) -> None:
-        """Write every field to a `.json` file, or a page with a timeline for each node to an `.html` file."""
-        from treefold._report.page import render_page
-
-        file = Path(path)
-        match file.suffix.lower():
-            case ".json":
-                text = json.dumps(asdict(self), indent=2) + "\n"
-            case ".html" | ".htm":
-                text = render_page(self)
-            case _:
-                raise ValueError(f"a report is saved as .json or .html, not as {file.name!r}")
-        file.write_text(text, encoding="utf-8", errors="backslashreplace")
+    item_costs: tuple[float, ...] = field(default=(), repr=False)
+    """Each item's seconds, to pass as `costs=`. Empty if the job failed or had over four million items."""

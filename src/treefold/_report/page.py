@@ -6,7 +6,7 @@ from html import escape
 from importlib.resources import files
 from string import Template
 
-from treefold._report.model import NodeReport, Report
+from treefold._report.model import NodeReport, ReportData
 from treefold._report.summary import summarize
 from treefold._report.words import duration, natural_order
 from treefold._sizes import format_size
@@ -33,7 +33,7 @@ _COLUMNS: dict[str, Callable[[NodeReport], str]] = {
 }
 
 
-def render_page(report: Report) -> str:
+def render_page(report: ReportData) -> str:
     summary = summarize(report)
     nodes = sorted(report.nodes, key=lambda node: natural_order(node.address))
     end_s = max([report.wall_s, 1e-6, *(activity.stop_s for node in nodes for activity in node.timeline)])

@@ -3,8 +3,8 @@
 from collections import defaultdict
 from dataclasses import dataclass
 
-from treefold._report.diagnosis import diagnose, worker_count, working_nodes
-from treefold._report.model import Report
+from treefold._report.diagnosis import Diagnosis, diagnose, worker_count, working_nodes
+from treefold._report.model import ReportData
 from treefold._report.words import count, duration, first_few
 from treefold._sizes import format_size
 
@@ -22,7 +22,7 @@ class Summary:
         return "\n".join([self.headline, *phases, *self.notes, f"What to change: {self.advice}"])
 
 
-def summarize(report: Report) -> Summary:
+def summarize(report: ReportData) -> Summary:
     diagnosis = diagnose(report)
     total_s = sum(diagnosis.costs_s.values())
     shares = [f"{time_s / total_s:.0%} {cost}" for cost, time_s in diagnosis.costs_s.items() if time_s > total_s / 100]
@@ -35,14 +35,14 @@ def summarize(report: Report) -> Summary:
     details = {
         "prepare": ["pickling and hashing"],
         "broadcast": _broadcast(report),
-        "map": _map(report, diagnosis.busy_fraction),
+        "map": _map(report, diagnosis),
         "reduce": _reduce(report),
     }
     phases = [(phase, duration(report.phases_s[phase]), "; ".join(parts)) for phase, parts in details.items()]
     return Summary(headline, phases, _notes(report), "see the error." if report.error else diagnosis.advice)
 
 
-def _broadcast(report: Report) -> list[str]:
+def _broadcast(report: ReportData) -> list[str]:
     parts = [f"{format_size(report.model_bytes)} of inputs"]
     if received := [node.model_bytes_received for node in report.nodes if node.model_bytes_received]:
         parts.append(f"{count(len(received), 'node')} received {_range(received)}")
@@ -58,14 +58,16 @@ def _range(sizes: list[int]) -> str:
     return most if least == most else f"{least} to {most}"
 
 
-def _map(report: Report, busy_fraction: float) -> list[str]:
-    parts = [f"workers {busy_fraction:.0%} busy", f"longest item {duration(report.longest_item_s)}"]
+def _map(report: ReportData, diagnosis: Diagnosis) -> list[str]:
+    causes = ", ".join(f"{share:.0%} {cause}" for cause, share in diagnosis.idle_fractions.items() if share >= 0.005)
+    busy = f"workers {diagnosis.busy_fraction:.0%} busy" + (f" (idle: {causes})" if causes else "")
+    parts = [busy, f"longest item {duration(report.longest_item_s)}"]
     if (again := sum(node.items_mapped for node in report.nodes) - report.items) > 0:
         parts.append(f"{count(again, 'item')} mapped again")
     return parts
 
 
-def _reduce(report: Report) -> list[str]:
+def _reduce(report: ReportData) -> list[str]:
     parts = [f"{format_size(report.result_bytes)} result"]
     if partials := [node.partials for node in report.nodes if node.partials]:
         if min(partials) == max(partials):
@@ -79,7 +81,7 @@ def _reduce(report: Report) -> list[str]:
     return parts
 
 
-def _notes(report: Report) -> list[str]:
+def _notes(report: ReportData) -> list[str]:
     notes = []
     for outcome, label in (("lost", "Lost"), ("sat out", "Sat out"), ("ok", "Note")):
         nodes = [node for node in report.nodes if node.outcome == outcome and (node.note or outcome != "ok")]

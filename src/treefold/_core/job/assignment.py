@@ -5,20 +5,25 @@ common with others, and that is undone when it is back.
 """
 
 from collections import Counter
-from statistics import median
+from math import inf
+from operator import attrgetter
 from typing import NamedTuple
 
 from .. import ranges
-from ..messages import Admit
+from ..messages import Admit, NodeId, Status
 from ..node.pages import MOST_PAGE_FETCHES
 from ..ranges import Ranges
 from ..tree import Span
 from .attempts import Attempts
+from .costs import Costs
 from .health import LAPSE_S
-from .layout import Load, one_span_each, spread, steal
+from .layout import balanced_s, one_span_each, spread
 from .member import BLOCKED_S, Member
+from .outlook import Outlook, piece_s
+from .policy import Policy
 from .roster import Roster
 from .stalls import BUSY_S
+from .stealing import steal
 
 OVERDUE_TIMES = 4  # the longest task that has finished
 LEAST_OVERDUE_S = 2.0
@@ -29,6 +34,12 @@ RETURN_S = 1.5
 ROBBED_S = 1.0
 """It doubles for a node that can start nothing, or several such would pass one item round and round."""
 LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
+ANSWER_S = 0.5
+"""How long items wait for nodes to say whether they admit the job."""
+SMALL_MODEL_BYTES = 1 << 20  # a larger one takes longer to hash and send than nodes take to answer
+FIRST_PLAN_SHARE = 0.05
+"""Known costs are dealt again once this share is mapped, which shows each node's pace and what a piece costs."""
+LATER_PLAN_SLACK = 0.1  # of the time that is left
 
 
 class _Offer(NamedTuple):
@@ -41,26 +52,54 @@ class _Offer(NamedTuple):
     """That of the holder's last orders before it."""
     is_return: bool
     """The taker is back from silence, and has the items too."""
+    unit_s: float
+    """What the items are thought to take, or 0."""
 
 
 class Assignment:
-    def __init__(self, admit: Admit, roster: Roster, attempts: Attempts, rebalance: bool) -> None:
+    def __init__(self, admit: Admit, roster: Roster, attempts: Attempts, policy: Policy, link_rate: float) -> None:
         self._count = admit.count
-        self._model_bytes = sum(admit.buffer_sizes)
+        self._has_small_model = sum(admit.buffer_sizes) < SMALL_MODEL_BYTES
         self._page_bytes, self._page_items = admit.page_bytes, admit.page_items
-        self._roster, self._attempts, self._rebalance = roster, attempts, rebalance
-        self._laid_out = self._has_spares = False
+        self._roster, self._attempts, self._rebalance = roster, attempts, policy.rebalance
+        self._costs = Costs(admit.count, policy.costs)
+        self._outlook = Outlook(admit, self._costs)
+        self.link_rate = link_rate
+        self._laid_out = self._has_spares = self._has_planned = False
+        self._cost_left = self._costs.of((0, admit.count))
+        self._plan_at_cost = (1 - FIRST_PLAN_SHARE) * self._cost_left
         self._next_look_at = float("-inf")
         self._reliefs: Counter[Member] = Counter()
         self._offers: list[_Offer] = []
+        self._unordered: set[Member] = set()
+
+    def heard(self, member: Member, status: Status) -> None:
+        if status.timings:
+            cost = self._costs.total([(start, stop) for start, stop, _ in status.timings])
+            window = 1.0 if self._costs.is_known else 0.1  # unknown costs drift from one region to the next
+            member.pace.add(cost, sum(seconds for _, _, seconds in status.timings), window)
+            self._cost_left -= cost
+
+    def plan(self, live: list[Member], now: float) -> None:
+        self._settle_offers()
+        if self._roster.changed or self._roster.has_loose_items:
+            self.cover_orphans(live, now)
+        while self._unordered:
+            member = self._unordered.pop()
+            member.order = self._costs.order(member.unstarted, member.slots)
 
     def cover_orphans(self, live: list[Member], now: float) -> None:
         """Give out the items that no live node holds or is working on."""
-        members = self._roster.members
+        # A small job does not wait. If nodes then turn it away, their items are orphans like any others.
+        is_hurried = not self._laid_out and (self._has_small_model or len(live) == 1)
+        if not is_hurried and any(member.state == "asked" and now - member.joined_at < ANSWER_S for member in live):
+            self._roster.has_loose_items = True
+            return
         if not self._laid_out:
             self._laid_out = True
-            for node, span in one_span_each(self._count, {member.id: member.slots for member in live}).items():
-                self._roster.give(members[node], span)
+            slots = {member.id: member.cores for member in sorted(live, key=attrgetter("order_key"))}
+            for node, span in one_span_each(self._costs, slots).items():
+                self._give(self._roster.members[node], span)
             return
         kept = ranges.union(*(member.wanted for member in live), *(member.pieces for member in live))
         loose = ranges.subtract([(0, self._count)], ranges.union(kept, self._attempts.items))
@@ -72,9 +111,10 @@ class Assignment:
         if orphans:
             trusted = [member for member in live if not member.is_doubted] or live
             proven = [member for member in trusted if member.work.items or not member.is_newcomer] or trusted
-            self._give_spares(orphans, self._worth_using(proven, orphans) or proven, now)
+            admitted = [member for member in proven if member.state != "asked"] or proven
+            self._give_spares(orphans, self._worth_using(admitted, orphans) or admitted, now)
 
-    def settle_offers(self) -> None:
+    def _settle_offers(self) -> None:
         returned, self._roster.returned = [member for member in self._roster.returned if member.live], []
         offers, self._offers = self._offers, []
         for offer in offers:
@@ -105,42 +145,54 @@ class Assignment:
                 if needless := ranges.intersect(to_do, finished):
                     self._drop(member, needless, live, now)
 
-    def help_the_late(self, live: list[Member], link_rate: float, now: float) -> None:
+    def help_the_late(self, live: list[Member], now: float) -> None:
         if now < self._next_look_at or any(offer.is_return for offer in self._offers):
             return
-        self._next_look_at = now + LOOK_S_PER_NODE * max(len(live) - 20, 0)
+        look_s = LOOK_S_PER_NODE * max(len(live) - 20, 0)
+        self._next_look_at = now + look_s
         self.drop_finished_elsewhere(live, now)
         ready = [member for member in live if member.state == "ready"]
         idle = [member for member in ready if not member.unstarted]
-        if not idle:
+        is_planning = self._costs.is_known and self._cost_left <= self._plan_at_cost and not self._offers
+        if not (idle or (is_planning and ready)):
             return
         longest_s = max(member.longest_task_s for member in ready)
         overdue_s = max(LEAST_OVERDUE_S, OVERDUE_TIMES * longest_s) if longest_s else BLIND_OVERDUE_S
         # All items come over the driver's link. To move those that are on their way would only load it further.
-        supply_s = len(live) * MOST_PAGE_FETCHES * self._page_bytes / link_rate
+        supply_s = len(live) * MOST_PAGE_FETCHES * self._page_bytes / self.link_rate
         supplied = {
             member.id: member
             for member in ready
             if not (member.unstarted and member.has_free_slot and member.stalled_s + longest_s < supply_s)
         }
-        if self._rebalance and any(member.unstarted for member in live):
-            elapsed_s = now - min(member.ready_at or now for member in idle)
-            transfer_s = max(member.work.partial_bytes for member in ready) / link_rate
-            loads, useful = self._loads(live, now), {member.id for member in self._worth_using(live, [])}
-            useful -= {offer.taker.id for offer in self._offers}
-            for load in loads:
-                load.can_take &= load.node in useful
-            for move in steal(self._count, loads, elapsed_s, transfer_s):
-                victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
-                is_free = (victim.id in supplied or victim.state != "ready") and not self._is_coming(victim, move.span)
-                if is_free and self._is_new_to(thief, move.span):
-                    is_blocked = victim.is_blocked(LEAST_OVERDUE_S)
-                    self._reliefs[victim] += is_blocked
-                    victim.steals_from = now + ROBBED_S * 2 ** min(is_blocked * self._reliefs[victim], MOST_DOUBLINGS)
-                    self._offer([move.span], victim, thief)
+        if self._rebalance and len(live) > 1 and any(member.unstarted for member in live):
+            self._steal(live, supplied, 2 * look_s, now, ahead=is_planning)
         for member in supplied.values():
             if not (member.status and member.status.awaits_items and member.stalled_s < AWAITING_ITEMS_S):
                 self._help(member, idle, overdue_s, now)
+
+    def _steal(
+        self, live: list[Member], supplied: dict[NodeId, Member], lead_s: float, now: float, *, ahead: bool
+    ) -> None:
+        loads, useful = self._outlook.loads(live, now), {member.id for member in self._worth_using(live, [])}
+        useful -= {offer.taker.id for offer in self._offers}
+        for load in loads:
+            load.can_take &= load.node in useful
+        slack_s = LATER_PLAN_SLACK * balanced_s(loads) if ahead and self._has_planned else 0.0
+        if ahead:
+            self._has_planned, self._plan_at_cost = (
+                True,
+                self._cost_left / 2 if self._cost_left > self._costs.of((0, self._count)) / 4 else -inf,
+            )
+        price_s = piece_s(live, self.link_rate)
+        for move in steal(self._costs, loads, price_s, lead_s=inf if ahead else lead_s, slack_s=slack_s):
+            victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
+            is_free = (victim.id in supplied or victim.state != "ready") and not self._is_coming(victim, move.span)
+            if is_free and self._is_new_to(thief, move.span):
+                is_blocked = victim.is_blocked(LEAST_OVERDUE_S)
+                self._reliefs[victim] += is_blocked
+                victim.steals_from = now + ROBBED_S * 2 ** min(is_blocked * self._reliefs[victim], MOST_DOUBLINGS)
+                self._offer([move.span], victim, thief, unit_s=move.unit_s)
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
         """Let idle nodes have the items of one that cannot run them. The wait doubles each time, up to a limit."""
@@ -155,8 +207,8 @@ class Assignment:
             return
         if member.unstarted:
             self._reliefs[member] += 1
-            for node, span in spread(member.unstarted, self._count, self._loads(takers, now)):
-                self._offer([span], member, self._roster.members[node])
+            for taker, span in self._spread(member.unstarted, takers, now):
+                self._offer([span], member, taker)
         elif not member.outstanding and (unmerged := ranges.subtract(member.unfinished, self._may_be_mapping())):
             self._reliefs[member] += 1
             self._give_spares(unmerged, takers, now)
@@ -164,10 +216,12 @@ class Assignment:
     def _drop(self, member: Member, needless: Ranges, live: list[Member], now: float) -> None:
         self._roster.take(member, needless, has_other_holder=True)
 
-    def _offer(self, items: Ranges, holder: Member, taker: Member, *, is_return: bool = False) -> None:
+    def _offer(
+        self, items: Ranges, holder: Member, taker: Member, *, is_return: bool = False, unit_s: float = 0.0
+    ) -> None:
         holder.offered, holder.unstarted = ranges.union(holder.offered, items), ranges.subtract(holder.unstarted, items)
         self._roster.touched.add(holder.id)
-        self._offers.append(_Offer(items, holder, taker, holder.serial, is_return))
+        self._offers.append(_Offer(items, holder, taker, holder.serial, is_return, unit_s))
 
     def _offer_back(self, returned: list[Member]) -> None:
         claims = {member: ranges.union(member.wanted, member.pieces) for member in self._roster.live}
@@ -190,7 +244,10 @@ class Assignment:
         elif items == offer.items and not begun:
             roster.take(holder, items, has_other_holder=True)
             for span in items:
-                roster.give(taker, span)
+                self._give(taker, span)
+            self._unordered.add(holder)
+            if offer.unit_s and not self._costs.is_known:
+                taker.pace.expect(offer.unit_s, 2 * taker.slots)
 
     def _may_be_mapping(self) -> Ranges:
         return ranges.union(*(member.may_be_mapping for member in self._roster.members.values() if member.answers))
@@ -210,28 +267,29 @@ class Assignment:
         if all(member.role != "slow" for member in live):
             return live
         partial_bytes = max(member.work.partial_bytes for member in live)
-        items = ranges.size(orphans) + sum(ranges.size(member.unstarted) for member in live)
-        saved_s = items * _usual_item_s(live) / sum(member.slots for member in live) ** 2  # by each further worker
+        cost = self._costs.total(orphans) + sum(self._costs.total(member.unstarted) for member in live)
+        work_s = cost * self._outlook.usual_unit_s(live)
+        saved_s = work_s / sum(member.slots for member in live) ** 2  # by each further worker
         return [m for m in live if m.role != "slow" or 0 < partial_bytes < saved_s * m.slots * m.crawl_rate]
+
+    def _give(self, member: Member, span: Span) -> None:
+        self._roster.give(member, span)
+        self._unordered.add(member)
 
     def _give_spares(self, items: Ranges, takers: list[Member], now: float) -> None:
         self._has_spares = True
-        for node, span in spread(items, self._count, self._loads(takers, now)):
-            self._roster.members[node].spares.append(span)
-            self._roster.give(self._roster.members[node], span)
+        for taker, span in self._spread(items, takers, now):
+            taker.spares.append(span)
+            self._give(taker, span)
 
-    def _loads(self, members: list[Member], now: float) -> list[Load]:
-        usual_item_s = _usual_item_s(members)
-        loads = [member.load(self._count, self._model_bytes, usual_item_s, now) for member in members]
-        # Relays finish together, whatever their depths in the trees make of their first chunks.
-        relays = [load for m, load in zip(members, loads, strict=True) if m.role == "relay" and m.state != "ready"]
-        free_in_s = median(load.free_in_s for load in relays) if relays else 0.0
-        for load in relays:
-            load.free_in_s = free_in_s
-        return loads
-
-
-def _usual_item_s(members: list[Member]) -> float:
-    if known := [member.status.item_s for member in members if member.status and member.work.items]:
-        return median(known)
-    return max([1e-3, *(member.status.item_s for member in members if member.status)])
+    def _spread(self, items: Ranges, takers: list[Member], now: float) -> list[tuple[Member, Span]]:
+        members = self._roster.members
+        loads, unit_s = self._outlook.loads(takers, now), self._outlook.usual_unit_s(takers)
+        price_s = piece_s(list(members.values()), self.link_rate)
+        if not any(member.work.items for member in members.values()):
+            # Neither the items' time nor a piece's is known, so a further piece has to save half of a node's share.
+            price_s = self._costs.total(items) * unit_s / sum(load.slots for load in loads) / 2
+            for load in loads if all(taker.state != "ready" for taker in takers) else ():
+                load.free_in_s = 0.0
+        shares = spread(items, self._costs, loads, unit_s, price_s)
+        return [(members[node], span) for node, spans in shares.items() for span in spans]

@@ -12,6 +12,7 @@ from .attempts import Attempts
 from .health import Health
 from .kinds import Kind, Kinds
 from .member import PATIENCE_S, Member
+from .places import place_nodes
 from .policy import Policy
 from .records import Attempt
 from .reduction import Collect, Reduction
@@ -86,7 +87,7 @@ class Coordinator:
         self._health = Health(roster, admit.beat_s, now)
         self.attempts = Attempts(admit.count, policy.retries, roster)
         assignment_type = SpeculativeAssignment if policy.speculate else Assignment
-        self._assignment = assignment_type(admit, roster, self.attempts, policy.rebalance)
+        self._assignment = assignment_type(admit, roster, self.attempts, policy, link_rate)
         self._relays = Relays(admit, roster)
         self.reduction = Reduction(admit, roster)
         self._started = self._over = self._pieces_changed = False
@@ -151,6 +152,7 @@ class Coordinator:
         member.update(status, now)
         if self._over:
             return
+        self._assignment.heard(member, status)
         self._note_pieces(member, earlier, status, now)
         if status.failure and Cause.FAILED not in member.causes:
             self._node_failed(member, status.failure, now)
@@ -189,6 +191,8 @@ class Coordinator:
             self._health.wake(now)
             self._health.check(now, is_reducing=self.reduction.is_tiled)
             self.attempts.decide(now)
+            if roster.changed:
+                place_nodes(roster, self.admit.user or self.admit.job)
             if self.attempts.fatal:
                 self._blame(self.attempts.fatal)
             elif error := self._health.error or self._hopeless(now):
@@ -224,9 +228,8 @@ class Coordinator:
         roster = self._roster
         self._relays.plan(live, changed=roster.changed)
         self.link_rate = self._relays.link_rate or self.link_rate
-        self._assignment.settle_offers()
-        if roster.changed or roster.has_loose_items:
-            self._assignment.cover_orphans(live, now)
+        self._assignment.link_rate = self.link_rate
+        self._assignment.plan(live, now)
         changed = roster.changed or self._pieces_changed
         if not changed and self.reduction.stands_still(now):
             for member in self._health.holding_up(self.reduction.rounds):
@@ -238,7 +241,7 @@ class Coordinator:
         if changed:
             self._assignment.drop_finished_elsewhere(live, now)
         if not self.reduction.is_tiled:
-            self._assignment.help_the_late(live, self.link_rate, now)
+            self._assignment.help_the_late(live, now)
 
     def _hopeless(self, now: float) -> errors.JobError | None:
         if self._deadline is not None and now >= self._deadline:

@@ -1,24 +1,28 @@
-"""Who maps which items: at the start, after a loss, and when some nodes run late."""
+"""Who maps the items that nobody has: at the start, and after a loss."""
 
 import heapq
 from dataclasses import dataclass, field
 from functools import lru_cache
+from math import ceil, inf
 
 from .. import ranges
 from ..messages import NodeId
 from ..ranges import Ranges
-from ..tree import Span, ceil_power_of_two, children, cover, floor_power_of_two, length
+from ..tree import Span, children, cover, length
+from .costs import Costs
 
-LATE_SHARE = 0.05  # how far past the balanced finish a node may run before it loses work
-LEAST_GAIN_S = 0.05  # below this, estimates are noise
-PIECE_S = 0.25  # or a node that looks a moment freer would be given dozens of short spans, each with its own flows
-CROWDING = 0.25  # of a transfer, for each piece beyond a node's first
-ROUND_UP = 1.4  # floor_power_of_two(x * ROUND_UP) is the power of two nearest to x
+SCATTERING = 0.1
+"""The share of a transfer that a round takes longer if every node has one more piece, and not only one node."""
 
 
 @lru_cache(1 << 14)
-def count_spans(items: Span, count: int) -> int:
-    return sum(1 for _ in cover(*items, count))
+def spans_of(items: Span, count: int) -> tuple[Span, ...]:
+    return tuple(cover(*items, count))
+
+
+def count_pieces(items: Ranges, count: int) -> int:
+    """Seven eighths of a span are three pieces."""
+    return sum(len(spans_of(each, count)) for each in items)
 
 
 @dataclass
@@ -26,112 +30,112 @@ class Load:
     """A node's outlook."""
 
     node: NodeId
-    slots: int
-    unstarted: Ranges
-    item_s: float
-    free_in_s: float
-    """Until it could start on more items."""
-    pieces: int
-    """How many it will hold when it is done."""
-    can_take: bool
-    wanted: Ranges = field(default_factory=list)
+    slots: float
+    """How many of the job's items it runs at once. On a node that is shared, that may be under one."""
+    unit_s: float
+    """What one of its workers takes for a unit of cost."""
+    unstarted: Ranges = field(default_factory=list)
+    items: int = 0
+    cost: float = 0.0
+    """Those two are of the items that it has yet to begin."""
+    free_in_s: float = 0.0
+    """What is left of its running tasks, over all its slots."""
+    slots_free_in_s: list[float] = field(default_factory=list)
+    """The same for each slot, in order, if it has a whole number of them."""
+    longest_s: float = 0.0
+    """What is left of its longest running item, if that is known."""
+    unsent: Ranges = field(default_factory=list)
+    """The items of the pieces that it will have to send."""
+    pieces: int = 0
+    can_take: bool = True
+    rack: str = ""
 
-    def finish_s(self, items: int, item_s: float) -> float:
-        return self.free_in_s + -(-items // self.slots) * item_s
+    def finish_s(self, items: int = 0, work_s: float = 0.0) -> float:
+        """When it would be done, with so many more items that take one worker so long."""
+        if not (items := items + self.items):
+            return self.free_in_s
+        item_s = (self.cost * self.unit_s + work_s) / items
+        if not (free := self.slots_free_in_s):
+            return self.free_in_s + ceil(items / self.slots) * item_s
+        waves, slot = divmod(items - 1, len(free))
+        # A slot that is long busy is passed over for one that has had a further turn.
+        finish_s = min(free[slot], free[slot // 2] + item_s) + (waves + 1) * item_s
+        return max(finish_s, self.free_in_s + items / self.slots * item_s) if waves else finish_s
 
-    def pieces_without(self, span: Span, count: int) -> int:
-        """Seven eighths of a span are three pieces."""
-        return sum(count_spans(items, count) for items in ranges.subtract(self.wanted, [span]))
-
-    @property
-    def eta_s(self) -> float:
-        return self.finish_s(ranges.size(self.unstarted), self.item_s)
-
-
-@dataclass(frozen=True)
-class Move:
-    span: Span
-    victim: NodeId
-    thief: NodeId
-
-
-def one_span_each(count: int, slots: dict[NodeId, int]) -> dict[NodeId, Span]:
-    """At most one span a node, as short as will still fill its workers. Larger nodes get the longer spans."""
-    fill = min(slots.values())
-    width = max(ceil_power_of_two(-(-count // len(slots))), ceil_power_of_two(fill))
-    spans = [(start, min(start + width, count)) for start in range(0, count, width)]
-    halved = min(len(slots) - len(spans), count // width) if width // 2 >= fill else 0
-    spans[:halved] = [half for span in spans[:halved] for half in children(span)]
-    longest_first = sorted(spans, key=length, reverse=True)
-    return dict(zip(sorted(slots, key=slots.__getitem__, reverse=True), longest_first, strict=False))
+    def add(self, items: int, work_s: float) -> None:
+        """One more piece."""
+        self.items, self.cost, self.pieces = self.items + items, self.cost + work_s / self.unit_s, self.pieces + 1
 
 
-def spread(orphans: Ranges, count: int, loads: list[Load]) -> list[tuple[NodeId, Span]]:
-    """Share out items that nobody is working on, in spans that fill a node's workers, earliest finisher first."""
-    fill = min(load.slots for load in loads)
-    width = floor_power_of_two(max(fill, ranges.size(orphans) / len(loads) * ROUND_UP))
-    queue = [(load.eta_s + load.pieces * PIECE_S, load.pieces, index) for index, load in enumerate(loads)]
-    heapq.heapify(queue)
-    given = []
-    for span in sorted((s for orphan in orphans for s in cover(*orphan, count, width)), key=length, reverse=True):
-        eta_s, pieces, index = queue[0]
-        load = loads[index]
-        given.append((load.node, span))
-        heapq.heapreplace(queue, (eta_s + length(span) * load.item_s / load.slots + PIECE_S, pieces + 1, index))
-    return given
+def balanced_s(loads: list[Load], more_s: float = 0.0) -> float:
+    """When all would finish if the work were shared evenly, with more that takes one worker so long."""
+    work_s = sum(load.free_in_s * load.slots * load.can_take + load.cost * load.unit_s for load in loads)
+    return (work_s + more_s) / sum(load.slots for load in loads)
 
 
-def steal(count: int, loads: list[Load], elapsed_s: float, transfer_s: float) -> list[Move]:
-    """Let nodes that have run out take spans from the tails of late ones, where that is worth a further partial.
+def one_span_each(costs: Costs, slots: dict[NodeId, float]) -> dict[NodeId, Span]:
+    """At most one span a node, in the nodes' order, but that larger nodes get the costlier spans.
 
-    Late means later than if all the work were shared evenly. Comparing with the job's finish instead would
-    never help two nodes that are equally late.
+    The costliest span is halved for as long as a node has none, unless its halves would not fill a node's workers.
+    Of equal spans, those halved lie far apart, so that each rack gets its part of the short ones.
     """
-    thieves = [load for load in loads if load.can_take and not load.unstarted]
-    thieves.sort(key=lambda load: (load.pieces, load.free_in_s), reverse=True)
-    victims = [(-load.eta_s, index) for index, load in enumerate(loads) if load.unstarted]
-    heapq.heapify(victims)
-    balanced_s = sum(
-        (load.free_in_s * load.slots if load.can_take else 0) + ranges.size(load.unstarted) * load.item_s
-        for load in loads
-    ) / sum(load.slots for load in loads)
-    slack_s = LATE_SHARE * (elapsed_s + balanced_s)
-    most_pieces = max(load.pieces for load in loads)
-    moves = []
-
-    def finish_with(cut: Span, victim: Load, thief: Load) -> float:
-        """When the victim's items could all be in the result, if further cuts bring it down to the balance."""
-        pieces = max(victim.pieces_without(cut, count), thief.pieces + 1)
-        # Nodes send in parallel, so only a new record in pieces lengthens the round by whole transfers.
-        transfers = max(pieces - most_pieces, 0) + (pieces - 1) * CROWDING
-        return max(thief.finish_s(length(cut), victim.item_s), balanced_s) + transfers * transfer_s
-
-    while thieves and victims:
-        victim, thief = loads[victims[0][1]], thieves[-1]
-        if victim.eta_s - balanced_s <= max(slack_s, LEAST_GAIN_S):
-            break
-        thieves.pop()
-        excess = (victim.eta_s - balanced_s) / victim.item_s * victim.slots
-        room = (balanced_s + slack_s - thief.free_in_s) / victim.item_s * thief.slots
-        even_share = floor_power_of_two(min(excess, max(room, thief.slots)))
-        cuts = [_tail(victim.unstarted[-1], count, even_share << doublings) for doublings in range(3)]
-        finish_s, span = min((finish_with(cut, victim, thief), cut) for cut in cuts)
-        if finish_s + LEAST_GAIN_S >= victim.eta_s:
+    fill, spans = min(slots.values()), list[Span]()
+    halvable = [(0.0, 0, (0, costs.count))]
+    while halvable and len(halvable) + len(spans) < len(slots):
+        span = heapq.heappop(halvable)[2]
+        if length(span) <= max(fill, 1) or length(children(span)[0]) < fill:
+            spans.append(span)
             continue
-        moves.append(Move(span, victim.node, thief.node))
-        victim.pieces = victim.pieces_without(span, count)
-        victim.wanted, victim.unstarted = (ranges.subtract(each, [span]) for each in (victim.wanted, victim.unstarted))
-        most_pieces = max(most_pieces, thief.pieces + 1)
-        _, index = heapq.heappop(victims)
-        if victim.unstarted:
-            heapq.heappush(victims, (-victim.eta_s, index))
-    return moves
+        for half in children(span):
+            heapq.heappush(halvable, (-costs.of(half), int(f"{half[0]:064b}"[::-1], 2), half))
+    spans = sorted([*spans, *(span for _, _, span in halvable)])
+    nodes = sorted(slots, key=slots.__getitem__, reverse=True)
+    is_alike = slots[nodes[0]] < 2 * slots[nodes[-1]]
+    if is_alike:  # nodes without a span are spread over the racks too
+        nodes = list(slots)
+        return {nodes[at * len(nodes) // len(spans)]: span for at, span in enumerate(spans)}
+    return dict(zip(nodes, sorted(spans, key=costs.of, reverse=True), strict=False))
 
 
-@lru_cache(1 << 14)
-def _tail(items: Span, count: int, most: int) -> Span:
-    """The longest span of at most `most` items with which a range ends."""
-    *_, span = cover(*items, count)
-    while length(span) > most:
-        span = children(span)[1]
-    return span
+def spread(orphans: Ranges, costs: Costs, loads: list[Load], unit_s: float, piece_s: float) -> dict[NodeId, list[Span]]:
+    """Share out items that nobody has, in spans so long that shorter ones would cost the round more than they save.
+
+    `unit_s` is what they are thought to take, where their costs are not known, and `piece_s` the price of a piece.
+    """
+    even_s = balanced_s(loads, costs.total(orphans) * unit_s)
+    best_s, best = inf, dict[NodeId, list[Span]]()
+    slack_s = 2 * costs.total(orphans) * unit_s / min(load.slots for load in loads)
+    least_slack_s = min(max(costs.total(orphans) / ranges.size(orphans) * unit_s, piece_s / 16), slack_s)
+    while slack_s >= least_slack_s:
+        slack_s /= 3
+        finish_s, shares = _deal(orphans, costs, loads, unit_s, even_s + slack_s, piece_s)
+        pieces = [load.pieces + len(shares.get(load.node, ())) for load in loads]
+        total_s = max(finish_s, even_s) + piece_s * (max(pieces) + SCATTERING * sum(pieces) / len(pieces))
+        if total_s < best_s:
+            best_s, best = total_s, shares
+    return best
+
+
+def _deal(
+    orphans: Ranges, costs: Costs, loads: list[Load], unit_s: float, limit_s: float, piece_s: float
+) -> tuple[float, dict[NodeId, list[Span]]]:
+    """The costliest span goes to the node that is first free, or is halved if it would not be done there in time."""
+    spans = [(-costs.of(span), span) for each in orphans for span in spans_of(each, costs.count)]
+    queue = [(load.finish_s(), load.pieces, at, 0, 0.0) for at, load in enumerate(loads)]
+    heapq.heapify(spans)
+    heapq.heapify(queue)
+    last_s, shares = 0.0, dict[NodeId, list[Span]]()
+    while spans:
+        span = heapq.heappop(spans)[1]
+        _, pieces, at, items, work_s = queue[0]
+        load = loads[at]
+        items, work_s = items + length(span), work_s + costs.of(span) * (load.unit_s if costs.is_known else unit_s)
+        finish_s = load.finish_s(items, work_s)
+        if finish_s > limit_s and length(span) > max(load.slots_free_in_s.count(0) or load.slots, 1):
+            for half in children(span):
+                heapq.heappush(spans, (-costs.of(half), half))
+            continue
+        shares.setdefault(load.node, []).append(span)
+        last_s = max(last_s, finish_s)
+        heapq.heapreplace(queue, (finish_s + piece_s * len(shares[load.node]), pieces + 1, at, items, work_s))
+    return last_s, shares

@@ -9,8 +9,8 @@ from ..form import Form
 from ..messages import JobId, NodeId, Orders, Peer, Round, Rulings, Running, Status, Work
 from ..node_order import OrderKey, order_key
 from ..ranges import Ranges
-from ..tree import Span, length
-from .layout import Load, count_spans
+from ..tree import Span
+from .costs import Pace
 from .standing import TERMS, Cause
 
 PATIENCE_S = 1.5
@@ -49,6 +49,10 @@ class Member:
     crawl_rate: float = 0.0
     """Bytes a second, if its role is "slow"."""
     status: Status | None = None
+    state: str = "asked"
+    acknowledged: int = 0
+    running: list[Running] = field(default_factory=list)
+    """Those three are from its last status. Every decision reads them for every node."""
     pieces: dict[Span, Form] = field(default_factory=dict)
     broken_serial: int = 0
     cut_from: set[NodeId] = field(default_factory=set)
@@ -58,15 +62,21 @@ class Member:
     offered: Ranges = field(default_factory=list)
     unstarted: Ranges = field(default_factory=list)
     """Without those that are offered."""
+    order: list[Span] = field(default_factory=list)
     spares: list[Span] = field(default_factory=list)
     """Spans that it was given although another node had them first."""
     sources: tuple[Peer, Peer] | None = None
     rulings: Rulings = field(default_factory=Rulings)
     round: Round | None = None
+    place: float = 0.0
+    nodes: int = 1
     owes_ballast: bool = False
     in_force: list[tuple[Orders, float]] = field(default_factory=list)
     """The last orders that it has acknowledged and all since, each with when it was sent."""
 
+    itemless_s: float = 0.0
+    """The seconds that its slots have been free with no item to begin."""
+    pace: Pace = field(default_factory=Pace)
     ready_at: float | None = None
     progress_clock: float = 0.0
     """When, by its own clock, it last finished a task or had none to finish."""
@@ -79,12 +89,13 @@ class Member:
         return order_key(self.rack, self.address, self.id)
 
     @property
-    def state(self) -> str:
-        return self.status.state if self.status else "asked"
-
-    @property
     def work(self) -> Work:
         return self.status.work if self.status else Work()
+
+    @property
+    def cores(self) -> float:
+        """How many of the job's items it would run at once, beside its other jobs and in its memory."""
+        return min(self.status.cores or self.slots, self.slots) if self.status else self.slots
 
     @property
     def live(self) -> bool:
@@ -113,20 +124,12 @@ class Member:
         return self.is_ailing or self.is_flapping
 
     @property
-    def acknowledged(self) -> int:
-        return self.status.serial if self.status else 0
-
-    @property
     def quiet_since(self) -> float:
         """A node that reports but takes no orders is as good as silent."""
         for orders, sent_at in self.in_force:
             if orders.serial > self.acknowledged:
                 return min(self.heard_at, sent_at + ACKNOWLEDGE_S)
         return self.heard_at
-
-    @property
-    def running(self) -> list[Running]:
-        return self.status.running if self.status else []
 
     @property
     def done(self) -> Ranges:
@@ -185,11 +188,15 @@ class Member:
         self.serial += 1
         ballast = BALLAST * self.owes_ballast
         orders = Orders(job, self.serial, self.wanted, self.offered, self.sources, self.rulings, self.round, ballast)
+        orders.place, orders.nodes, orders.order = self.place, self.nodes, self.order
         self.in_force.append((orders, now))
         return orders
 
     def update(self, status: Status, now: float) -> None:
         earlier, self.status, self.heard_at, self.was_missing = self.status, status, now, False
+        self.state, self.acknowledged, self.running = status.state, status.serial, status.running
+        if earlier and earlier.state == "ready" and not (earlier.unstarted or self.round):
+            self.itemless_s += max(self.slots - len(earlier.running), 0) * (status.clock - earlier.clock)
         if not earlier or earlier.state != "ready" or earlier.work.busy_s != status.work.busy_s:
             self.progress_clock, self.steals_from = status.clock, 0.0
         elif status.is_adding or not self.unfinished:
@@ -209,29 +216,6 @@ class Member:
     def take(self, items: Ranges) -> None:
         self.wanted, self.offered, self.unstarted = (
             ranges.subtract(each, items) for each in (self.wanted, self.offered, self.unstarted)
-        )
-
-    def load(self, count: int, model_bytes: int, usual_item_s: float, now: float) -> Load:
-        status, ready = self.status, self.state == "ready"
-        # Before it has finished an item, its estimate says only how long ago it began.
-        item_s = max(status.item_s if status else 0.0, 0.0 if self.work.items else usual_item_s)
-        if status is None or not ready:
-            waited_s = now - self.joined_at
-            received = status.traffic.model_received if status else 0
-            missing = model_bytes - received - (status.traffic.model_cached if status else 0)
-            free_in_s = waited_s * missing / received if received else waited_s
-        elif status.running:
-            # A task that has outrun its estimate is likely to go on for a while yet.
-            left_s = sum(max(length(task.span) * item_s - task.age_s, task.age_s / 4) for task in status.running)
-            free_in_s = left_s / self.slots if len(status.running) >= self.slots or self.unstarted else 0
-        else:
-            free_in_s = status.quiet_s
-        wanted = ranges.subtract(self.wanted, self.offered) if self.offered else self.wanted
-        pieces = sum(count_spans(items, count) for items in wanted)
-        # Until it has finished a task, there is no telling when a node whose workers are all busy will be free.
-        can_take = ready and now >= self.steals_from and (self.has_free_slot or self.longest_task_s > 0)
-        return Load(
-            self.id, self.slots, self.unstarted, item_s, free_in_s, pieces, can_take and not self.is_doubted, wanted
         )
 
     def note_activity(self, now: float) -> None:

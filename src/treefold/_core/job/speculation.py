@@ -9,12 +9,13 @@ from ..tree import Span, length
 from .assignment import LEAST_OVERDUE_S, Assignment
 from .attempts import Attempts
 from .member import Member
+from .policy import Policy
 from .roster import Roster
 
 
 class SpeculativeAssignment(Assignment):
-    def __init__(self, admit: Admit, roster: Roster, attempts: Attempts, rebalance: bool) -> None:
-        super().__init__(admit, roster, attempts, rebalance)
+    def __init__(self, admit: Admit, roster: Roster, attempts: Attempts, policy: Policy, link_rate: float) -> None:
+        super().__init__(admit, roster, attempts, policy, link_rate)
         self._copies: Counter[tuple[Member, Span]] = Counter()
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:

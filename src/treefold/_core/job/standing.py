@@ -45,5 +45,5 @@ TERMS = {
     Cause.UNSTOPPABLE: Terms("lost", True, False, "a worker could not be stopped", "a worker was slow to stop"),
     Cause.SILENT: Terms("lost", False, False, "it went silent{}", "it was silent for a while"),
     Cause.UNLIKE: Terms("sat out", True, False, "the job ran on nodes of another kind: this one is {}"),
-    Cause.WAITING: Terms("ok", True, False, "it waited for memory", "it waited for memory"),
+    Cause.WAITING: Terms("ok", True, False, ""),
 }

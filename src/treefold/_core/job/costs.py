@@ -1,0 +1,104 @@
+"""What items are expected to cost, and what they did cost. None of it can change a result."""
+
+from collections.abc import Sequence
+from typing import cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..tree import Span, length
+
+MOST_TIMED_ITEMS = 1 << 22
+"""The times of a larger job's items are not kept."""
+COMPLETE_SHARE = 0.99
+LEAST_SPREAD = 0.1  # of the mean; costs that vary less are taken for even
+LEAST_SHARE = 1e-3  # of the mean; an item that is said to cost nothing still takes some time
+LEAD_TIMES = 2  # a long item starts once its node has only so many times its cost left to do, for each worker
+
+
+class Costs:
+    """The expected costs, in a unit of their own. Without a hint, each item is one unit."""
+
+    def __init__(self, count: int, hint: NDArray[np.float64] | None = None) -> None:
+        self.count = count
+        self._each = None
+        self._sums: Sequence[float] = range(count + 1)
+        if hint is not None and hint.any() and (scaled := hint / hint.max()).std() > LEAST_SPREAD * scaled.mean():
+            self._each = np.maximum(scaled, LEAST_SHARE * scaled.mean())
+            self._sums = cast("Sequence[float]", np.append(0.0, self._each.cumsum()).data)  # quicker than the array
+
+    @property
+    def is_known(self) -> bool:
+        return self._each is not None
+
+    def of(self, span: Span) -> float:
+        return self._sums[span[1]] - self._sums[span[0]]
+
+    def total(self, spans: list[Span]) -> float:
+        sums = self._sums
+        return sum(sums[stop] - sums[start] for start, stop in spans)
+
+    def order(self, items: list[Span], slots: int) -> list[Span]:
+        """The order for one node: short ranges first, whose pieces can then travel while it maps the others.
+
+        A long item moves ahead until enough short ones follow it to keep the other workers busy meanwhile.
+        """
+        items = sorted(items, key=length)
+        if self._each is None or not items:
+            return items if len(items) > 1 else []
+        index = np.concatenate([np.arange(*span) for span in items])
+        cost = self._each[index]
+        following = np.minimum(cost, cost.mean())[::-1].cumsum()[::-1]
+        lead = LEAD_TIMES * slots * cost
+        index = index[np.argsort(-np.maximum(following, lead), kind="stable")]
+        breaks = np.flatnonzero(np.diff(index) != 1)
+        starts, stops = index[np.append(0, breaks + 1)], index[np.append(breaks, -1)] + 1
+        return list(zip(starts.tolist(), stops.tolist(), strict=True))
+
+
+class Pace:
+    """The seconds that one of a node's workers has lately taken for a unit of cost."""
+
+    def __init__(self) -> None:
+        self.mapped_s = 0.0
+        """In all."""
+        self._seconds = self._units = 0.0
+
+    @property
+    def unit_s(self) -> float:
+        """0 if there is no telling yet."""
+        return self._seconds / self._units if self._units else 0.0
+
+    def add(self, units: float, seconds: float, window: float) -> None:
+        """`window` is the share of its time so far that counts as lately."""
+        self.mapped_s += seconds
+        kept = 1 / (1 + seconds / (window * self.mapped_s)) if seconds else 1.0
+        self._seconds, self._units = self._seconds * kept + seconds, self._units * kept + units
+
+    def expect(self, unit_s: float, units: float) -> None:
+        """Its next items are of another kind. The guess weighs as much as so many units."""
+        self._seconds, self._units = unit_s * units, units
+
+
+class ItemTimes:
+    """The seconds that each item took. Items that were mapped in one task share its time equally."""
+
+    def __init__(self, count: int) -> None:
+        self._seconds = np.zeros(count if count <= MOST_TIMED_ITEMS else 0, np.float32)
+        self._timed = 0
+        self.total_s = 0.0
+
+    @property
+    def is_complete(self) -> bool:
+        """Nearly, since the times in a status that is lost are not told again."""
+        return self._timed > COMPLETE_SHARE * len(self._seconds)
+
+    def add(self, timings: list[tuple[int, int, float]]) -> None:
+        if len(self._seconds):
+            for start, stop, seconds in timings:
+                self._seconds[start:stop] = seconds / (stop - start)
+                self._timed, self.total_s = self._timed + stop - start, self.total_s + seconds
+
+    def filled(self) -> NDArray[np.float64]:
+        """An item whose time was never heard of gets the mean."""
+        return np.where(self._seconds > 0, self._seconds, self.total_s / max(self._timed, 1)).astype(np.float64)

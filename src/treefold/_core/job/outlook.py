@@ -1,0 +1,83 @@
+"""When each node is likely to finish, going by what it has reported."""
+
+from statistics import median
+
+from .. import ranges
+from ..messages import Admit, Running, Status
+from .costs import Costs
+from .layout import Load, count_pieces
+from .member import Member
+
+PIECE_S = 0.004  # what a further piece adds to a round beside its bytes
+ALIKE = 0.05  # a smaller difference in two nodes' paces is likelier an error of the hint
+LEAST_UNIT_S = 1e-9
+
+
+class Outlook:
+    def __init__(self, admit: Admit, costs: Costs) -> None:
+        self._costs, self._model_bytes, self._beat_s = costs, sum(admit.buffer_sizes), admit.beat_s
+
+    def loads(self, members: list[Member], now: float) -> list[Load]:
+        usual_unit_s = self.usual_unit_s(members)
+        loads = [self._load(member, usual_unit_s, now) for member in members]
+        # Relays finish together, whatever their depths in the trees make of their first chunks.
+        relays = [load for m, load in zip(members, loads, strict=True) if m.role == "relay" and m.state != "ready"]
+        free_in_s = median(load.free_in_s for load in relays) if relays else 0.0
+        for load in relays:
+            load.free_in_s = free_in_s
+        return loads
+
+    def usual_unit_s(self, members: list[Member]) -> float:
+        """Before any item has finished, this says only how long ago the first began."""
+        if known := [member.pace.unit_s for member in members if member.pace.unit_s]:
+            return median(known)
+        return max([1e-3, *(member.status.item_s for member in members if member.status)]) / self.mean_cost
+
+    @property
+    def mean_cost(self) -> float:
+        return self._costs.of((0, self._costs.count)) / self._costs.count
+
+    def _load(self, member: Member, usual_unit_s: float, now: float) -> Load:
+        status, costs = member.status, self._costs
+        unit_s = max(member.pace.unit_s or usual_unit_s, LEAST_UNIT_S)
+        if costs.is_known and abs(unit_s - usual_unit_s) < ALIKE * usual_unit_s:
+            unit_s = usual_unit_s
+        if status and not costs.is_known:  # the mean over many items is slow to show that they have grown costly
+            unit_s = max(unit_s, status.item_s / 2 if member.pace.unit_s else status.item_s)
+        load = Load(member.id, member.cores, unit_s, member.unstarted, rack=member.rack)
+        load.items, load.cost = ranges.size(member.unstarted), costs.total(member.unstarted)
+        load.unsent = ranges.subtract(member.wanted, member.offered) if member.offered else member.wanted
+        load.pieces = count_pieces(load.unsent, costs.count)
+        load.can_take = member.state == "ready" and now >= member.steals_from and not member.is_doubted
+        # Until it has finished a task, there is no telling when a node whose workers are all busy will be free.
+        load.can_take &= member.has_free_slot or member.longest_task_s > 0
+        if status is None or status.state != "ready":
+            load.free_in_s = self._fetching_s(status, now - member.joined_at)
+        elif status.running:
+            self._note_running(load, status.running, min(now - member.heard_at, self._beat_s))
+        else:
+            load.free_in_s = status.quiet_s
+        return load
+
+    def _note_running(self, load: Load, running: list[Running], since_s: float) -> None:
+        """`since_s` is the age of the report."""
+        left = [0.0] * (int(load.slots) - len(running))
+        for task in running:
+            expected_s = self._costs.of(task.span) * load.unit_s - task.age_s if task.is_map else 0.0
+            if self._costs.is_known and task.span[0] + 1 == task.span[1]:
+                load.longest_s = max(load.longest_s, expected_s - since_s)
+            # A task that has outrun its estimate is likely to go on for a while yet.
+            left_s = max(expected_s, task.age_s / 4) - since_s
+            left.append(left_s if load.unstarted else max(left_s, 0.0))
+        load.free_in_s = sum(left) / max(load.slots, len(running))
+        load.slots_free_in_s = sorted(left) if len(left) == load.slots else []
+
+    def _fetching_s(self, status: Status | None, waited_s: float) -> float:
+        if not (status and (received := status.traffic.model_received)):
+            return waited_s
+        return waited_s * (self._model_bytes - received - status.traffic.model_cached) / received
+
+
+def piece_s(members: list[Member], link_rate: float) -> float:
+    """What it takes to send one more piece."""
+    return PIECE_S + max(member.work.partial_bytes for member in members) / link_rate

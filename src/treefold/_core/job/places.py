@@ -1,0 +1,25 @@
+"""Tells each node its place in the job, by which crowded nodes admit the job to only a share of the cluster."""
+
+from operator import attrgetter
+
+from blake3 import blake3
+
+from .roster import Roster
+from .standing import Cause
+
+NEWS_SHARE = 0.1
+"""A smaller change goes with a node's next orders, or each loss would cost a message to every node."""
+
+
+def place_nodes(roster: Roster, user: str) -> None:
+    """A user's places begin at the same node in every call, where the model and the workers are warm."""
+    usable = [member for member in roster.members.values() if member.cause in (None, Cause.WAITING)]
+    first = int.from_bytes(blake3(user.encode(errors="replace")).digest(4)) * len(usable) >> 32
+    nodes = max(len(roster.live), 1)
+    for at, member in enumerate(sorted(usable, key=attrgetter("order_key"))):
+        place = (at - first) % len(usable) / len(usable)
+        has_moved = not member.live and abs(place - member.place) > NEWS_SHARE * member.place
+        has_grown = member.live and abs(nodes - member.nodes) > NEWS_SHARE * nodes
+        if has_moved or has_grown or not member.serial:
+            member.place, member.nodes = place, nodes
+            roster.touched.add(member.id)
