@@ -83,6 +83,18 @@ def reserve(nbytes: int, offset: int = 0) -> tuple[npt.NDArray[np.uint8], int]:
     return np.frombuffer(region, np.uint8, nbytes, skipped), address + skipped
 
 
+def zeros_outside_the_heap(nbytes: int) -> memoryview:
+    """For large buffers that passing threads make. malloc has a heap for each thread, and each would keep one."""
+    if nbytes < HUGE_PAGE_BYTES // 2:
+        return np.zeros(nbytes, np.uint8).data
+    try:
+        region, address = reserve(nbytes)
+    except OSError as error:
+        raise MemoryError(f"cannot allocate {nbytes} bytes: {error.strerror}") from None
+    _advise(address, nbytes, mmap.MADV_HUGEPAGE)
+    return region.data
+
+
 def map_over(address: int, fd: int, offset: int, nbytes: int, *, shared: bool) -> None:
     """Put a mapping of a file in the place of memory that is mapped already. If not shared, it is copy-on-write."""
     flags = (mmap.MAP_SHARED if shared else mmap.MAP_PRIVATE) | _MAP_FIXED | _MAP_NORESERVE

@@ -6,14 +6,13 @@ import threading
 from collections.abc import Callable
 from itertools import accumulate
 
-import numpy as np
-
 from .._core.form import Form
 from .._core.job.reduction import Collect
 from .._core.messages import DRIVER, Flow, JobId, NodeId, Round
 from .._core.tree import Span
 from .._errors import OutOfMemory
 from .._launch.resources import available_memory
+from .._libc import zeros_outside_the_heap
 from .._sizes import format_size
 from .._values.joined import lay_out
 from .._values.layout import add_flags, aligned
@@ -39,7 +38,7 @@ def check_room_for(result_bytes: int) -> None:
 
 def _new_root(nbytes: int) -> memoryview:
     check_room_for(nbytes)
-    return np.zeros(nbytes, np.uint8).data
+    return zeros_outside_the_heap(nbytes)
 
 
 def _root_bytes(form: Form, side_bytes: int) -> int:
