@@ -203,8 +203,9 @@ class Folding:
         held_bytes = self.sizing.most_held_bytes()
         return Task(value, self._admit.job, step.kind, step.span, operands, spans, into, held_bytes, signature)
 
-    def stream_items(self) -> None:
-        self.pages.stream(self.backlog.queue, (step.span for step in self.running.values() if step.kind == "map"))
+    def stream_items(self, has_inputs: bool) -> None:
+        mapping = (step.span for step in self.running.values() if step.kind == "map")
+        self.pages.stream(self.backlog.queue, mapping, has_inputs)
 
     def most_pooled_bytes(self) -> float:
         """Memory is kept for reuse only as far as results in flight could fill it."""

@@ -10,6 +10,8 @@ from .ledger import Ledger
 
 PAGES_AHEAD_BYTES = 64 << 20
 MOST_PAGE_FETCHES = 4
+LARGE_INPUTS_BYTES = 4 << 20
+"""Pages wait for larger inputs, with which they share the driver's link. For smaller ones a round trip costs more."""
 
 
 class Pages:
@@ -33,10 +35,10 @@ class Pages:
     def arrived(self) -> list[ValueId]:
         return [value for value in self._values.values() if value not in self.fetching]
 
-    def stream(self, queue: Ranges, mapping: Iterable[Span]) -> None:
+    def stream(self, queue: Ranges, mapping: Iterable[Span], has_inputs: bool) -> None:
         """Keep the pages of the next items at hand, and no others."""
         per_page = self._admit.page_items
-        if not per_page:
+        if not per_page or not (has_inputs or sum(self._admit.buffer_sizes) <= LARGE_INPUTS_BYTES):
             return
         ahead: dict[int, None] = {}
         for start, stop in queue:

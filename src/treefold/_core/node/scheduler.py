@@ -234,7 +234,7 @@ class Scheduler:
         self._spilling_since = min(self._spilling_since, now) if self.budget.spill else inf
         for job in self.jobs.values():
             if job.admitted:
-                job.folding.stream_items()
+                job.folding.stream_items(job.state == "ready")
             elif job.state == "asked" and not job.unnamed_bytes and now - job.asked_at > LONGEST_ASKED_S:
                 job.state = "waiting"
             backlog = job.folding.backlog
