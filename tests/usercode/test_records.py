@@ -83,3 +83,13 @@ def test_an_expression_over_an_iterator_that_refills(remotely):
             yield buffer
 
     assert remotely(lambda item: item[1][0], operator.add, ((1, each) for each in read())) == sum(range(50))
+
+
+def test_records_that_a_node_has_from_the_last_call_are_not_sent_again(one_worker):
+    items, shares = [np.full(50_000, float(i)) for i in range(61)], []
+    for step in range(5):
+        items[7][-1] += step == 3
+        assert one_worker.map_reduce(np.max, operator.add, items) == sum(map(np.max, items))
+        shares.append(one_worker.last_report.driver_item_bytes_sent / (61 * 400_000))
+    assert [round(each, 2) for each in shares[::2]] == [1, 0, 0]
+    assert 0 < shares[3] < 0.2

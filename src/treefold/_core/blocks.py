@@ -20,8 +20,11 @@ Place = tuple[int, int, int]
 """A chunk: its block's number in the job, and where in that block it starts and stops."""
 
 
-def digest(block: memoryview) -> bytes:
-    return blake3(block).digest(DIGEST_BYTES)
+def digest(*parts: memoryview) -> bytes:
+    hasher = blake3()
+    for part in parts:
+        hasher.update(part)
+    return hasher.digest(DIGEST_BYTES)
 
 
 def block_sizes(buffer_bytes: int) -> list[int]:

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import InvalidStateError
 from typing import Any
 
+from .._core.blocks import digest
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
 from .._core.job.kinds import Kind
 from .._core.job.member import PATIENCE_S
@@ -182,6 +183,7 @@ class Run:
                 try:
                     if isinstance(request, PullPage):
                         parts = packed.page(request.page)
+                        parts = [] if request.have and request.have == digest(*parts) else parts
                     else:
                         parts = packed.answer(request.question, request.note)
                 except Exception as error:

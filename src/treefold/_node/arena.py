@@ -55,6 +55,8 @@ class Segment:
     """Whether its pages have yet to be made."""
     joins: tuple[ValueId, ...] = ()
     """In the head of a joined value: its operands."""
+    page_bytes: int = 0
+    """For a page of items, how much of the view it takes."""
 
 
 def parts_of(value: ValueId, values: dict[ValueId, Segment]) -> list[Segment]:

@@ -1,5 +1,6 @@
 """Everything that moves over the network for one job on one node. Transfers run on threads of their own."""
 
+import dataclasses
 import functools
 import itertools
 import operator
@@ -10,7 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Protocol, TypeVar
 
-from .._core.blocks import block_sizes
+from .._core.blocks import block_sizes, digest
 from .._core.joining import padded
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
@@ -123,7 +124,7 @@ class JobTransfers:
                 self._changed.notify_all()
 
     def fetch_page(self, command: FetchPage) -> None:
-        self._start(self._fetch_page, command)
+        self._start(self._fetch_page, command, self._values.get(command.value))
 
     def fetch_piece(self, command: FetchPiece) -> None:
         self._start(self._fetch_piece, command, self._round_scope)
@@ -171,9 +172,11 @@ class JobTransfers:
     def _count_sent(self, nbytes: int) -> None:
         self._traffic.partials_sent += nbytes
 
-    def _fetch_page(self, command: FetchPage) -> None:
-        request = PullPage(self._job, command.page)
-        self._fetch(command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, self._keep_trying)
+    def _fetch_page(self, command: FetchPage, kept: Segment | None) -> None:
+        request = PullPage(self._job, command.page, have=digest(kept.view[: kept.page_bytes]) if kept else b"")
+        if not self._fetch(command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, self._keep_trying):
+            assert kept
+            self._events.fetched(self._job, command.value, kept)
 
     def _fetch_answer(self, request: PullAnswer, answer: Future[Segment]) -> None:
         placed: list[Segment] = []
@@ -214,7 +217,8 @@ class JobTransfers:
             return placed[0].view[:nbytes]
 
         nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate, retry))
-        self._events.fetched(self._job, value, placed[0])
+        if placed:
+            self._events.fetched(self._job, value, dataclasses.replace(placed[0], page_bytes=nbytes))
         return nbytes
 
     def _flow_broke(self, round_id: int, peer: Peer, error: OSError) -> None:

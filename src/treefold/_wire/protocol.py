@@ -116,6 +116,8 @@ class PullPage(Message):
     job: JobId
     page: int
     offset: int = 0
+    have: bytes = b""
+    """The digest of the page that the node has kept. If it is still that, no chunk is sent."""
 
 
 class PullAnswer(Message):

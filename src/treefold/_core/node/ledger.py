@@ -45,6 +45,8 @@ class Ledger:
         self._commands = commands
         self._blocks: dict[BlockKey, _Block] = {}
         self._cached: dict[BlockKey, None] = {}  # unpinned, least recently used first
+        self._cached_values: dict[bytes, tuple[ValueId, int]] = {}
+        """Each is also among the cached blocks, with its name in the place of a digest."""
         self._oversized: set[BlockKey] = set()  # of the last job whose inputs exceeded the cache's share
         self._values: dict[ValueId, _Value] = {}
         self._ids = count(1)
@@ -85,11 +87,41 @@ class Ledger:
             if key not in keep:
                 evicted.append(key)
                 nbytes -= key[1]
-        for key in evicted:
+        self._drop(evicted)
+
+    def _drop(self, keys: list[BlockKey]) -> None:
+        for key in keys:
             del self._cached[key], self._blocks[key]
             self.cached_bytes -= key[1]
-        if evicted:
-            self._commands.append(Discard([], evicted))
+        blocks = [key for key in keys if key[0] not in self._cached_values]
+        values = [self._cached_values.pop(name)[0] for name, _ in keys if name in self._cached_values]
+        if keys:
+            self._commands.append(Discard(values, blocks))
+
+    # Cached pages
+
+    def cache(self, value: ValueId, name: bytes) -> None:
+        """Keep a value if the cache has room. Pages come in the same order each time, so evicting would hit none."""
+        key = name, self.in_memory(value)
+        most_bytes = min(CACHE_SHARE * self._usable, self.most_bytes // 4)
+        if not key[1] or name in self._cached_values or self.cached_bytes + key[1] > most_bytes:
+            return self.discard(value)
+        del self._values[value]
+        self._blocks[key], self._cached[key], self._cached_values[name] = _Block(), None, (value, key[1])
+        self.value_bytes, self.cached_bytes = self.value_bytes - key[1], self.cached_bytes + key[1]
+        return None
+
+    def take_cached(self, job: JobId, name: bytes) -> ValueId | None:
+        if name not in self._cached_values:
+            return None
+        value, nbytes = self._cached_values.pop(name)
+        del self._cached[name, nbytes], self._blocks[name, nbytes]
+        self._values[value] = _Value(job, nbytes)
+        self.value_bytes, self.cached_bytes = self.value_bytes + nbytes, self.cached_bytes - nbytes
+        return value
+
+    def forget_cached(self, prefix: bytes) -> None:
+        self._drop([(name, nbytes) for name, (_, nbytes) in self._cached_values.items() if name.startswith(prefix)])
 
     # Values
 

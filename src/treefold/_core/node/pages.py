@@ -21,6 +21,8 @@ class Pages:
         self._most_ahead = min(max(room // max(admit.page_bytes, 1), 1), 2 * slots)
         self._values: dict[int, ValueId] = {}
         self.fetching: set[ValueId] = set()
+        self.series = ""
+        """If the driver has streamed such items before: the name under which their pages are cached."""
 
     def lacks(self, item: int) -> bool:
         if not self._admit.page_items:
@@ -47,9 +49,22 @@ class Pages:
         in_use = {start // per_page for start, _ in mapping}
         for page, value in list(self._values.items()):
             if page not in ahead and page not in in_use and value not in self.fetching:
-                self._ledger.discard(self._values.pop(page))
+                self._let_go(page)
         for page in ahead:
             if page not in self._values and len(self.fetching) < MOST_PAGE_FETCHES:
-                self._values[page] = value = self._ledger.reserve(self._admit.job, self._admit.page_bytes)
+                job = self._admit.job  # a cached page is fetched too, but the driver sends it only if it has changed
+                value = self._ledger.take_cached(job, self._name(page)) or self._ledger.reserve(
+                    job, self._admit.page_bytes
+                )
+                self._values[page] = value
                 self.fetching.add(value)
                 self._commands.append(FetchPage(self._admit.job, page, value))
+
+    def _let_go(self, page: int) -> None:
+        if self.series:
+            self._ledger.cache(self._values.pop(page), self._name(page))
+        else:
+            self._ledger.discard(self._values.pop(page))
+
+    def _name(self, page: int) -> bytes:
+        return f"{self.series} {page}".encode()

@@ -35,6 +35,7 @@ LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes
 SILENT_S = 10.0
 FORGET_S = 86400.0
 JOBS_AT_EASE = 32  # with many more, a node's time goes on switching between them
+_RECENT_JOBS = 16
 
 
 class Scheduler:
@@ -48,6 +49,7 @@ class Scheduler:
         self.budget = MemoryBudget(self.usable, self.ledger, self.workers, self.jobs)
         self._admission = Admission(self.usable, self.ledger, self.budget)
         self._dispatch = Dispatch(workers, self.workers, self.budget, self._commands)
+        self._streamed: dict[DriverId, list[str]] = {}
         self._heard_at: dict[DriverId, float] = {}
         self._forget_at: dict[DriverId, float] = {}
         self._lost_at: dict[DriverId, float] = {}
@@ -251,6 +253,10 @@ class Scheduler:
     def _enqueue(self, driver: DriverId, admit: Admit, now: float) -> None:
         cores = min(admit.threads, self.cores)
         folding = Folding(admit, self.cores // cores, self.usable, self.ledger, self._commands)
+        if admit.page_items:  # only a repeated call's pages are cached, since each then takes new memory
+            series, streamed = f"{driver} {admit.count} {admit.page_items}", self._streamed.get(driver, [])
+            folding.pages.series = series * (series in streamed)
+            self._streamed[driver] = [*streamed[-_RECENT_JOBS:], series]
         sizes, worker_bytes = all_block_sizes(admit.buffer_sizes), WORKER_BYTES + admit.private_bytes
         self.jobs[admit.job] = NodeJob(driver, admit, sizes, cores, folding, worker_bytes, now, now)
         current = {job.admit.environment for job in self.jobs.values() if job.driver == driver}
@@ -317,6 +323,8 @@ class Scheduler:
         self._heard_at.pop(driver, None)
         self._lost_at.pop(driver, None)
         del self._forget_at[driver]
+        self._streamed.pop(driver, None)
+        self.ledger.forget_cached(f"{driver} ".encode())
         self._commands.append(ForgetDriver(driver))
 
     def _report(self, job: NodeJob, now: float) -> None:
