@@ -58,7 +58,7 @@ def pairwise(a, b):
 
 STRIPED = {
     "a lambda": (lambda i: (i / 3, image(i)), pairwise),
-    "a ufunc in chunks": (lambda i: [i / 3, image(i)], elementwise(np.hypot)),
+    "a ufunc in chunks": (lambda i: [np.float64(i / 3), image(i)], elementwise(np.hypot)),
     "a key for each item": (lambda i: {"image": image(i), "misfit": i / 3, "rms": {i: i / 7}}, add),
     "keys beside the array": (lambda i: {f"shot {i}": 1, "image": image(i)}, add),
     "a rare key": (lambda i: {"image": image(i)} | ({"warning": "dead"} if i == 17 else {}), add),
@@ -67,7 +67,6 @@ STRIPED = {
     "text, counts or None": (lambda i: (image(i), f"{i},", collections.Counter([i % 3]), "x" if i > 9 else None), add),
     "Windows": (lambda i: {"image": Window(image(i)[:99], 999 * i, 300_000), "ids": Collect(i)}, add),
     "a record": (lambda i: Shots(image(i), Collect(i)), add),
-    "images under numbers": (lambda i: {"stack": image(i), "offsets": {i % 3: image(i + 1)}}, add),
 }
 WHOLE = {
     "a list that may be empty": (lambda i: (image(i), [i] * (i == 5), i / 3), pairwise),
@@ -95,6 +94,14 @@ def test_the_arrays_are_striped_and_all_is_as_in_the_serial_call(nodes, name):
     # The two leaves that op is tried on are stored whole, and a slow start can leave them on different nodes.
     assert_same(nodes.map_reduce(fn, op, range(43), check_op=False), treefold.serial_map_reduce(fn, op, range(43)))
     assert nodes.last_report.reduction == "striped", nodes.last_report.reduction_reason
+
+
+def test_images_under_keys_that_recur_reach_the_caller_once(nodes):
+    def fn(i):
+        return {"stack": image(i), "offsets": {i % 3: image(i + 1)}}
+
+    assert_same(nodes.map_reduce(fn, add, range(48), rebalance=False), treefold.serial_map_reduce(fn, add, range(48)))
+    assert nodes.last_report.driver_partial_bytes_received < 5 * image(0).nbytes
 
 
 @pytest.mark.parametrize("count", [1, 2, 21])

@@ -24,6 +24,8 @@ class Form(Struct, frozen=True, array_like=True):
     """Why there is no signature, in the user's terms."""
     leaf_bytes: int = 0
     """What one of its leaves took in the worker, if they were kept apart and folded in one pass."""
+    made_in_place: bool = False
+    """Whether `fn` made its largest array where it is stored."""
     joinable: Joinable | None = None
     """None if its merge cannot be left to the caller."""
     is_absent: bool = False

@@ -70,6 +70,9 @@ class WorkerProcess:
         self.task: Task | None = None
         self.result: Segment | None = None
         """Where it is writing its task's result."""
+        self.output: Segment | None = None
+        """What its task was given beforehand for a result. An array of the user's may live there."""
+        self.output_is_taken = False
         self.loaded: dict[JobId, list[Segment]] = {}
         """Holding these keeps their memory valid for as long as the worker may read it."""
         self.unloading: set[JobId] = set()
@@ -165,7 +168,7 @@ class WorkerProcess:
         for fd in (self._socket.detach(), self._logs.detach(), *self._pipes.values()):
             self._loop.remove_reader(fd)
             os.close(fd)
-        self.result, self.loaded, self.last_item = None, {}, self.item()
+        self.result, self.output, self.loaded, self.last_item = None, None, {}, self.item()
         os.close(self._position)
         how = f"exited with status {code}" if code >= 0 else f"died of signal {-code} ({signal.strsignal(-code)})"
         if self._offence:

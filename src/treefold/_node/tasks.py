@@ -1,5 +1,6 @@
 """Hands tasks to a node's workers, and takes their results."""
 
+import contextlib
 import time
 
 from .._core.messages import DriverId, Failure, JobId
@@ -65,7 +66,11 @@ class Tasks:
         process.set_stop(False)
         operands = [parts_of(operand, self._values.segments) for operand in task.operands]
         places = [[part.extent or bytearray(part.view) for part in parts] for parts in operands]
-        process.send(Compute(task.job, task.span, places, task.most_held_bytes, task.spans))
+        if 0 < task.output_bytes <= self._scheduler.ledger.in_memory(task.id):
+            with contextlib.suppress(NoRoom):
+                process.output = process.client.storage.allocate_value(task.output_bytes, on_disk=False)
+        output = (_store_in(process.output), task.output_bytes) if process.output else None
+        process.send(Compute(task.job, task.span, places, task.most_held_bytes, task.spans, output))
 
     def stop(self, worker: WorkerId) -> None:
         if process := self._processes.get(worker):
@@ -92,15 +97,16 @@ class Tasks:
                 return None
 
         def store(result: Segment) -> None:
-            assert result.extent
             process.result = result
-            process.send(Store((*result.extent[:2], result.range_bytes), result.serial, result.is_fresh))
+            process.send(_store_in(result))
 
         def allocate_on_disk() -> None:
             if result := allocate():
                 self._owners.post(task.job, lambda: store(result))
 
-        if on_disk:  # while the loop waited for a disk, nobody would stop a growing worker
+        if process.output and not process.output_is_taken and len(process.output.view) == nbytes and not on_disk:
+            store(process.output)
+        elif on_disk:  # while the loop waited for a disk, nobody would stop a growing worker
             self._owners.start(task.job, allocate_on_disk)
         elif result := allocate():
             store(result)
@@ -146,6 +152,9 @@ class Tasks:
                 elif isinstance(message, Stopped):
                     process.task = self._scheduler.task_stopped(process.id, message.reached)
                 elif isinstance(message, Need):
+                    process.output_is_taken = message.output_is_taken
+                    if process.output and len(process.output.view) != message.nbytes and not message.output_is_taken:
+                        process.output = None
                     self.place_result(process.id, task, message.nbytes)
                 else:
                     self._task_ended(process, task, message)
@@ -167,12 +176,17 @@ class Tasks:
         if isinstance(message, Raised):
             now = time.monotonic()
             self._scheduler.task_raised(process.id, process.item(), message.exception, message.passing, now)
-            if message.left_files:  # they go with the worker, whose libraries may count on them
+            # Files go with the worker, whose libraries may count on them. The exception may hold an array in `output`.
+            if message.left_files or process.output:
                 self._scheduler.retire(process.id)
         else:
             result = result or Segment(memoryview(message.inline or b""))
             self._values.task_done(task, process.id, result, message.form, message.seconds)
             process.task = self._scheduler.remainder(process.id)
+            if message.output_is_taken:
+                self._scheduler.retire(process.id)
+            else:
+                process.output = None
         self._unload_ended_jobs(process)
 
     def _unload_ended_jobs(self, process: WorkerProcess) -> None:
@@ -188,6 +202,11 @@ class Tasks:
     def _worker_refused(self, process: WorkerProcess, error: OSError) -> None:
         assert process.task
         self._owners.refused(process.task.job, _no_worker(error), process.id)
+
+
+def _store_in(segment: Segment) -> Store:
+    assert segment.extent
+    return Store((*segment.extent[:2], segment.range_bytes), segment.serial, segment.is_fresh)
 
 
 def _no_worker(error: OSError) -> Failure:

@@ -101,6 +101,14 @@ class FusedValue:
         flags += each(lambda arguments: self._fold(*arguments), slices)
         add_flags(out, functools.reduce(operator.or_, flags))
 
+    def largest_array(self) -> tuple[int, Array] | None:
+        """Of a large dense leaf: where its largest plain array is to be stored, and its elements now."""
+        if len(self._operands) > 1 or self.form.sparse or self.form.nbytes < SLICE_BYTES:
+            return None
+        arrays = zip(self._places.arrays, self._operands[0].arrays, self._operands[0].are_windows, strict=True)
+        plain = [(start, runs.elements) for start, runs, is_window in arrays if not is_window]
+        return max(plain, key=lambda pair: pair[1].nbytes, default=None)
+
     def _plan(self, number: int) -> tuple[ArrayLeaf, Array]:
         """How one array of the result is stored, and its runs."""
         leaf = self._operands[0].layout.arrays[number]
@@ -151,6 +159,8 @@ class FusedValue:
 
     def _fold(self, leaf: ArrayLeaf, target: Runs, operands: list[Runs], tiles: tuple[int, int]) -> int:
         how = leaf.operation
+        if len(operands) == 1 and operands[0].elements.ctypes.data == target.elements.ctypes.data:
+            return 0  # it was made in its place
         return fold_tiles(
             target, [*operands], self._merges, prod(leaf.shape), tiles, how.ufunc, how.swapped, how.keeps_zeros
         )

@@ -36,6 +36,13 @@ class Load(Message):
     log_levels: dict[str, int]
 
 
+class Store(Message):
+    extent: Extent
+    """It may be longer than the result."""
+    serial: int
+    is_fresh: bool
+
+
 class Compute(Message):
     """Merge the operands that have `spans`, or else map the span, whose page of items is then the operand if any."""
 
@@ -45,13 +52,8 @@ class Compute(Message):
     """The parts of each. Only a joined partial has several."""
     most_held_bytes: int = 0
     spans: tuple[Span, ...] = ()
-
-
-class Store(Message):
-    extent: Extent
-    """It may be longer than the result."""
-    serial: int
-    is_fresh: bool
+    output: tuple[Store, int] | None = None
+    """Where a result of so many bytes would be stored, so that `fn` can make its array there."""
 
 
 class Unload(Message):
@@ -85,12 +87,16 @@ class Stopped(Message):
 
 class Need(Message):
     nbytes: int
+    output_is_taken: bool = False
+    """Whether the task's `output` holds an array that the result would overwrite."""
 
 
 class Computed(Message):
     form: Form
     seconds: float
     inline: bytearray | None
+    output_is_taken: bool = False
+    """Whether an array still lives in the task's `output`. The worker must then end before that is used again."""
 
 
 class Raised(Message):

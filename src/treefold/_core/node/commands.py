@@ -29,6 +29,8 @@ class Task:
     """What a map's leaves may take while they wait to be folded in one pass."""
     signature: bytes = b""
     """That of an add's operands."""
+    output_bytes: int = 0
+    """If a map gets the place for its result beforehand, the size that is expected."""
 
     def describe(self) -> str:
         start, stop = self.span

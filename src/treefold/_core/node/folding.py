@@ -201,7 +201,8 @@ class Folding:
         signature = step.operands[0].form.signature if step.kind == "add" else b""
         into = max(step.targets, key=self._ledger.in_memory, default=None)
         held_bytes = self.sizing.most_held_bytes()
-        return Task(value, self._admit.job, step.kind, step.span, operands, spans, into, held_bytes, signature)
+        task = Task(value, self._admit.job, step.kind, step.span, operands, spans, into, held_bytes, signature)
+        return replace(task, output_bytes=self.sizing.output_bytes(step.span)) if step.kind == "map" else task
 
     def stream_items(self, has_inputs: bool) -> None:
         mapping = (step.span for step in self.running.values() if step.kind == "map")

@@ -29,6 +29,9 @@ class Sizing:
         """What the result of a map has lately taken."""
         self.leaf_bytes = 0
         self._longest_span = 0
+        self._dense_leaf_bytes = 0
+        self._copied_leaves = 0
+        """How many of those in a row `fn` has not made in their place."""
 
     def measure(self, span: Span, form: Form, seconds: float) -> None:
         item_s = max(seconds / length(span), 1e-9)
@@ -37,7 +40,14 @@ class Sizing:
         self._longest_span = max(self._longest_span, length(span))
         self.mapped_bytes = max(form.nbytes, self.mapped_bytes // 2)
         self.leaf_bytes = form.leaf_bytes and max(form.leaf_bytes, self.leaf_bytes // 2)
+        is_dense = not form.sparse and 2 * form.leaf_bytes > form.nbytes >= SMALL_PARTIAL_BYTES
+        self._dense_leaf_bytes = form.nbytes if is_dense else 0
+        self._copied_leaves = 0 if form.made_in_place else self._copied_leaves + is_dense
         self._work.longest_item_s = max(self._work.longest_item_s, item_s)
+
+    def output_bytes(self, span: Span) -> int:
+        """What a map gets beforehand, so that `fn` can make a dense leaf in its place. A worker's first is copied."""
+        return self._dense_leaf_bytes if length(span) == 1 and self._copied_leaves <= 3 * self._slots else 0
 
     def longest_s(self, task: Task) -> float:
         """Spans are sized by what earlier items cost, and the next ones may cost far more."""
@@ -45,6 +55,8 @@ class Sizing:
         return max(OVERRUN * length(task.span) * self.item_s, TURN_S) if is_divisible else inf
 
     def most_items(self, task_s: float, unstarted: int) -> int:
+        if self.output_bytes((0, 1)):
+            return 1
         items = self._items_in(task_s, unstarted)
         if self.leaf_bytes:
             if self.leaf_bytes > COSTLY_RATE * self.item_s:

@@ -1,0 +1,58 @@
+"""Lets `fn` make a large dense leaf in the shared memory where it is to be stored. See `_native/output.c`."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from treefold._core.messages import JobId
+from treefold._libc import return_freed_memory
+from treefold._native.kernels import allocation_rank, offer_output, watch_forks, withdraw_output
+from treefold._values.encoding import Encoded
+from treefold._values.fused import FusedValue
+
+
+class _Guess(NamedTuple):
+    """What a job's last result was like, and which allocation became its largest array."""
+
+    job: JobId
+    result_bytes: int
+    offset: int
+    array_bytes: int
+    rank: int
+
+
+class Output:
+    def __init__(self) -> None:
+        watch_forks()
+        self._guess: _Guess | None = None
+        self._view: memoryview | None = None
+        """It keeps the memory mapped for as long as an array lives there."""
+        self._trimmed_for: JobId | None = None
+
+    def begin_task(self, job: JobId, view: memoryview | None) -> None:
+        """`view` is where the result will be stored, if it turns out to be of that size."""
+        guess = self._guess
+        if not self.is_in_use():
+            self._view = view
+        if view is None or view is not self._view or not guess or guess[:2] != (job, len(view)):
+            offer_output(0, 0, 0)
+            return
+        if self._trimmed_for != job:  # the heap has room for a leaf that it no longer needs
+            self._trimmed_for = job
+            return_freed_memory()
+        offer_output(np.asarray(view).ctypes.data + guess.offset, guess.array_bytes, guess.rank)
+
+    def holds(self, job: JobId, result: Encoded) -> bool:
+        """Whether the result's largest array is in its place already. The next task's is expected to be like it."""
+        if not (largest := result.largest_array() if isinstance(result, FusedValue) else None):
+            return False
+        offset, array = largest
+        address, nbytes = array.ctypes.data, result.form.nbytes
+        rank = allocation_rank(address, array.nbytes)
+        self._guess = _Guess(job, nbytes, offset, array.nbytes, rank) if rank >= 0 else None
+        view = self._view
+        return view is not None and len(view) == nbytes and address == np.asarray(view).ctypes.data + offset
+
+    def is_in_use(self) -> bool:
+        """Whether an array lives in the last memory that was offered. No other is made there after this call."""
+        return withdraw_output()
