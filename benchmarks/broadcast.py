@@ -13,6 +13,7 @@ import os
 import statistics
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -41,7 +42,7 @@ class Model:
     arrays: list[np.ndarray]
 
     def digest(self) -> bytes:
-        total = blake3()
+        total = blake3(max_threads=4)
         for array in self.arrays:
             total.update(array.ravel("K").view(np.uint8).data)
         return total.digest()
@@ -64,17 +65,18 @@ def change() -> None:
         array.ravel("K").view(np.uint32)[:: 1 << 15] += 1  # a new name for every block
 
 
-def time_call(cluster, nodes: int) -> float:
+def time_call(cluster, nodes: int) -> tuple[float, float]:
     model, began = kept()["model"], time.monotonic()
     seen = cluster.map_reduce(functools.partial(model.check, 0.1), operator.add, range(nodes), rebalance=False)
     if {digest for _, digest in seen} != {model.digest()}:
         raise AssertionError("a node's model differs from the driver's")
-    return max(seen)[0] - began
+    return max(seen)[0] - began, sum(cluster.last_report.phases_s[phase] for phase in ("prepare", "broadcast"))
 
 
 def touch_free_memory(nbytes: int) -> None:
     """A virtual machine's host takes back free pages, and is slow to return them."""
-    np.empty(nbytes, np.uint8)[::4096] = 1
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda part: part[::4096].fill(1), np.array_split(np.empty(nbytes, np.uint8), 8)))
 
 
 def run(args: argparse.Namespace, mbit: int, logs: Path) -> None:
@@ -98,12 +100,13 @@ def run(args: argparse.Namespace, mbit: int, logs: Path) -> None:
                 touch_free_memory(args.nodes * nbytes)
                 sent, cpu_s = bed.bytes(0)[1], cpu_seconds(nodes)
                 seconds = nodes.run(time_call, args.nodes)
-                rows.append((seconds, bed.bytes(0)[1] - sent, max(cpu_seconds(nodes) - cpu_s)))
-            seconds, sent, cpu_s = zip(*rows[1:], strict=True)
+                rows.append((*seconds, bed.bytes(0)[1] - sent, max(cpu_seconds(nodes) - cpu_s)))
+            seconds, ready_s, sent, cpu_s = zip(*rows[1:], strict=True)
             floors = statistics.median(seconds) * mbit * 125_000 / nbytes
             print(
-                f"{mbit} Mbit/s, {kind}, {form}: {spread(seconds, 3)} s, {floors:.2f} floors; the driver sent"
-                f" {statistics.median(sent) / nbytes:.1%}; the busiest node used {statistics.median(cpu_s):.2f} CPU s",
+                f"{mbit} Mbit/s, {kind}, {form}: {spread(seconds, 3)} s, {floors:.2f} floors;"
+                f" reported {statistics.median(ready_s):.3f} s; sent {statistics.median(sent) / nbytes:.1%};"
+                f" busiest node {statistics.median(cpu_s):.2f} CPU s",
                 flush=True,
             )
 
