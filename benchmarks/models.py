@@ -27,8 +27,9 @@ def make_model(kind: str, nbytes: int, seed: int) -> np.ndarray:
     sections = [_section(seed, number) for number in range(_SECTIONS * (kind != "noise"))]
     shares = _smooth(_uniform([seed, 1], (len(model) + 120, _SECTIONS)), 0, 41)
     shares /= sum(shares.T)[:, None]
+    detail = 0.088 * _uniform([seed, 6], (4 * WIDTH - 9, DEPTH))  # real models are as rough in their last bits
     if kind == "inverted":
-        detail = _smooth(_smooth(_uniform([seed, 2], (4 * WIDTH, DEPTH + 9)) - 0.5, 0, 4), 1, 4) * 1000
+        detail += _smooth(_smooth(_uniform([seed, 2], (4 * WIDTH, DEPTH + 9)) - 0.5, 0, 4), 1, 4) * 1000
 
     def fill(y: int) -> None:
         if kind == "noise":
@@ -38,9 +39,7 @@ def make_model(kind: str, nbytes: int, seed: int) -> np.ndarray:
         total = sections[0] * shares[y, 0]
         for section, share in zip(sections[1:], shares[y, 1:], strict=True):
             total += section * share
-        if kind == "inverted":
-            total += detail[y * 997 % (len(detail) - WIDTH) :][:WIDTH]
-        model[y] = total
+        model[y] = total + detail[y * 997 % (len(detail) - WIDTH) :][:WIDTH]
 
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), 8)) as pool:
         list(pool.map(fill, range(len(model))))
@@ -48,12 +47,12 @@ def make_model(kind: str, nbytes: int, seed: int) -> np.ndarray:
 
 
 def _section(seed: int, number: int) -> np.ndarray:
-    """Layers that get faster with depth, bent by folds and smoothed, and as rough in their last bits as real ones."""
+    """Layers that get faster with depth, bent by folds and smoothed."""
     folds = _smooth(_uniform([seed, 4, number], (WIDTH + 204,)) - 0.5, 0, 61) * 600
     depth = np.arange(DEPTH + 24)
     layer = np.floor((depth + folds[:, None] * depth / DEPTH) / 6).astype(int)
     speeds = 1500 + 100 * layer + 600 * _uniform([seed, 5, number], (64,))[layer % 64]
-    return _smooth(_smooth(speeds, 0, 9), 1, 9) + 0.17 * _uniform([seed, 6, number], (WIDTH, DEPTH))
+    return _smooth(_smooth(speeds, 0, 9), 1, 9)
 
 
 def _uniform(seed: list[int], shape: tuple[int, ...]) -> np.ndarray:
