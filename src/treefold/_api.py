@@ -5,15 +5,15 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, Unpack
 
 from . import _worker
-from ._driver.cluster import Cluster, Item, ProgressOption, Result, Scratch
+from ._driver.cluster import Cluster, Item, Result
 from ._fold.accumulate import add_block, blocks, with_scalars, zeros
-from ._fold.initial import NO_INITIAL
-from ._fold.serial import serial_map_reduce
+from ._options import CallOptions, shows_options, with_defaults
 from ._report.report import Report
 from ._ship.iterators import as_sequence
+from ._ship.job import Options
 from ._values.add import add
 
 _lock = threading.Lock()
@@ -21,66 +21,28 @@ _defaults: dict[tuple[int, str], Cluster] = {}
 _last_used: list[weakref.ref[Cluster]] = []
 
 
+@shows_options()
 def map_reduce(
     fn: Callable[[Item], Result],
     op: Callable[[Result, Result], Result],
     items: Iterable[Item],
     *,
-    initial: Any = NO_INITIAL,
     cluster: Cluster | str | None = None,
-    progress: ProgressOption = None,
-    timeout: float | None = None,
-    threads_per_worker: int = 1,
-    rebalance: bool = True,
-    costs: Iterable[float] | None = None,
-    speculate: bool = False,
-    retries: int = 2,
-    scratch: Scratch = False,
-    setup: Callable[[], object] | None = None,
-    verify: int = 0,
-    check_op: bool = True,
+    **options: Unpack[CallOptions],
 ) -> Result:
     """`functools.reduce(op, map(fn, items))` in parallel, with the bits of `serial_map_reduce` on any cluster.
 
     `fn` and `op` must give the same bits for the same arguments, and `fn` may run again although it counts once.
 
-    initial: the result is `op(initial, root)`, or `initial` itself if there are no items.
     cluster: a `Cluster` or its address. By default $TREEFOLD_CLUSTER, or else this machine's cores.
-    progress: True, False, or a callback that takes a `Progress`. By default a bar on a terminal or in a notebook.
-    timeout: seconds after which the call raises `JobTimeout`.
-    threads_per_worker: the size of each worker's BLAS and OpenMP pools. It can change the bits of `fn`.
-    rebalance: False keeps to one partial a node, even if that leaves cores idle.
-    costs: what each item is expected to cost, in any unit. Only a hint; by default, what the last such call showed.
-    speculate: True lets an item that is slow run on a second node at the same time.
-    retries: the attempts after the first at an item that crashes its worker, or raises `OSError` or `MemoryError`.
-    scratch: the captured objects that `fn` may change with no check and no warning, or True for all.
-    setup: a function that each worker calls before its first item, for a setting that does not travel.
-    verify: how many items to map in this process too. A difference raises `EnvironmentMismatch`.
-    check_op: False if `op` depends on the grouping, and the tree's value is wanted.
     """
     if _worker.inside:  # the outer job has the cores already
-        result: Result = serial_map_reduce(fn, op, items, initial=initial, setup=setup, check_op=check_op)
+        result: Result = Options.of(with_defaults(options)).run_serially(fn, op, items)
         return result
     if not isinstance(cluster, Cluster):
         cluster = _default_cluster(cluster or os.environ.get("TREEFOLD_CLUSTER", ""))
     _last_used[:] = [weakref.ref(cluster)]
-    return cluster.map_reduce(
-        fn,
-        op,
-        items,
-        initial=initial,
-        progress=progress,
-        timeout=timeout,
-        threads_per_worker=threads_per_worker,
-        rebalance=rebalance,
-        costs=costs,
-        speculate=speculate,
-        retries=retries,
-        scratch=scratch,
-        setup=setup,
-        verify=verify,
-        check_op=check_op,
-    )
+    return cluster.map_reduce(fn, op, items, **options)
 
 
 def accumulate(

@@ -13,7 +13,7 @@ import weakref
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import InvalidStateError, wait
-from typing import Any, NoReturn, Self, TypeVar
+from typing import Any, NoReturn, Self, TypeVar, Unpack
 
 from .. import _worker
 from .._core.blocks import chunk_size
@@ -23,10 +23,11 @@ from .._core.job.policy import Policy
 from .._core.messages import Admit, Names
 from .._cores import use_own_cores
 from .._errors import EnvironmentMismatch, NotSerializable
-from .._fold.initial import NO_INITIAL, empty_result
+from .._fold.initial import empty_result
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
 from .._machine import raise_descriptor_limit
+from .._options import CallOptions, ProgressOption, shows_options, with_defaults
 from .._report.model import Progress
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
@@ -48,8 +49,6 @@ from .session import Session
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
-ProgressOption = bool | Callable[[Progress], None] | None
-Scratch = list[Any] | tuple[Any, ...] | bool
 Updates = queue.SimpleQueue[Progress | None]
 
 REFUSED_S = 2.0
@@ -115,65 +114,40 @@ class Cluster:
             cluster._resources.push(stack.pop_all())
         return cluster
 
+    @shows_options()
     def map_reduce(
         self,
         fn: Callable[[Item], Result],
         op: Callable[[Result, Result], Result],
         items: Iterable[Item],
-        *,
-        initial: Any = NO_INITIAL,
-        progress: ProgressOption = None,
-        timeout: float | None = None,
-        threads_per_worker: int = 1,
-        rebalance: bool = True,
-        costs: Iterable[float] | None = None,
-        speculate: bool = False,
-        retries: int = 2,
-        scratch: Scratch = False,
-        setup: Callable[[], object] | None = None,
-        verify: int = 0,
-        check_op: bool = True,
+        **options: Unpack[CallOptions],
     ) -> Result:
         """`functools.reduce(op, map(fn, items))`, grouped by the fixed tree. See `treefold.map_reduce`."""
-        options = Options(initial, scratch, setup, verify, check_op, threads_per_worker)
-        policy = Policy(rebalance, speculate, retries, checked_costs(costs))
         job: Job[Callable[[], Result]] = Job()
-        with progress_sink(progress) as sink:
+        with progress_sink(options.get("progress")) as sink:
             updates = Updates() if sink else None
             try:
-                self._start(job, fn, op, items, options, updates, timeout, policy, is_submitted=False)
+                self._start(job, fn, op, items, with_defaults(options), updates, is_submitted=False)
                 while sink and updates and (update := updates.get()):
                     sink(update)
                 return job.result()()
             finally:
                 job.cancel()
 
+    @shows_options(progress=False)
     def submit(
         self,
         fn: Callable[[Item], Result],
         op: Callable[[Result, Result], Result],
         items: Iterable[Item],
-        *,
-        initial: Any = NO_INITIAL,
-        progress: ProgressOption = False,
-        timeout: float | None = None,
-        threads_per_worker: int = 1,
-        rebalance: bool = True,
-        costs: Iterable[float] | None = None,
-        speculate: bool = False,
-        retries: int = 2,
-        scratch: Scratch = False,
-        setup: Callable[[], object] | None = None,
-        verify: int = 0,
-        check_op: bool = True,
+        **options: Unpack[CallOptions],
     ) -> Job[Result]:
         """Start a job on a snapshot of the inputs, and return its future."""
-        options = Options(initial, scratch, setup, verify, check_op, threads_per_worker)
-        policy = Policy(rebalance, speculate, retries, checked_costs(costs))
+        progress = options.get("progress", False)
         job: Job[Result] = Job()
         updates = Updates() if progress is not False else None
         try:
-            self._start(job, fn, op, items, options, updates, timeout, policy, is_submitted=True)
+            self._start(job, fn, op, items, with_defaults(options), updates, is_submitted=True)
             if updates:
                 in_background(_show_progress, job, progress, updates)
         except BaseException:
@@ -222,13 +196,13 @@ class Cluster:
         fn: Callable[[Any], Any],
         op: Callable[[Any, Any], Any],
         items: Iterable[Any],
-        options: Options,
+        given: CallOptions,
         updates: Updates | None,
-        timeout: float | None,
-        policy: Policy,
         *,
         is_submitted: bool,
     ) -> None:
+        options, timeout = Options.of(given), given["timeout"]
+        policy = Policy(given["rebalance"], given["speculate"], given["retries"], checked_costs(given["costs"]))
         self._check_open()
         if timeout is not None and not timeout >= 0:
             raise ValueError(f"timeout must be a number of seconds, not {timeout!r}")

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
+from blake3 import blake3
 
 from treefold._errors import ImpureFunction
 from treefold._fold import joins
@@ -23,6 +24,7 @@ from treefold._fold.numerics import default_float_state, one_thread
 from treefold._fold.objects import is_larger, is_tensor, reachable
 from treefold._fold.ownership import Ownership
 from treefold._fold.serial import check_arguments, serial_map_reduce
+from treefold._options import CallOptions
 from treefold._ship.code import Shipment
 from treefold._ship.common import shared_objects
 from treefold._ship.copies import Copies, cut_into_blocks
@@ -41,6 +43,7 @@ from treefold._ship.settings import Settings, apply_settings, capture_settings, 
 from treefold._ship.snapshot import freeze
 from treefold._values.elementwise import elementwise_name
 
+_SECRET = os.urandom(32)  # so that a digest in the nodes' cache says nothing of the variables
 _THREADS_OWN_SETTINGS = ("numpy", "decimal")
 _SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
 
@@ -55,6 +58,17 @@ class Options:
     verify: int = 0
     check_op: bool = True
     threads: int = 1
+
+    @classmethod
+    def of(cls, given: CallOptions) -> "Options":
+        return cls(
+            given["initial"],
+            given["scratch"],
+            given["setup"],
+            given["verify"],
+            given["check_op"],
+            given["threads_per_worker"],
+        )
 
     def __post_init__(self) -> None:
         if not isinstance(self.scratch, bool | list | tuple):
@@ -73,8 +87,8 @@ class Manifest(NamedTuple):
     threads: int
     files: Piece
     search_path: list[str]
-    has_variables: bool
-    """A worker asks for them. They may be secrets, which must not stay in the nodes' shared cache."""
+    variables_name: bytes
+    """A worker that lacks them asks. They may be secrets, which must not stay in the nodes' shared cache."""
     settings: Settings
     parts: list[Packet]
     inline_items: range | bytes | None
@@ -145,7 +159,7 @@ class PackedJob:
             threads=options.threads,
             files=piece_for(files, beside),
             search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
-            has_variables=bool(self._variables),
+            variables_name=blake3(repr(self._variables).encode(), key=_SECRET).digest() if self._variables else b"",
             settings=capture_settings(),
             parts=[Packet.of(*part, beside) for part in parts],
             inline_items=self._pages.inline,

@@ -52,6 +52,8 @@ class LoadedJob(Originals):
     _in_force: ClassVar[Manifest | None] = None
     """The job whose settings the process has."""
     _undo_variables: ClassVar[dict[str, str | None]] = {}
+    _last_variables: ClassVar[tuple[bytes, dict[str, str | None]]] = b"", {}
+    """They seldom change, and asking for them would be a tiny job's only wait for its caller."""
 
     def __init__(self, manifest: Manifest, buffers: list[list[Extent]], ask: Ask) -> None:
         super().__init__()
@@ -67,7 +69,9 @@ class LoadedJob(Originals):
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
         self.tables: list[tuple[bytes, Table]] = []
-        self._variables = dict(ask("variables")[0] if manifest.has_variables else {})
+        if (name := manifest.variables_name) and name != LoadedJob._last_variables[0]:
+            LoadedJob._last_variables = name, ask("variables")[0]
+        self._variables = dict(LoadedJob._last_variables[1] if name else {})
         self._regions: list[memoryview] = []
         self._state = State(regions=self._regions)
         self._parts, self.roots = 0, dict[str, Any]()

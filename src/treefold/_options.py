@@ -1,0 +1,72 @@
+"""The options of a call, which `treefold.map_reduce`, `Cluster.map_reduce` and `Cluster.submit` all take."""
+
+import inspect
+from collections.abc import Callable, Iterable
+from typing import Annotated, Any, TypedDict, TypeVar, cast, get_args
+
+from ._fold.initial import NO_INITIAL
+from ._report.model import Progress
+
+ProgressOption = bool | Callable[[Progress], None] | None
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+class CallOptions(TypedDict, total=False):
+    """Each has its type, its default and its line of `help()`."""
+
+    initial: Annotated[Any, NO_INITIAL, "the result is `op(initial, root)`, or `initial` itself if there are no items."]
+    progress: Annotated[
+        ProgressOption, None, "True, False, or a callback that takes a `Progress`. None is a bar, if there is a screen."
+    ]
+    timeout: Annotated[float | None, None, "seconds after which the call raises `JobTimeout`."]
+    threads_per_worker: Annotated[
+        int, 1, "the size of each worker's BLAS and OpenMP pools. It can change the bits of `fn`."
+    ]
+    rebalance: Annotated[bool, True, "False keeps to one partial a node, even if that leaves cores idle."]
+    costs: Annotated[
+        Iterable[float] | None, None, "a hint of each item's cost, in any unit. By default, what the last call showed."
+    ]
+    speculate: Annotated[bool, False, "True lets an item that is slow run on a second node at the same time."]
+    retries: Annotated[
+        int, 2, "the further attempts at an item that crashes its worker, or raises `OSError` or `MemoryError`."
+    ]
+    scratch: Annotated[
+        list[Any] | tuple[Any, ...] | bool,
+        False,
+        "the captured objects that `fn` may change with no check and no warning, or True for all.",
+    ]
+    setup: Annotated[
+        Callable[[], object] | None,
+        None,
+        "a function that each worker calls first, for a setting that cannot travel.",
+    ]
+    verify: Annotated[int, 0, "how many items to map in this process too. A difference raises `EnvironmentMismatch`."]
+    check_op: Annotated[bool, True, "False if `op` depends on the grouping, and the tree's value is wanted."]
+
+
+_OPTIONS = {name: get_args(annotation) for name, annotation in inspect.get_annotations(CallOptions).items()}
+_DEFAULTS = {name: default for name, (_, default, _) in _OPTIONS.items()}
+
+
+def with_defaults(options: CallOptions) -> CallOptions:
+    if unknown := options.keys() - _DEFAULTS.keys():
+        raise TypeError(f"got an unexpected keyword argument {min(unknown)!r}; the options are {', '.join(_DEFAULTS)}")
+    return cast(CallOptions, _DEFAULTS | options)
+
+
+def shows_options(**defaults: Any) -> Callable[[_Function], _Function]:
+    """Puts the options in the place of a function's `**options`, for `help()`. `defaults` are where its own differ."""
+
+    def decorate(function: _Function) -> _Function:
+        signature, kind = inspect.signature(function), inspect.Parameter.KEYWORD_ONLY
+        *own, _ = signature.parameters.values()
+        options = [
+            inspect.Parameter(name, kind, default=defaults.get(name, default), annotation=annotation)
+            for name, (annotation, default, _) in _OPTIONS.items()
+        ]
+        vars(function)["__signature__"] = signature.replace(parameters=[*own, *options])
+        lines = (f"{name}: {meaning}" for name, (_, _, meaning) in _OPTIONS.items())
+        function.__doc__ = "\n".join([inspect.cleandoc(function.__doc__ or ""), "", *lines])
+        return function
+
+    return decorate
