@@ -14,6 +14,7 @@ import scipy.sparse
 from treefold._errors import InputChanged, NotSerializable
 from treefold._libc import memfd_create
 from treefold._ship.items import PAGE_BYTES
+from treefold._worker import inputs
 from treefold._worker.inputs import Mapping
 
 
@@ -306,6 +307,26 @@ def test_scattered_extents_are_mapped_in_order(packed):
         mapping = Mapping([(fd, 5 << 30, cut), (fd, 1 << 20, model.nbytes - cut)])
     assert np.array_equal(np.frombuffer(mapping.view()), model)
     assert not mapping.is_in_use()
+
+
+@pytest.mark.parametrize("kernel", ["without pagemap", "that hides the file bit"])
+def test_writes_to_inputs_are_found_on_other_kernels(monkeypatch, kernel):
+    with open(memfd_create("store"), "wb") as file:
+        file.truncate(4 << 20)
+        mapping, read = Mapping([(file.fileno(), 0, 4 << 20)]), os.pread
+        cells = np.asarray(mapping.view())
+        assert not cells.any()
+        if kernel == "without pagemap":
+            monkeypatch.setattr(inputs, "_has_pagemap", lambda: False)
+        else:
+            monkeypatch.setattr(Mapping, "_is_surely_unwritten", lambda *_: False)
+            monkeypatch.setattr(os, "pread", lambda *at: (np.frombuffer(read(*at), "u8") & ~np.uint64(1 << 61)).data)
+        mapping.scan()
+        assert len(mapping.written) == (1024 if kernel == "without pagemap" else 0)
+        assert not mapping.digest_of_writes(0, 4 << 20)
+        cells[5000] = 1
+        mapping.scan()
+        assert mapping.digest_of_writes(0, 4 << 20)
 
 
 class Survey:

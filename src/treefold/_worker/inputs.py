@@ -7,6 +7,7 @@ import functools
 import itertools
 import mmap
 import os
+import re
 import resource
 import struct
 import sys
@@ -33,6 +34,7 @@ _GAP = -1  # in the place of a descriptor
 _PAGEMAP_SCAN, _IS_FILE, _IS_PRESENT, _IS_SWAPPED = 0xC0606610, 4, 8, 16
 _SCANS_SHARE = 0.02
 _PAGEMAP = "/proc/self/pagemap"
+_PRIVATE_KB = re.compile(rb"^(\w+)-(\w+) .*?^Anonymous: +(\d+).*?^Swap: +(\d+)", re.MULTILINE | re.DOTALL)
 _MOST_RUNS = 50_000  # Linux allows a process 65,530 mappings
 
 
@@ -98,6 +100,9 @@ class Mapping:
                 flags = np.frombuffer(entries, np.uint64) >> np.uint64(61)
                 found.append(first + np.flatnonzero((flags == 0b100) | (flags == 0b010)))
         self.written = np.concatenate(found)
+        # Before Linux 6.7, a file's huge page lacks the file bit, and so looks like 512 written pages.
+        if len(self.written) >= HUGE_PAGE_BYTES // _PAGE and not _has_private_pages(self.address, self.nbytes):
+            self.written = self.written[:0]
 
     def _is_surely_unwritten(self, pagemap: int) -> bool:
         """Linux 6.7 can search for a private page itself, and then takes a huge page in one step."""
@@ -206,6 +211,14 @@ def _has_pagemap() -> bool:
     except (FileNotFoundError, PermissionError):
         return False
     return True
+
+
+def _has_private_pages(address: int, nbytes: int) -> bool:
+    """Whether any mapping in that range has a page of its own, in memory or swapped out."""
+    with open("/proc/self/smaps", "rb") as smaps:
+        found = _PRIVATE_KB.findall(smaps.read())
+    inside = [each[2:] for each in found if int(each[0], 16) < address + nbytes and address < int(each[1], 16)]
+    return not inside or any(int(kb) for sizes in inside for kb in sizes)
 
 
 def _private_pages() -> int:
