@@ -31,7 +31,7 @@ class Common(NamedTuple):
     """The ids of the `objects` that only a few items hold."""
 
 
-class Meeting(Snapshot):
+class SharedParts(Snapshot):
     """Pickles an item, and stops at the objects that others hold too."""
 
     def __init__(self, item: Any, others: Container[int], known: Container[int]) -> None:
@@ -65,17 +65,17 @@ def shared_objects(items: Sequence[Any]) -> Common:
         if bytes_left <= 0 or _holds_nothing_to_share(item):
             continue
         others = collections.ChainMap(inside, seen if number else objects_in([*items[1:2]], NEAR_OBJECTS))
-        meeting = Meeting(item, others, shared)
-        if new := [obj for key, obj in meeting.common.items() if key not in shared and key not in inside]:
+        pickled = SharedParts(item, others, shared)
+        if new := [obj for key, obj in pickled.common.items() if key not in shared and key not in inside]:
             inside |= objects_in(new)
-            meeting = Meeting(item, others, shared)
-        shared |= meeting.common
-        holders.update(meeting.common.keys())
-        bytes_left -= 0 if meeting.common or not number else sum(map(len, meeting.frames))
-        held_bytes += sum(each.nbytes for each, _ in meeting.arrays if type(each) is np.ndarray)
+            pickled = SharedParts(item, others, shared)
+        shared |= pickled.common
+        holders.update(pickled.common.keys())
+        bytes_left -= 0 if pickled.common or not number else sum(map(len, pickled.frames))
+        held_bytes += sum(each.nbytes for each, _ in pickled.arrays if type(each) is np.ndarray)
         if held_bytes > _MOST_SEARCHED_BYTES:  # some may be copies that pickling made
             seen, held_bytes = {}, 0
-        seen |= meeting.own
+        seen |= pickled.own
     most = few_uses(len(sample)) - 1  # the first holder may have passed unnoticed
     return Common([*shared.values()], {key for key in shared if holders[key] <= most})
 
@@ -85,9 +85,9 @@ def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:
     known = {*map(id, common.objects)}
 
     def held(start: int, stop: int) -> tuple[set[int], ranges.Ranges]:
-        meeting = Meeting(items[start:stop], (), known)
-        arrays = (each for each, _ in meeting.arrays if type(each) is np.ndarray and each.flags.writeable)
-        return common.seldom & meeting.common.keys(), ranges.union(extent_of(each)[:2] for each in arrays)
+        pickled = SharedParts(items[start:stop], (), known)
+        arrays = (each for each, _ in pickled.arrays if type(each) is np.ndarray and each.flags.writeable)
+        return common.seldom & pickled.common.keys(), ranges.union(extent_of(each)[:2] for each in arrays)
 
     def search(start: int, stop: int) -> int | None:
         if start >= stop:

@@ -27,10 +27,11 @@ from treefold._fold.objects import ATOMS, is_immutable, is_larger
 from treefold._fold.ownership import ONE_HOLDER, holds_only_private_parts
 from treefold._ship.arrays import LARGE_BYTES, bases_of, extent_of, large_read_only_map
 from treefold._ship.code import Shipment
-from treefold._ship.common import NEAR_OBJECTS, Meeting, objects_in
+from treefold._ship.common import NEAR_OBJECTS, SharedParts, objects_in
 from treefold._ship.snapshot import Snapshot, digest_of
 from treefold._ship.variables import changes, take_marks
 from treefold._values.arrays import Array, array_over, memory_order
+from treefold._values.garbage import no_collections
 
 _STORED = (list, tuple, set, frozenset, dict, str, bytes, range, collections.deque, np.ndarray, np.memmap)
 _READERS: set[type] = {type(iter(each)) for each in ([0], (0,), {0}, {0: 0}, {0: 0}.values(), {0: 0}.items(), range(0))}
@@ -48,6 +49,7 @@ _PICKLING_COST = 32
 """Pickling takes about so many times as long as hashing does."""
 _CHECKS_BYTES, _CHECKS_BYTES_AN_ITEM, _LEAST_CHECK_BYTES = 256 << 20, 1 << 10, 1 << 20
 """How much of what `fn` captures is read while items are drawn. It is always read after the last one."""
+_CHECKS_GROWTH = 4
 _LONG_TUPLE = 64
 _MOST_HELD_BYTES, _RECORD_BYTES = 256 << 20, 4096
 """Once the caller holds so much in records, which are items of at least this size, further ones move to the file."""
@@ -63,13 +65,12 @@ def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | No
     ):
         return stored  # type: ignore[no-any-return]
     iterator = iter(items)
-    if type(items) in _STORED:
-        return list(iterator)
-    runs_no_code = _runs_no_code(iterator)
-    if deadline is not None:
+    runs_no_code = type(items) in _STORED or _runs_no_code(iterator)
+    if deadline is not None and type(items) not in _STORED:
         iterator = itertools.takewhile(lambda _: _is_in_time(deadline), iterator)
     if runs_no_code:
-        return list(iterator)
+        with no_collections():
+            return list(iterator)
     return _Drawing(_Spool()).draw(iterator, code)
 
 
@@ -234,7 +235,8 @@ class _Drawing:
         self._save(items)
         frames, layout = (shipment := Shipment()).add(code)
         pickled_bytes = sum(map(len, frames)) + shipment.table_bytes
-        check_bytes, checks = _LEAST_CHECK_BYTES + sum(layout.sizes) + _PICKLING_COST * pickled_bytes, 0
+        check_bytes = _LEAST_CHECK_BYTES + sum(layout.sizes) + _PICKLING_COST * pickled_bytes
+        checks = check_at = 0
         marks = take_marks([*code.items(), *shipment.reach.variables()])
 
         def check() -> None:
@@ -247,32 +249,37 @@ class _Drawing:
 
         for item in iterator:
             items.append(item)
-            kind = type(item)
-            is_flat = kind in ATOMS or (kind in (tuple, list) and ATOMS.issuperset(map(type, item)))
+            is_flat = (kind := type(item)) in ATOMS or (kind in (tuple, list) and ATOMS.issuperset(map(type, item)))
             del item
-            is_private = sys.getrefcount(items[-1]) == ONE_HOLDER
-            is_safe = is_flat and (is_private or kind is not list)
-            if not (is_safe or self._is_constant(items[-1]) or (is_private and holds_only_private_parts(items[-1]))):
+            if (not is_flat or kind is list) and self._can_change(items, is_flat):
                 self._save(items)
             if len(items) > self._weigh_at:
                 self._weigh_at += 1 if self._let_go(items, len(items) - 1 - _LAG) else _SMALL_ITEMS_STEP
-            if checks * check_bytes <= _CHECKS_BYTES + _CHECKS_BYTES_AN_ITEM * len(items):
+            if len(items) >= check_at:
                 check()
                 checks += 1
+                affordable_at = (checks * check_bytes - _CHECKS_BYTES) // _CHECKS_BYTES_AN_ITEM
+                check_at = min(affordable_at, _CHECKS_GROWTH * len(items))
         check()
         self._restore(items)
         return _Drawn(items) if self._held_bytes > _MOST_HELD_BYTES else items
+
+    def _can_change(self, items: list[Any], is_flat: bool) -> bool:
+        """Whether anything else can reach a part of the last item that is not constant."""
+        if sys.getrefcount(items[-1]) > ONE_HOLDER:
+            return not self._is_constant(items[-1])
+        return not (is_flat or self._is_constant(items[-1]) or holds_only_private_parts(items[-1]))
 
     def _let_go(self, items: list[Any], index: int) -> bool:
         """Count a record that only the list holds, or move it to the file. False for any other item."""
         if sys.getrefcount(items[index]) > ONE_HOLDER or not is_larger([items[index]], _RECORD_BYTES):
             return False
-        meeting = Meeting(items[index], objects_in(items[index + 1 : index + 2], NEAR_OBJECTS), ())
-        if meeting.common:
+        pickled = SharedParts(items[index], objects_in(items[index + 1 : index + 2], NEAR_OBJECTS), ())
+        if pickled.common:
             return False
-        nbytes = sum(map(len, meeting.frames))
-        nbytes += sum(self._spool.forget(each) for each, _ in meeting.arrays if type(each) is np.ndarray)
-        del meeting
+        nbytes = sum(map(len, pickled.frames))
+        nbytes += sum(self._spool.forget(each) for each, _ in pickled.arrays if type(each) is np.ndarray)
+        del pickled
         if not (is_immutable(items[index]) or holds_only_private_parts(items[index])):
             return False
         self._held_bytes += nbytes
@@ -293,7 +300,7 @@ class _Drawing:
         self._saved[index] = self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store)
         if _weight(snapshot) >= LARGE_BYTES:
             trusted = {*map(id, self._trusted)}
-            for key, each in Meeting(item, self._last_objects, trusted).common.items():
+            for key, each in SharedParts(item, self._last_objects, trusted).common.items():
                 if key not in trusted and (weight := _weight(Snapshot(each))) >= LARGE_BYTES:
                     if self._is_constant(each):
                         self._trusted += (each,)
