@@ -19,6 +19,7 @@ from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of, module_space
 from treefold._ship.joined import memory_of
 from treefold._ship.left_behind import Culprit, culprits, refusal, resemblance
+from treefold._ship.libraries import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._ship.modules import catalogue
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._ship.pickling import (
@@ -60,7 +61,10 @@ class ItemPickler(Pickler):
 
     def write(self, value: Any) -> None:
         self.dump(value)
-        self.dump(self.noted.copy())
+        noted = self.noted.copy()
+        managers = pandas_managers(noted.values())
+        blocks, self.has_frames = shared_blocks(managers), bool(managers)
+        self.dump(Call(with_shared_blocks, noted, blocks) if blocks else noted)
 
     def reducer_override(self, obj: Any) -> Any:
         if (kind := type(obj)) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # by the shortest way

@@ -23,10 +23,9 @@ from treefold._ship.code import ItemPickler, Part, Shipment
 from treefold._ship.common import Common, partner_of
 from treefold._ship.copies import Copies
 from treefold._ship.left_behind import Culprit, culprits, refusal
-from treefold._ship.libraries import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._ship.overlaps import Overlaps, Uses, few_uses
 from treefold._ship.packet import Packet, Page, join
-from treefold._ship.pickling import Call, dump
+from treefold._ship.pickling import dump
 from treefold._sizes import format_size
 from treefold._values.arrays import Array
 from treefold._values.garbage import no_collections
@@ -51,15 +50,6 @@ _SMALL_PAGE_BYTES = 64 << 10
 _ODD_PAGE_BYTES = 16 << 20
 _SAMPLES = 9
 _PLACE_BYTES = 88
-
-
-class _PagePickler(ItemPickler):
-    def write(self, value: Any) -> None:
-        self.dump(value)
-        noted = self.noted.copy()
-        self.managers = pandas_managers(noted.values())
-        blocks = shared_blocks(self.managers)
-        self.dump(Call(with_shared_blocks, noted, blocks) if blocks else noted)
 
 
 class _Pickled(NamedTuple):
@@ -187,14 +177,14 @@ class Pages:
         items, reach = self._items[start:stop], copy.copy(self._shipment.reach)
         reach.originals, reach.pending = self._known, []  # all else that it learns goes straight into the job's reach
         try:
-            pickler = dump(lambda: _PagePickler(reach, self._common.objects), items)
+            pickler = dump(lambda: ItemPickler(reach, self._common.objects), items)
         except Exception as error:
             raise self._refusal(items, start, error) from error
         sent = self._shipment.reach.originals
         self._shipment.reach.pending += (each for each in reach.pending if each[0] or id(each[2]) not in sent)
         frames, arrays, noted = pickler.frames, pickler.arrays, pickler.noted
         # pandas copies on write, so an edit of one slice of a frame does not reach another.
-        self._are_aliases &= not pickler.managers
+        self._are_aliases &= not pickler.has_frames
         del pickler, items
         # What pickling made must not be kept, since it may be a copy of all that an item holds.
         self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > ONE_HOLDER}

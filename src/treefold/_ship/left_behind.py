@@ -13,6 +13,7 @@ from treefold._errors import NotSerializable
 from treefold._fold.objects import ATOMS, is_tensor
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of, module_space
+from treefold._ship.libraries import TABLE
 from treefold._ship.packages import SCRIPT, is_library_module, is_user_module, top_of
 from treefold._ship.variables import join_name, parts_of
 
@@ -21,10 +22,6 @@ _REMEDY = (
     "(once a worker, if the function that opens it has `@functools.cache`)."
 )
 _NAMING_ATTRIBUTES = ("name", "_name", "filename", "_filename", "path", "file", "fid", "zip")
-_FILE_OF: dict[str, Callable[[Any], str]] = {
-    "sqlite3": lambda connection: connection.execute("PRAGMA database_list").fetchone()[2],
-    "netCDF4": lambda dataset: dataset.filepath(),
-}
 
 
 class Culprit(NamedTuple):
@@ -96,8 +93,9 @@ def resemblance(value: Any) -> object:
         return secrets.token_hex(8)  # nothing shows how far it has got
     names = [getattr(value, name, None) for name in _NAMING_ATTRIBUTES]
     names = [getattr(name, "filename", name) for name in names]  # an HDF5 dataset's `file`
-    with contextlib.suppress(Exception):  # it may be closed
-        names.append(_FILE_OF[top_of(type(value).__module__)](value))
+    if (library := TABLE.get(top_of(str(type(value).__module__)))) and library.file_of:
+        with contextlib.suppress(Exception):  # it may be closed
+            names.append(library.file_of(value))
     public = {key: each for key, each in getattr(value, "__dict__", {}).items() if not key.startswith("_")}
     settings = {
         key: repr(each) for key, each in public.items() if type(each) in (str, float, bool)

@@ -28,7 +28,7 @@ import cloudpickle
 import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _dynamic_class_reduce, _make_skeleton_class
 
-from treefold._fold.objects import HEAP_TYPE, compares_by_identity, is_tensor
+from treefold._fold.objects import HEAP_TYPE, compares_by_identity
 from treefold._ship import hints, libraries
 from treefold._ship.bytecode import mentions
 from treefold._ship.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
@@ -42,7 +42,6 @@ NAMED_NANS = {-1: np.nan, -2: math.nan}
 
 _NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")  # from a byte that no text has: each false start is slow
 _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
-_SAME_WIDTH = {1: "uint8", 2: "int16", 4: "int32", 8: "int64", 16: "complex128"}
 _GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it
 _HOOK = "__init_subclass__"
 _ARRAY_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
@@ -106,8 +105,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _reduce_subclass(obj)
         if issubclass(type(obj), enum.Enum) and kind.__members__.get(obj.name) is obj:
             return operator.getitem, (kind, obj.name)  # its value may be a copy, which equals nothing
-        if is_tensor(obj):
-            return _reduce_tensor(obj)
         if issubclass(kind, io.TextIOWrapper | ctypes.CDLL):  # these would become a copy of the text, and an address
             return _reduce_handle(obj)
         return self.reduce_object(obj)
@@ -342,30 +339,6 @@ def _reduce_subclass(array: Array) -> Any:
 
 def set_attributes(obj: Any, held: dict[str, Any]) -> None:
     vars(obj).update(held)
-
-
-def _reduce_tensor(tensor: Any) -> Any:
-    """As an array of integers of the same width, since numpy lacks some of torch's types."""
-    if tensor.grad_fn is not None:
-        raise TypeError(
-            "it would lose the graph that leads to its parameters. Use `.detach()`, or compute it and its gradient "
-            "inside fn."
-        )
-    if tensor._backward_hooks or getattr(tensor, "_post_accumulate_grad_hooks", None):
-        raise TypeError("it would lose its gradient hooks. Apply them inside fn, or to the result.")
-    torch = sys.modules["torch"]
-    is_plain = type(tensor) in (torch.Tensor, torch.nn.Parameter) and tensor.device.type == "cpu" and tensor.numel()
-    is_odd = tensor.is_quantized or tensor.is_nested or tensor.is_conj() or tensor.is_neg()
-    if not is_plain or is_odd or tensor.layout is not torch.strided:
-        return NotImplemented
-    array = tensor.detach().view(getattr(torch, _SAME_WIDTH[tensor.element_size()])).numpy()
-    state = vars(tensor) | {"grad": tensor.grad if tensor.is_leaf else None}
-    return _tensor, (array, type(tensor), tensor.dtype, tensor.requires_grad), (state, None), None, None, _set_fields
-
-
-def _tensor(array: Array, kind: Any, dtype: Any, requires_grad: bool) -> Any:
-    tensor = sys.modules["torch"].from_numpy(array).view(dtype)
-    return tensor.requires_grad_(requires_grad) if type(tensor) is kind else kind(tensor, requires_grad)
 
 
 def _place_in_a_library(obj: Any) -> tuple[str, str] | None:

@@ -10,8 +10,8 @@ import re
 import sys
 import time
 import warnings
-from collections.abc import Callable, Iterable
-from typing import Any, NamedTuple
+from collections.abc import Iterable
+from typing import Any
 
 import cloudpickle
 
@@ -20,6 +20,8 @@ from treefold._environment import VARIABLES_AT_START
 from treefold._errors import EnvironmentMismatch
 from treefold._fold.notes import add_note
 from treefold._machine import THREAD_VARIABLES
+from treefold._ship import libraries
+from treefold._ship.libraries import Library
 from treefold._ship.pickling import Call
 
 Settings = dict[str, bytes]
@@ -32,28 +34,6 @@ _NODES_OWN_VARIABLES = re.compile(
 _NOWHERE = "/proc/self/task"
 """Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
 _missing_folder: list[str] = []
-
-
-class Library(NamedTuple):
-    get: Callable[[Any], Any]
-    """It takes the module."""
-    set: Callable[[Any, Any], object]
-    variables: str = "$"
-    """A pattern for the environment variables that hold such settings."""
-
-
-def _options(
-    getters: Callable[[Any], Iterable[tuple[str, Any]]], put: Callable[[Any, str, Any], object], variables: str = "$"
-) -> Library:
-    """For a library with named options. Only those that differ are set, since that can clear its caches."""
-
-    def update(module: Any, wanted: dict[str, Any]) -> None:
-        now = dict(getters(module))
-        for name, value in wanted.items():
-            if name not in now or now[name] != value:
-                put(module, name, value)
-
-    return Library(lambda module: dict(getters(module)), update, variables)
 
 
 class _CategoryNamed(type):
@@ -121,51 +101,6 @@ def _set_locale(_: Any, name: str) -> None:
             locale.setlocale(locale.LC_ALL, name)
 
 
-def _get_torch(torch: Any) -> tuple[Any, ...]:
-    if hasattr(torch, "get_autocast_dtype"):
-        autocast = {each: (torch.is_autocast_enabled(each), torch.get_autocast_dtype(each)) for each in ("cpu", "cuda")}
-    else:  # before 2.4, each device has functions of its own
-        autocast = {
-            "cpu": (torch.is_autocast_cpu_enabled(), torch.get_autocast_cpu_dtype()),
-            "cuda": (torch.is_autocast_enabled(), torch.get_autocast_gpu_dtype()),
-        }
-    return torch.get_default_dtype(), torch.is_grad_enabled(), torch.get_float32_matmul_precision(), autocast
-
-
-def _set_torch(torch: Any, state: tuple[Any, ...]) -> None:
-    torch.set_default_dtype(state[0])
-    torch.set_grad_enabled(state[1])
-    torch.set_float32_matmul_precision(state[2])
-    if hasattr(torch, "get_autocast_dtype"):
-        for device, (enabled, dtype) in state[3].items():
-            torch.set_autocast_enabled(device, enabled)
-            torch.set_autocast_dtype(device, dtype)
-    else:
-        torch.set_autocast_cpu_enabled(state[3]["cpu"][0])
-        torch.set_autocast_cpu_dtype(state[3]["cpu"][1])
-        torch.set_autocast_enabled(state[3]["cuda"][0])
-        torch.set_autocast_gpu_dtype(state[3]["cuda"][1])
-    torch.clear_autocast_cache()
-
-
-def _get_pandas(pandas: Any) -> Iterable[tuple[str, Any]]:
-    groups = pandas.options.d  # `get_option` is slow, and warns about old options
-    return (
-        (f"{group}.{name}", value) for group in ("compute", "future", "mode") for name, value in groups[group].items()
-    )
-
-
-def _set_astropy_units(units: Any, equivalencies: list[Any]) -> None:
-    if equivalencies or units.get_current_unit_registry().equivalencies:
-        units.get_current_unit_registry().set_enabled_equivalencies(equivalencies)
-
-
-_JAX = (
-    "enable_x64|default_matmul_precision|numpy_rank_promotion|numpy_dtype_promotion|default_prng_impl"
-    "|threefry_partitionable|random_seed_offset|debug_nans|debug_infs|disable_jit"
-)
-_DEVITO = ("language", "opt", "safe-math", "log-level")
-
 LIBRARIES = {
     "sys": Library(lambda _: (sys.argv, sys.getrecursionlimit(), sys.get_int_max_str_digits()), _set_sys),
     "os": Library(lambda _: current_folder(), _set_folder),
@@ -178,32 +113,8 @@ LIBRARIES = {
         _set_warning_filters,
     ),
     "numpy": Library(lambda np: (np.geterr(), np.getbufsize(), _print_options(np)), _set_numpy),
-    "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),
-    "mpmath": Library(lambda mpmath: mpmath.mp.prec, lambda mpmath, bits: setattr(mpmath.mp, "prec", bits)),
-    "torch": Library(_get_torch, _set_torch),
-    "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value)),
-    "sklearn": Library(lambda sklearn: sklearn.get_config(), lambda sklearn, config: sklearn.set_config(**config)),
-    "xarray": Library(lambda xr: dict(xr.get_options()), lambda xr, options: xr.core.options.OPTIONS.update(options)),
-    "jax": _options(
-        lambda jax: ((name, getattr(jax.config, name, None)) for name in (f"jax_{each}" for each in _JAX.split("|"))),
-        lambda jax, name, value: jax.config.update(name, value),
-        f"JAX_({_JAX.upper()})$",
-    ),
-    "devito": _options(
-        lambda devito: ((name, devito.configuration[name]) for name in _DEVITO),
-        lambda devito, name, value: devito.configuration.__setitem__(name, value),
-        "DEVITO_(LANGUAGE|OPT|SAFE_MATH|LOGGING)$",
-    ),
-    "matplotlib": Library(
-        lambda mpl: {name: value for name, value in dict.items(mpl.rcParams) if not name.startswith("backend")},
-        lambda mpl, values: dict.update(mpl.rcParams, values),
-    ),
-    "astropy.units": Library(lambda units: units.get_current_unit_registry().equivalencies, _set_astropy_units),
-    "astropy.cosmology": Library(
-        lambda module: module.default_cosmology._value,
-        lambda module, value: setattr(module.default_cosmology, "_value", value),
-    ),
-}
+} | {name: library for name, library in libraries.TABLE.items() if library.set}
+"""Those that have settings."""
 _LIBRARY_VARIABLES = re.compile("|".join({library.variables for library in LIBRARIES.values()} | {"TZ$"}).encode())
 
 
@@ -226,8 +137,8 @@ def _refuse(message: str) -> None:
 
 def apply_settings(settings: Settings, names: Iterable[str]) -> None:
     for name in names:
-        if name in settings and name in sys.modules:
-            LIBRARIES[name].set(sys.modules[name], pickle.loads(settings[name]))
+        if name in settings and name in sys.modules and (put := LIBRARIES[name].set):
+            put(sys.modules[name], pickle.loads(settings[name]))
 
 
 def _is_imported(name: str) -> bool:
@@ -239,13 +150,6 @@ def _pickle(value: Any) -> bytes:
         return pickle.dumps(value)
     except Exception:  # slower, but it takes lambdas
         return bytes(cloudpickle.dumps(value))
-
-
-def close_cached_files() -> None:
-    """Call after a job. xarray would keep its files open, and so locked against the caller."""
-    if manager := sys.modules.get("xarray.backends.file_manager"):
-        while manager.FILE_CACHE:
-            manager.FILE_CACHE.popitem()[1].close()
 
 
 def capture_variables(mentioned: Iterable[str]) -> dict[str, str | None]:

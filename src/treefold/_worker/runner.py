@@ -25,7 +25,6 @@ from treefold._ship import libraries
 from treefold._ship.exceptions import capture
 from treefold._ship.identity import Originals
 from treefold._ship.job import Manifest
-from treefold._ship.settings import close_cached_files
 from treefold._values.encoding import Encoded, encode
 from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
@@ -124,7 +123,6 @@ class Runner:
         self._guard = None
         while self._jobs:
             self._discard(self._jobs[-1])
-        close_cached_files()
         libraries.let_go()
         for step in (garbage.collect_if_due, garbage.collect, self._cut_leftovers):  # each is needed less often
             step()
