@@ -163,9 +163,11 @@ class Tasks:
     def _pass_on(self, process: WorkerProcess, ask: Ask) -> None:
         def reply(answer: Segment) -> None:
             if process.id in self._processes:
+                self._scheduler.asking(process.id, False)
                 process.send(Answer(answer.extent or bytearray(answer.view)))
 
         if job := self._jobs.get(ask.job):  # otherwise the worker is being ended
+            self._scheduler.asking(process.id, True)
             answer = job.ask_the_driver(ask.question, ask.note)
             answer.add_done_callback(lambda done: self._owners.post(ask.job, lambda: reply(done.result())))
 

@@ -6,46 +6,68 @@ from collections.abc import Callable
 from .budget import MemoryBudget
 from .job import NodeJob
 from .ledger import Ledger, least_bytes
+from .shares import USERS_A_NODE, in_share
 
-_QUEUED = ("asked", "waiting")
+LOOK_AGAIN_S = 0.05  # at jobs that wait, since a look takes time for each of their blocks
+SMALL_JOBS_SHARE = 1 / 32  # of the memory, for jobs that are admitted although it is all promised
+MOST_TASKS_SHARE = 0.5  # beyond this, a job with large tasks runs fewer of them, and lets others in
 
 
 class Admission:
-    def __init__(self, usable: int, ledger: Ledger, budget: MemoryBudget) -> None:
-        self._usable, self._ledger, self._budget = usable, ledger, budget
+    def __init__(self, cores: int, usable: int, ledger: Ledger, budget: MemoryBudget) -> None:
+        self._cores, self._usable, self._ledger, self._budget = cores, usable, ledger, budget
+        self._look_at, self._job_count = 0.0, 0
 
-    def admit_in_turn(self, jobs: list[NodeJob], silent: list[NodeJob], admit: Callable[[NodeJob], None]) -> bool:
+    def admit_in_turn(
+        self, jobs: list[NodeJob], silent: list[NodeJob], admit: Callable[[NodeJob], None], now: float
+    ) -> bool:
         """Admit those that fit. True if one only needs running tasks to give back their memory."""
-        if all(job.state not in _QUEUED for job in jobs):
+        states = {job.state for job in jobs}
+        is_due = now >= self._look_at or len(jobs) != self._job_count
+        if not ("asked" in states or ("waiting" in states and is_due)):
             return False
-        is_silent, free, unpromised = set(silent), self._budget.free_bytes(), self._unpromised_bytes(jobs, silent)
+        is_silent = set(silent)
+        present = [job for job in jobs if job not in is_silent and job.state != "failed"]
+        chosen = in_share(present, now)
         # A job may pass one that waits only if that one could run beside all that have passed it.
         for_passers = math.inf
-        for position, job in enumerate(jobs):
-            if job.state not in _QUEUED:
+        for position, job in enumerate(present):
+            if job not in chosen:
+                if job.is_queued and job.orders:
+                    job.state = "waiting"
                 continue
-            new, working = self._ledger.new_bytes(job.keys) + job.unnamed_bytes, job.working_bytes
-            if job.unnamed_bytes and new + working > free:
+            active = [other for other in present if other.admitted]
+            new = self._ledger.new_bytes(job.keys) + job.unnamed_bytes
+            if job.unnamed_bytes and new + job.working_bytes > self._budget.free_bytes():
                 pass  # its names may show that the blocks are here already
-            elif least_bytes(job.admit) > for_passers or self._input_bytes(job) + working > unpromised:
+            elif least_bytes(job.admit) > for_passers or not self._fits(job, active, silent):
                 job.state = "waiting"
             elif self._budget.make(new, job, silent):
                 admit(job)
                 for_passers -= least_bytes(job.admit)
-                free, unpromised = self._budget.free_bytes(), self._unpromised_bytes(jobs, silent)
             else:
+                self._look_at = now
                 return True
-            if job.state == "waiting" and job not in is_silent and for_passers == math.inf:
-                passers = (other for other in jobs[position:] if other.admitted)
+            if job.state == "waiting" and for_passers == math.inf:
+                passers = (other for other in present[position:] if other.admitted)
                 for_passers = self._usable - sum(least_bytes(other.admit) for other in (job, *passers))
+        self._look_at, self._job_count = now + LOOK_AGAIN_S, len(jobs)
         return False
 
-    def _input_bytes(self, job: NodeJob) -> int:
-        return self._ledger.unpinned_bytes(job.keys) + job.unnamed_bytes
-
-    def _unpromised_bytes(self, jobs: list[NodeJob], silent: list[NodeJob]) -> float:
+    def _fits(self, job: NodeJob, active: list[NodeJob], silent: list[NodeJob]) -> bool:
         """A job that is alone may always try. What a silent driver's job holds can go to disk."""
-        active = {job for job in jobs if job.admitted}.difference(silent)
-        idle_bytes = sum(sum(other.admit.buffer_sizes) for other in silent if other.admitted)
-        promised = self._ledger.pinned_bytes - idle_bytes + sum(t.unnamed_bytes + t.working_bytes for t in active)
-        return self._usable - promised if active else math.inf
+        own = self._ledger.unpinned_bytes(job.keys) + job.unnamed_bytes
+        idle = sum(sum(other.admit.buffer_sizes) for other in silent if other.admitted)
+        inputs = self._ledger.pinned_bytes - idle + own + sum(other.unnamed_bytes for other in active)
+        promised = inputs + sum(each.working_bytes for each in (job, *active))
+        # Once the cores have enough to do, a further job is worth taking on only if it slows no other.
+        if len(active) >= USERS_A_NODE and sum(other.wanted_cores for other in active) >= self._cores:
+            tasks = min(max(other.all_tasks_bytes for other in active), MOST_TASKS_SHARE * self._usable)
+            promised += int(tasks) + sum(each.waiting_bytes for each in (job, *active))
+        if not active or promised <= self._usable:
+            return True
+        nbytes = own + job.working_bytes + job.waiting_bytes
+        if nbytes + sum(other.overdrawn_bytes for other in active) > SMALL_JOBS_SHARE * self._usable:
+            return False
+        job.overdrawn_bytes = nbytes
+        return True

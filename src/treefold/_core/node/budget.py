@@ -42,6 +42,14 @@ class MemoryBudget:
     def is_short(self) -> bool:
         return self.free_bytes() + self._ledger.cached_bytes < SHORT_SHARE * self._usable
 
+    def leave_room_for_reuse(self) -> None:
+        """Freed results keep their pages only in free memory, and that saves more than old inputs do."""
+        if self._ledger.cached_bytes:
+            foldings = (job.folding for job in self._jobs.values() if job.folding.running)
+            wanted = max((2 * each.slots * each.sizing.mapped_bytes for each in foldings), default=0)
+            if wanted and (short := min(wanted, self._usable // 8) - self.free_bytes()) > 0:
+                self._ledger.evict(short)
+
     def unreserve(self, value: ValueId) -> None:
         self._ledger.resize(value, 0, on_disk=False)
 

@@ -1,6 +1,5 @@
 """Which task starts next on a node's cores."""
 
-import heapq
 from collections import Counter
 from math import inf
 
@@ -11,6 +10,7 @@ from .sizing import TASK_S, TURN_S
 from .steps import Step
 from .workers import WorkerTable
 
+PAUSE_SHARE = 0.02  # of an item's time, which is the most that a core stays idle for another user's next call
 RESULT_WAIT_S = 2.0  # the tasks whose memory it waits for may be long ones
 
 
@@ -56,25 +56,40 @@ class Dispatch:
                     break
 
     def share_cores(self, ready: list[NodeJob], silent: list[NodeJob], now: float) -> None:
-        """Each free core goes to the job that has the fewest."""
+        """Each free core goes to the user who has the fewest for their weight, and to that user's job that has."""
         if (free := self._free_cores()) <= 0:
             return
-        held = Counter(worker.job for worker in self._workers.busy.values())
-        candidates = [
-            (held.get(job, 0) * job.cores, job.served_at, position, job)
-            for position, job in enumerate(ready)
-            if job.folding.backlog.queue
-        ]
-        heapq.heapify(candidates)
-        task_s = TASK_S if len(candidates) == 1 else TURN_S
+        of_job: Counter[NodeJob] = Counter()
+        of_user: Counter[str] = Counter()
+        for job in (worker.job for worker in self._workers.busy.values() if worker.job):
+            of_job[job] += job.cores
+            of_user[job.user] += job.cores
+        candidates = [job for job in ready if job.folding.backlog.queue]
+        task_s, is_first = TASK_S if len(candidates) == 1 else TURN_S, True
         while candidates and free > 0:
-            cores, _, position, job = heapq.heappop(candidates)
+            job = min(candidates, key=lambda job: (of_user[job.user] * job.nodes, of_job[job], job.served_at))
             step = job.folding.next_map(task_s)
-            if step and free >= job.cores and self._start(job, step, silent, now):
-                heapq.heappush(candidates, (cores + job.cores, now, position, job))
-                free -= job.cores
-            elif step and not cores:
+            if step and free - self._kept_cores(job, of_user, now) >= job.cores and self._start(job, step, silent, now):
+                of_job[job] += job.cores
+                of_user[job.user] += job.cores
+                free, is_first = free - job.cores, False
+            elif step and is_first and not of_job[job]:
                 break  # if others went on, what it needs might never be free at once
+            else:
+                candidates.remove(job)
+
+    def end_waits_for(self, silent: list[NodeJob], ready: list[NodeJob]) -> None:
+        """A worker that waits for a silent driver's answer gives up its core, if another job could use that."""
+        if silent and any(job.folding.backlog.queue and job not in silent for job in ready):
+            self._workers.end_all(lambda worker: worker.is_asking and worker.job in silent)
+
+    def _kept_cores(self, job: NodeJob, of_user: Counter[str], now: float) -> int:
+        """A user who pauses between two calls keeps their cores, if they would else be gone for a long item."""
+        if not of_user[job.user] or not (idle := [w for w in self._workers.idle() if w.user != job.user]):
+            return 0
+        item_s = max([job.folding.sizing.item_s, *(now - w.since for w in self._workers.working_for(job))])
+        paused = Counter(worker.user for worker in idle if now - worker.since < PAUSE_SHARE * item_s)
+        return sum(max(min(cores, of_user[job.user] - of_user[user]), 0) for user, cores in paused.items())
 
     def _free_cores(self) -> int:
         return self._cores - sum(worker.job.cores for worker in self._workers.busy.values() if worker.job)

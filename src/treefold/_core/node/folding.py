@@ -29,7 +29,7 @@ SIDE_BYTES, SIDE_SHARE = 1 << 20, 1 / 64  # sides beyond both go to a worker, si
 
 class Folding:
     def __init__(self, admit: Admit, slots: int, usable: int, ledger: Ledger, commands: list[Command]) -> None:
-        self._admit, self._count, self._slots = admit, admit.count, slots
+        self._admit, self._count, self.slots = admit, admit.count, slots
         self._ledger, self._commands = ledger, commands
         self._spare_bytes = max(usable - least_bytes(admit), 0) // 4
         self.work = Work()
@@ -153,7 +153,7 @@ class Folding:
             return
         step = Step("add", span, self._unpaired[span])
         is_adding = any(other.kind == step.kind for other in (*self.running.values(), *self._merges))
-        is_ending = not self.backlog.queue and 2 * len(self.running) <= self._slots
+        is_ending = not self.backlog.queue and 2 * len(self.running) <= self.slots
         is_due = (
             is_ending or not self.running or self._addable_bytes() > EARLY_SHARE * self.sizing.most_in_flight_bytes()
         )

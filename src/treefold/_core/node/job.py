@@ -11,6 +11,8 @@ from .backlog import MOST_UNACKNOWLEDGED
 from .folding import Folding
 from .ledger import least_bytes
 
+LAST_PLACE = 0.999
+
 
 @dataclass(eq=False)
 class NodeJob:
@@ -36,6 +38,12 @@ class NodeJob:
     traffic: Traffic = field(default_factory=Traffic)
     notes: dict[bytes, None] = field(default_factory=dict)
     """What its workers have had to tell the driver, each once."""
+    busy_at: float = 0.0
+    """When it last had work here, or was fetching its inputs."""
+    overdrawn_bytes: int = 0
+    """Its need, if it was admitted because that is small, although all memory was promised."""
+    waiting_slots: tuple[int, int, int] = (0, 0, 0)
+    """Those that it has items for and does not run, for want of memory, of the items, and of cores."""
     most_workers: int = 0
     """A limit, once the system has refused it something."""
     refused_at: float = float("inf")
@@ -53,6 +61,28 @@ class NodeJob:
         return self.state in ("fetching", "ready")
 
     @property
+    def is_queued(self) -> bool:
+        return self.state in ("asked", "waiting")
+
+    @property
+    def user(self) -> str:
+        return self.admit.user or self.driver
+
+    @property
+    def place(self) -> float:
+        """Until its driver has said, it comes last."""
+        return self.orders.place if self.orders else LAST_PLACE
+
+    @property
+    def nodes(self) -> int:
+        return max(self.orders.nodes, 1) if self.orders else 1
+
+    @property
+    def wanted_cores(self) -> int:
+        items = ranges.size(self.folding.backlog.unstarted) + len(self.folding.running)
+        return self.cores * max(items, self.admit.count // self.nodes if self.state == "fetching" else 0)
+
+    @property
     def unnamed_bytes(self) -> int:
         return sum(self.block_sizes[len(self.keys) :])
 
@@ -61,6 +91,22 @@ class NodeJob:
         """What it needs beside its inputs to take one step."""
         beside_inputs = least_bytes(self.admit) - sum(self.admit.buffer_sizes)
         return max(beside_inputs, self.worker_bytes) + 2 * self.folding.work.partial_bytes
+
+    @property
+    def task_bytes(self) -> int:
+        return self.worker_bytes + self.folding.sizing.mapped_bytes
+
+    @property
+    def all_tasks_bytes(self) -> int:
+        """What its tasks take if it has all the cores."""
+        return self.folding.slots * self.task_bytes
+
+    @property
+    def waiting_bytes(self) -> int:
+        """What waits for siblings, on average. Until a partial has been seen, it is guessed from the inputs."""
+        if not self.folding.work.items:
+            return 2 * sum(self.admit.buffer_sizes)
+        return (self.admit.count // self.nodes).bit_length() * self.folding.sizing.mapped_bytes // 2
 
     def learn(self, names: Names) -> None:
         digests = [names.digests[at : at + DIGEST_BYTES] for at in range(0, len(names.digests), DIGEST_BYTES)]
@@ -72,6 +118,17 @@ class NodeJob:
         step = self.folding.next_merge() if self.admitted and self.folding.round and not self.folding.running else None
         return step.span if step and step.for_round else None
 
+    def count_waiting(self, seconds: float, running: int, other_cores: int) -> None:
+        """`seconds` have passed since the last call. Now it runs so many tasks, and other jobs have so many cores."""
+        folding, work, (memory, items, cores) = self.folding, self.folding.work, self.waiting_slots
+        work.for_memory_s += memory * seconds
+        work.for_items_s += items * seconds
+        work.for_other_jobs_s += cores * seconds
+        idle = folding.slots - running
+        idle = min(idle, ranges.size(folding.backlog.queue[:idle])) if idle > 0 else 0
+        cores = min(idle, -(-other_cores // self.cores))
+        self.waiting_slots = (0, idle - cores, cores) if idle and folding.awaits_items() else (idle - cores, 0, cores)
+
     def news(self) -> object:
         """Changes when the driver should hear at once, and not with the next heartbeat."""
         folding = self.folding
@@ -82,10 +139,11 @@ class NodeJob:
             self.broken[-1:],
             folding.backlog.changes,
             self.ballast,
+            self.state == "waiting" and self.orders and self.orders.serial,
             self.state == "ready" and not folding.running,
         )
 
-    def status(self, running: list[Running], most_jobs: int, spilling_s: float, now: float) -> Status:
+    def status(self, running: list[Running], most_jobs: int, cores: float, spilling_s: float, now: float) -> Status:
         folding, backlog = self.folding, self.folding.backlog
         # Items that are still running cost at least what they have taken so far.
         so_far_s = sum(task.age_s / length(task.span) for task in running) / len(running) if running else 0.0
@@ -117,6 +175,7 @@ class NodeJob:
             is_adding=bool(adds_s),
             own_work_s=max([spilling_s, *adds_s]),
             timings=folding.timings,
+            cores=cores,
             since=self.asked_at,
             notes=list(self.notes),
             most_jobs=most_jobs,

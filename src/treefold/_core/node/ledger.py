@@ -11,7 +11,7 @@ from .commands import Command, Discard, Join, Spill, ValueId
 DAEMON_BYTES = 96 << 20  # the node's own process, the one that forks workers, and buffers for transfers
 WORKER_BYTES = 16 << 20  # what a forked worker no longer shares once it has run a small task
 HEADROOM = 0.04  # for what workers allocate between two measurements
-CACHE_SHARE = 0.25
+CACHE_SHARE = 0.25  # for each driver; a lone caller's old models would otherwise fill the machine
 MOST_TINY_BLOCKS = 4096  # each job leaves one in the cache
 LEAST_MEAN_BLOCK_BYTES = 128 << 10  # of any other input
 
@@ -167,7 +167,7 @@ class Ledger:
 
     # Jobs
 
-    def release(self, job: JobId, keys: list[BlockKey]) -> None:
+    def release(self, job: JobId, keys: list[BlockKey], drivers: int = 1) -> None:
         """Drop a job's values. Its blocks stay cached, beside the cache's share if they alone exceed it."""
         self.discard(*(value for value, entry in self._values.items() if entry.job == job))
         for key in dict.fromkeys(keys):
@@ -186,6 +186,7 @@ class Ledger:
         else:
             self._oversized &= self._blocks.keys()
             share += sum(key[1] for key in self._oversized if key in self._cached)
+        share += int(CACHE_SHARE * self._usable) * max(drivers - 1, 0)
         most_blocks = MOST_TINY_BLOCKS + self.cached_bytes // LEAST_MEAN_BLOCK_BYTES
         self.evict(self.cached_bytes - share, keep | self._oversized, most_blocks)
 

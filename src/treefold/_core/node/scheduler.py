@@ -1,5 +1,6 @@
 """A node as it serves many jobs. Tell it what happened, then call `decide` and carry out the commands."""
 
+from collections import Counter
 from itertools import count
 from math import inf
 
@@ -28,11 +29,13 @@ from .dispatch import Dispatch
 from .folding import Folding
 from .job import NodeJob
 from .ledger import WORKER_BYTES, Ledger, usable_bytes
+from .shares import CoreShares
 from .workers import WorkerTable
 
 RECONNECT_S = 2.0  # a connection may have been closed by corruption, and not by the driver's death
 LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
 SILENT_S = 10.0
+WAITING_BEAT_S = 3.0  # every node hears of every job, so those that it does not run must cost it little
 FORGET_S = 86400.0
 JOBS_AT_EASE = 32  # with many more, a node's time goes on switching between them
 _RECENT_JOBS = 16
@@ -47,13 +50,14 @@ class Scheduler:
         self.ledger = Ledger(self.usable, self._commands)
         self.workers = WorkerTable(max(64, 8 * workers), self._commands)
         self.budget = MemoryBudget(self.usable, self.ledger, self.workers, self.jobs)
-        self._admission = Admission(self.usable, self.ledger, self.budget)
+        self._admission = Admission(workers, self.usable, self.ledger, self.budget)
         self._dispatch = Dispatch(workers, self.workers, self.budget, self._commands)
         self._streamed: dict[DriverId, list[str]] = {}
         self._heard_at: dict[DriverId, float] = {}
         self._forget_at: dict[DriverId, float] = {}
         self._lost_at: dict[DriverId, float] = {}
         self._spilling_since = inf
+        self._decided_at = 0.0
         self._broken_serials = count(1)
 
     # Events from drivers
@@ -126,6 +130,9 @@ class Scheduler:
 
     def sampled(self, worker_id: WorkerId, item: int | None, activity: int, now: float) -> None:
         self.workers.all[worker_id].sample(item, activity, now)
+
+    def asking(self, worker_id: WorkerId, is_asking: bool) -> None:
+        self.workers.all[worker_id].is_asking = is_asking
 
     def told(self, job_id: JobId, note: bytes) -> None:
         if job := self.jobs.get(job_id):
@@ -225,7 +232,9 @@ class Scheduler:
         if lost := {driver for driver, at in self._lost_at.items() if at <= now}:
             self.workers.end_all(lambda worker: worker.driver in lost)
         silent = [j for j in self.jobs.values() if j.driver in lost or now - self._heard_at[j.driver] > SILENT_S]
-        needs_room = self._admission.admit_in_turn(list(self.jobs.values()), silent, self._admit)
+        needs_room = self._admission.admit_in_turn(
+            list(self.jobs.values()), silent, lambda job: self._admit(job, now), now
+        )
         # A job that was forgotten and is back waits until its earlier tasks have stopped.
         stopping = {w.task.job for w in self.workers.busy.values() if w.task and w.job and not w.job.admitted}
         ready = [j for j in self.jobs.values() if j.state == "ready" and j.id not in stopping and j.driver not in lost]
@@ -233,20 +242,39 @@ class Scheduler:
         if not needs_room:
             self._dispatch.share_cores(ready, silent, now)
         self._dispatch.stop_maps(ready, now)
+        self._dispatch.end_waits_for(silent, ready)
+        self.budget.leave_room_for_reuse()
         self._spilling_since = min(self._spilling_since, now) if self.budget.spill else inf
+        self._count_waiting(ready, now)
         for job in self.jobs.values():
-            if job.admitted:
-                job.folding.stream_items(job.state == "ready")
-            elif job.state == "asked" and not job.unnamed_bytes and now - job.asked_at > LONGEST_ASKED_S:
-                job.state = "waiting"
-            backlog = job.folding.backlog
-            if not (job.folding.running or backlog.unstarted or backlog.queue or job.blocked_merge()):
-                job.progress_at = now
-            if now - job.reported_at >= job.admit.beat_s or job.news() != job.reported:
-                self._report(job, now)
+            self._keep_up(job, now)
+        self._report([job for job in self.jobs.values() if self._is_report_due(job, now)], now)
         commands = self._commands[:]
         self._commands.clear()
         return commands
+
+    def _count_waiting(self, ready: list[NodeJob], now: float) -> None:
+        running = Counter(worker.job for worker in self.workers.busy.values())
+        cores = sum(job.cores * tasks for job, tasks in running.items() if job)
+        for job in ready:
+            job.count_waiting(now - self._decided_at, running[job], cores - job.cores * running[job])
+        self._decided_at = now
+
+    def _keep_up(self, job: NodeJob, now: float) -> None:
+        if job.admitted:
+            job.folding.stream_items(job.state == "ready")
+        elif job.state == "asked" and not job.unnamed_bytes and now - job.asked_at > LONGEST_ASKED_S:
+            job.state = "waiting"
+        backlog = job.folding.backlog
+        has_work = job.folding.running or backlog.unstarted or backlog.queue or job.blocked_merge()
+        if not has_work:
+            job.progress_at = now
+        if has_work or job.state == "fetching":
+            job.busy_at = now
+
+    def _is_report_due(self, job: NodeJob, now: float) -> bool:
+        beat_s = WAITING_BEAT_S if job.state == "waiting" else job.admit.beat_s
+        return now - job.reported_at >= beat_s or job.news() != job.reported
 
     # A job's life here
 
@@ -276,8 +304,8 @@ class Scheduler:
             if job.admitted:
                 self._obey(job)
 
-    def _admit(self, job: NodeJob) -> None:
-        job.state = "fetching"
+    def _admit(self, job: NodeJob, now: float) -> None:
+        job.state, job.busy_at = "fetching", now
         self._commands.append(Open(job.driver, job.admit, job.traffic))
         self._pin(job)
         self._obey(job)
@@ -306,12 +334,12 @@ class Scheduler:
             self.workers.end_all(lambda worker: worker.job is job)
             job.folding.running.clear()
             self._commands.append(Close(job.id))
-            self.ledger.release(job.id, job.keys[: job.pinned])
+            self.ledger.release(job.id, job.keys[: job.pinned], len(self._heard_at))
 
     def _end(self, job: NodeJob, now: float) -> None:
         self._vacate(job)
         job.state = "ended"
-        self._report(job, now)
+        self._report([job], now)
         del self.jobs[job.id]
 
     def _forget(self, driver: DriverId) -> None:
@@ -327,18 +355,24 @@ class Scheduler:
         self.ledger.forget_cached(f"{driver} ".encode())
         self._commands.append(ForgetDriver(driver))
 
-    def _report(self, job: NodeJob, now: float) -> None:
-        work = job.folding.work
-        work.peak_memory = max(work.peak_memory, self.budget.used_bytes())
-        self._commands.append(Report(job.driver, self.status(job, now)))
-        job.ballast, job.folding.timings = b"", []
-        job.reported, job.reported_at = job.news(), now
+    def _report(self, jobs: list[NodeJob], now: float) -> None:
+        if not jobs:
+            return
+        shares = CoreShares(self.cores, [job for job in self.jobs.values() if job.admitted])
+        used_bytes = self.budget.used_bytes()
+        for job in jobs:
+            job.folding.work.peak_memory = max(job.folding.work.peak_memory, used_bytes)
+            for_tasks = self.usable - self.ledger.pinned_bytes
+            cores = min(shares.tasks(job), job.most_workers or inf, max(for_tasks // job.task_bytes, 1))
+            self._commands.append(Report(job.driver, self._status(job, cores, now)))
+            job.ballast, job.folding.timings = b"", []
+            job.reported, job.reported_at = job.news(), now
 
-    def status(self, job: NodeJob, now: float) -> Status:
+    def _status(self, job: NodeJob, cores: float, now: float) -> Status:
         running = [w.running(w.task, now) for w in self.workers.busy.values() if w.task and w.task.job == job.id]
         if blocked := job.blocked_merge():  # to the driver it is as good as hung
             running.append(Running(blocked, now - job.progress_at, is_map=False))
-        return job.status(running, self._most_jobs(job.driver), now - min(self._spilling_since, now), now)
+        return job.status(running, self._most_jobs(job.driver), cores, now - min(self._spilling_since, now), now)
 
     def _most_jobs(self, driver: DriverId) -> int:
         """Those that it has here, and its share of the vacancies, which all drivers may take up at once."""

@@ -17,6 +17,7 @@ SAMPLE_S = 1.0
 class Worker:
     id: WorkerId
     driver: DriverId
+    user: str
     environment: bytes
     since: float
     """When its task began, or its last one ended."""
@@ -31,6 +32,8 @@ class Worker:
     stop_at: float = inf
     """When its task will have overrun."""
     ending: bool = False
+    is_asking: bool = False
+    """It is waiting for an answer from its driver."""
     unplaced_bytes: int = 0
     """Its result, if that is waiting for memory."""
     waits_until: float | None = None
@@ -81,10 +84,10 @@ class WorkerTable:
         if worker is None:
             for surplus in sorted(self.idle(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
                 self.end(surplus)
-            worker = Worker(next(self._ids), job.driver, job.admit.environment, now)
+            worker = Worker(next(self._ids), job.driver, job.user, job.admit.environment, now)
         worker.stop_at = now + job.folding.sizing.longest_s(task)
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
-        worker.promised_bytes, worker.growth_bytes = worker.expected_bytes, 0
+        worker.promised_bytes, worker.growth_bytes, worker.is_asking = worker.expected_bytes, 0, False
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
         self.all[worker.id] = self.busy[worker.id] = worker
         return worker

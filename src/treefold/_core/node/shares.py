@@ -1,0 +1,40 @@
+"""A user's share of a cluster: which nodes take on the user's jobs, and how many of each node's cores they get.
+
+No master is needed, because every node hears of every job. A driver tells each node its *place* in the user's order of
+the nodes, from 0 to 1. With n users, a node takes on those whose place is below 2 / n.
+"""
+
+from collections import Counter
+
+from .job import NodeJob
+
+USERS_A_NODE = 2  # with one, a node would be idle during each broadcast and round
+IDLE_S = 1.0  # a job that has had no work here for so long leaves room for another
+
+
+def in_share(jobs: list[NodeJob], now: float) -> set[NodeJob]:
+    """Those of the queued jobs that this node is to take on. A node with too few users takes the nearest others."""
+    most_place = USERS_A_NODE / max(len({job.user for job in jobs}), 1)
+    users = {job.user for job in jobs if job.admitted and now - job.busy_at < IDLE_S}
+    chosen = set()
+    for job in sorted((job for job in jobs if job.is_queued), key=lambda job: job.place):
+        if job.place < most_place or len(users - {job.user}) < USERS_A_NODE:
+            chosen.add(job)
+            users.add(job.user)
+    return chosen
+
+
+class CoreShares:
+    """Each user weighs one over the number of nodes that they have, so that all get the same in the whole cluster."""
+
+    def __init__(self, cores: int, jobs: list[NodeJob]) -> None:
+        self._cores = cores
+        self._wanting = {job for job in jobs if job.state == "fetching" or job.folding.backlog.queue}
+        self._jobs_of = Counter(job.user for job in self._wanting)
+        self._weights = {job.user: 1 / job.nodes for job in jobs if job in self._wanting}
+
+    def tasks(self, job: NodeJob) -> float:
+        """How many the job would run at once, if it had endless items."""
+        others = sum(weight for user, weight in self._weights.items() if user != job.user)
+        siblings = self._jobs_of[job.user] + (job not in self._wanting)
+        return self._cores // job.cores / (1 + others * job.nodes) / siblings
