@@ -200,6 +200,8 @@ class Node(Host):
                 self.jobs.pop(job).close()
                 for worker in self.workers.processes.values():
                     self.workers.unload_ended_jobs(worker)
+            case do.Log():
+                pass
             case do.ForgetDriver(driver):
                 self.model_received.pop(driver, None)  # the contract counts this as a restart
                 if control := self.clients.pop(driver, None):

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import logging
 import os
 import shlex
 import signal
@@ -122,6 +123,8 @@ def _node(args: argparse.Namespace) -> int:
     memory = args.memory or available_memory()
     if not usable_bytes(memory):
         raise ValueError(f"{format_size(memory)} of memory leaves none for jobs: give a node more, such as 8GB")
+    if not args.supervised:  # A supervisor shows whatever its nodes print as warnings.
+        logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     run_node(
         key=key,
         listen=args.listen,

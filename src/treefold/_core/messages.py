@@ -137,6 +137,8 @@ class Orders(Message):
 
 class End(Message):
     job: JobId
+    outcome: str = "ended"
+    """For the node's log."""
 
 
 class Ping(Message):

@@ -159,7 +159,7 @@ class Run:
         self._yet_to_end = {member.id for member in members if member.live}
         for member in members:
             if link := self._links.by_node.get(member.id):
-                link.send(End(self.id))
+                link.send(End(self.id, _outcome_of(self.job)))
 
     def close(self) -> None:
         self.end()
@@ -284,6 +284,13 @@ class Run:
                 # The link has a clock of its own, since each job may be shorter than the wait.
                 if now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > STALE_S:
                     link.wants_redial.set()
+
+
+def _outcome_of(job: Job[Any]) -> str:
+    """It leaves out an exception's text, which may hold the user's data."""
+    if not job.done() or job.cancelled():
+        return "was cancelled"
+    return f"failed with {type(error).__name__}" if (error := job.exception()) else "succeeded"
 
 
 def _error_of(job: Job[Any]) -> str:

@@ -1,6 +1,7 @@
 """Carries out the scheduler's commands, and tells it what came of them. It runs on the node's event loop."""
 
 import asyncio
+import logging
 import threading
 import time
 from collections.abc import Callable
@@ -29,6 +30,7 @@ from .values import Values
 
 SOONEST_TICK_S, BUSY_TICK_S, IDLE_TICK_S = 0.005, 0.05, 0.5
 TRIM_S = 5.0
+_log = logging.getLogger("treefold.node")
 
 
 class Runtime:
@@ -46,6 +48,8 @@ class Runtime:
         self._owners = Owners(self.scheduler, self._decide)
         self._values = Values(self.scheduler, self._owners, self._store, self.chores)
         self._tasks = Tasks(self.scheduler, self._owners, self._values, self._jobs, self._store.read_only_fds)
+        # A log that nobody reads must not block the loop.
+        self._logger = Threads(1, "treefold-log") if _log.isEnabledFor(logging.INFO) else None
         self._trim_at = 0.0
         self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)
 
@@ -205,6 +209,9 @@ class Runtime:
                 if closed := self._jobs.pop(job_id, None):  # it may have failed to open
                     closed.close()
                 self._tasks.unload_ended_jobs()
+            case do.Log(job_id, driver, text) if self._logger:
+                line = f"job {job_id} of {self.clients[driver].owner} {text}"
+                self._logger.submit(_log.info, "%s", line.encode("unicode_escape").decode())
             case do.ForgetDriver(driver):
                 if client := self.clients.pop(driver, None):
                     client.close()

@@ -161,6 +161,15 @@ class Close:
 
 
 @dataclass(frozen=True)
+class Log:
+    """The node is done with a job, whether or not it took it on."""
+
+    job: JobId
+    driver: DriverId
+    text: str
+
+
+@dataclass(frozen=True)
 class ForgetDriver:
     driver: DriverId
 
@@ -182,5 +191,6 @@ Command = (
     | Discard
     | Spill
     | Close
+    | Log
     | ForgetDriver
 )

@@ -24,7 +24,7 @@ from ..messages import (
 )
 from .admission import Admission
 from .budget import MemoryBudget
-from .commands import AddBlocks, Close, Command, FetchBlocks, ForgetDriver, Open, Report, Task, ValueId, WorkerId
+from .commands import AddBlocks, Close, Command, FetchBlocks, ForgetDriver, Log, Open, Report, Task, ValueId, WorkerId
 from .dispatch import Dispatch
 from .folding import Folding
 from .job import NodeJob
@@ -73,7 +73,7 @@ class Scheduler:
         elif isinstance(message, Ping):
             for job in list(self.jobs.values()):
                 if job.driver == driver and job.id not in message.jobs:
-                    self._end(job, now)
+                    self._end(job, "ended", now)
         elif message.job in self.jobs:
             self._update(self.jobs[message.job], message, now)
         elif isinstance(message, Admit):
@@ -225,7 +225,7 @@ class Scheduler:
 
     def decide(self, now: float) -> list[Command]:
         for driver in [driver for driver, at in self._forget_at.items() if at <= now]:
-            self._forget(driver)
+            self._forget(driver, now)
         if hopeless := self.budget.stop_overflow():
             self.job_failed(hopeless[0].id, Failure("memory", hopeless[1]))
         self._dispatch.place_results(now)
@@ -292,7 +292,7 @@ class Scheduler:
 
     def _update(self, job: NodeJob, message: Admit | Names | Orders | End, now: float) -> None:
         if isinstance(message, End):
-            self._end(job, now)
+            self._end(job, message.outcome, now)
         elif isinstance(message, Admit):
             job.reported = None
         elif isinstance(message, Names):
@@ -336,17 +336,21 @@ class Scheduler:
             self._commands.append(Close(job.id))
             self.ledger.release(job.id, job.keys[: job.pinned], len(self._heard_at))
 
-    def _end(self, job: NodeJob, now: float) -> None:
+    def _end(self, job: NodeJob, outcome: str, now: float, *, reports: bool = True) -> None:
         self._vacate(job)
+        work, here = (
+            job.folding.work,
+            f"; here it failed: {job.failure.text or job.failure.kind}" if job.failure else "",
+        )
+        text = f"{outcome} after {now - job.asked_at:.1f} s; {work.items} of its {job.admit.count} items ran here{here}"
+        self._commands.append(Log(job.id, job.driver, text))
         job.state = "ended"
-        self._report([job], now)
+        self._report([job] if reports else [], now)
         del self.jobs[job.id]
 
-    def _forget(self, driver: DriverId) -> None:
+    def _forget(self, driver: DriverId, now: float) -> None:
         for job in [job for job in self.jobs.values() if job.driver == driver]:
-            self._vacate(job)
-            job.state = "ended"
-            del self.jobs[job.id]
+            self._end(job, "lost its caller", now, reports=False)
         self.workers.end_all(lambda worker: worker.driver == driver)
         self._heard_at.pop(driver, None)
         self._lost_at.pop(driver, None)

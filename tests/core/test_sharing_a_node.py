@@ -1,0 +1,157 @@
+"""Which jobs a node takes on, who gets its cores, and what it keeps of a lost caller."""
+
+from collections import Counter
+
+import pytest
+
+from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
+from treefold._core.form import Form
+from treefold._core.messages import Admit, End, Names, Orders, Ping, Rulings
+from treefold._core.node.commands import EndWorker, Log, Report, Run
+from treefold._core.node.scheduler import RECONNECT_S, SILENT_S, Scheduler
+
+GB = 10**9
+
+
+class Node:
+    """A scheduler whose inputs arrive at once, and whose tasks end when they are told to."""
+
+    def __init__(self, cores, memory=100 * GB):
+        self.scheduler, self.now, self.runs, self.statuses, self.log = Scheduler(cores, memory), 0.0, [], {}, []
+
+    def submit(self, job, user, *, place=0.0, nodes=1, model_bytes=100, count=1000, threads=1, order=()):
+        digests = b"".join(
+            f"{job} {block}".encode().ljust(DIGEST_BYTES) for block in range(len(all_block_sizes([model_bytes])))
+        )
+        orders = Orders(job, 1, [(0, count)], [], None, Rulings(), None, place=place, nodes=nodes, order=list(order))
+        for message in (Admit(job, count, [model_bytes], 0, 0, 0, b"", threads), Names(job, 0, digests), orders):
+            self.scheduler.heard(user, message, self.now)
+
+    def decide(self):
+        for _ in range(3):
+            for command in self.scheduler.decide(self.now):
+                match command:
+                    case Run():
+                        self.runs.append(command)
+                    case Report(_, status):
+                        self.statuses[status.job] = status
+                    case EndWorker(worker):
+                        self.runs = [run for run in self.runs if run.worker != worker]
+                        self.scheduler.worker_exited(worker, None, "ended", self.now)
+                    case Log():
+                        self.log.append(command)
+            for job in self.scheduler.jobs:
+                self.scheduler.inputs_ready(job, self.now)
+
+    def finish(self, run, seconds=1.0):
+        self.runs.remove(run)
+        self.scheduler.task_done(run.task, run.worker, Form(8, b"sum", 8), seconds, self.now)
+        self.decide()
+
+    def settle(self, waves=3):
+        """Let all that runs end, a few times over. Gives the maps that then run, by job."""
+        self.decide()
+        for _ in range(waves):
+            self.now += 1
+            for run in list(self.runs):
+                self.finish(run)
+        return Counter(run.task.job for run in self.runs if run.task.kind == "map")
+
+    def admitted(self):
+        self.decide()
+        return {job.id for job in self.scheduler.jobs.values() if job.admitted}
+
+
+@pytest.mark.parametrize(
+    ("places", "admitted"),
+    [
+        ([0.9], [0]),
+        ([0.9, 0.9], [0, 1]),
+        ([0.1, 0.7, 0.5], [0, 2]),
+        ([0.0, 0.1, 0.19, 0.2, *[0.5] * 6], [0, 1, 2]),
+        ([0.9, 0.8, 0.7, 0.6, *[0.95] * 6], [2, 3]),
+    ],
+)
+def test_a_node_takes_the_users_whose_share_it_is_in_and_at_least_two(places, admitted):
+    node = Node(4)
+    for number, place in enumerate(places):
+        node.submit(str(number), f"user {number}", place=place)
+    assert node.admitted() == set(map(str, admitted))
+
+
+def test_a_job_grows_to_further_nodes_as_others_end():
+    node = Node(4)
+    for job, place in (("a", 0.0), ("b", 0.1), ("c", 0.9)):
+        node.submit(job, job, place=place)
+    assert node.admitted() == {"a", "b"}
+    node.scheduler.heard("a", End("a", "succeeded"), node.now)
+    assert node.admitted() == {"b", "c"}
+    assert [(each.job, each.driver, each.text.split()[0]) for each in node.log] == [("a", "a", "succeeded")]
+
+
+def test_many_jobs_of_one_user_take_one_share_of_the_cores():
+    node = Node(8)
+    for number in range(4):
+        node.submit(f"many {number}", "many")
+    node.submit("one", "one")
+    assert node.settle() == {"one": 4, **{f"many {number}": 1 for number in range(4)}}
+    assert (node.statuses["one"].cores, node.statuses["many 0"].cores) == (4, 1)
+
+
+def test_a_user_with_fewer_nodes_gets_more_of_each():
+    node = Node(8)
+    node.submit("wide", "wide", nodes=30)
+    node.submit("narrow", "narrow", nodes=10)
+    assert node.settle() == {"wide": 2, "narrow": 6}
+    assert node.statuses["wide"].work.for_other_jobs_s > 0 == node.statuses["wide"].work.for_memory_s
+
+
+def test_a_job_whose_tasks_take_the_whole_node_takes_turns_with_a_full_wave_of_another():
+    node, seen = Node(4), set()
+    node.submit("wide", "wide", threads=4)
+    node.submit("narrow", "narrow")
+    for _ in range(6):
+        seen.add(tuple(node.settle(waves=1).items()))
+    assert seen == {(("wide", 1),), (("narrow", 4),)}
+
+
+def test_models_leave_room_for_the_shots_and_a_small_job_still_gets_in():
+    node = Node(32, 128 * GB)
+    for number in range(40):
+        node.submit(str(number), str(number), model_bytes=2 * GB)
+    assert 10 <= len(node.admitted()) <= 21
+    node.submit("small", "small")
+    assert "small" in node.admitted()
+
+
+def test_items_begin_in_the_drivers_order():
+    node = Node(6)
+    node.submit("job", "user", count=8, order=[(6, 7), (2, 4), (3, 5)])
+    node.decide()
+    assert [run.task.span[0] for run in node.runs] == [6, 2, 3, 4, 0, 1]
+
+
+def test_a_lost_callers_job_stops_mapping_and_is_kept_for_as_long_as_it_took():
+    node = Node(2)
+    node.submit("job", "user")
+    node.settle(waves=8)
+    done = node.scheduler.jobs["job"].folding.done()
+    node.scheduler.driver_closed("user", node.now)
+    node.now += RECONNECT_S + 3
+    assert not node.settle(waves=0)
+    node.scheduler.heard("user", Ping(["job"]), node.now)
+    assert node.settle(waves=0) == {"job": 2}
+    assert node.scheduler.jobs["job"].folding.done() == done != []
+    node.scheduler.driver_closed("user", node.now)
+    node.now *= 2
+    assert node.admitted() == set()
+
+
+def test_a_worker_that_waits_for_a_silent_caller_gives_its_core_to_another_job():
+    node = Node(1)
+    node.submit("paused", "paused")
+    node.decide()
+    node.scheduler.asking(node.runs[0].worker, True)
+    node.now += SILENT_S + 1
+    node.submit("other", "other")
+    assert node.settle(waves=0) == {"other": 1}
