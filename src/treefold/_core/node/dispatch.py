@@ -8,7 +8,7 @@ from .commands import Command, Place, Run, Stop
 from .job import NodeJob
 from .sizing import TASK_S, TURN_S
 from .steps import Step
-from .workers import WorkerTable
+from .workers import Worker, WorkerTable
 
 PAUSE_SHARE = 0.02  # of an item's time, which is the most that a core stays idle for another user's next call
 RESULT_WAIT_S = 2.0  # the tasks whose memory it waits for may be long ones
@@ -65,11 +65,14 @@ class Dispatch:
             of_job[job] += job.cores
             of_user[job.user] += job.cores
         candidates = [job for job in ready if job.folding.backlog.queue]
+        wanting = {job.user for job in candidates}
+        paused = [worker for worker in self._workers.idle() if worker.user not in wanting]
         task_s, is_first = TASK_S if len(candidates) == 1 else TURN_S, True
         while candidates and free > 0:
             job = min(candidates, key=lambda job: (of_user[job.user] * job.nodes, of_job[job], job.served_at))
             step = job.folding.next_map(task_s)
-            if step and free - self._kept_cores(job, of_user, now) >= job.cores and self._start(job, step, silent, now):
+            fits = free - self._kept_cores(job, paused, of_user, now) >= job.cores
+            if step and fits and self._start(job, step, silent, now):
                 of_job[job] += job.cores
                 of_user[job.user] += job.cores
                 free, is_first = free - job.cores, False
@@ -83,13 +86,13 @@ class Dispatch:
         if silent and any(job.folding.backlog.queue and job not in silent for job in ready):
             self._workers.end_all(lambda worker: worker.is_asking and worker.job in silent)
 
-    def _kept_cores(self, job: NodeJob, of_user: Counter[str], now: float) -> int:
+    def _kept_cores(self, job: NodeJob, paused: list[Worker], of_user: Counter[str], now: float) -> int:
         """A user who pauses between two calls keeps their cores, if they would else be gone for a long item."""
-        if not of_user[job.user] or not (idle := [w for w in self._workers.idle() if w.user != job.user]):
+        if not (paused and of_user[job.user]):
             return 0
         item_s = max([job.folding.sizing.item_s, *(now - w.since for w in self._workers.working_for(job))])
-        paused = Counter(worker.user for worker in idle if now - worker.since < PAUSE_SHARE * item_s)
-        return sum(max(min(cores, of_user[job.user] - of_user[user]), 0) for user, cores in paused.items())
+        kept = Counter(worker.user for worker in paused if now - worker.since < PAUSE_SHARE * item_s)
+        return sum(max(min(cores, of_user[job.user] - of_user[user]), 0) for user, cores in kept.items())
 
     def _free_cores(self) -> int:
         return self._cores - sum(worker.job.cores for worker in self._workers.busy.values() if worker.job)
