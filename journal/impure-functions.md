@@ -94,3 +94,35 @@ schedule, but a warm start then differs from the loop's with only a warning. If 
 Counting calls showed a cause in the engine. A steal went by the victim's last status, so both nodes could begin the span.
 Now the thief waits for the victim's next status. The simulator's new check failed 39 of 4,000 seeds before, and 0 of 100,000 after.
 A skewed job of 512 items took 10.2 s (10.2-10.3), against 10.0 s (10.0-11.8).
+
+## The third design: one check, inside the job's tasks
+
+The sections above describe three checks: one worker's replays, the audit as a second job, and restoring the state before each long item.
+Aimed faults broke each. Killing the one worker that had claimed the replays gave 1,943 for 5,984. The audit was a job of one task, so nothing
+showed that its node hung, and on a loaded machine its 0.1 s ran out. Workers asked the caller who should check, so a paused caller held
+every core. And restoring made Devito's solver build its operators for every shot: 9.3 s a call where the loop took 1.
+
+Now every worker that sees a change replays its own next item on a new copy of the state, in the task that maps that item. A fault that ends the
+check also loses the value, so there is nothing to hand over or to wait for. Findings go to the driver as notes in `Status`, which cannot arrive after
+the piece. The caller remembers a pass by a digest of the code, the changed variables and the boolean switches.
+
+| Option | Outcome |
+|---|---|
+| A task that the coordinator schedules after the map | Not built. It needs a new kind of work in the coordinator, the attempts and the node, and it tests no value that is delivered. |
+| Repeat a worker's only item on the state that it changed | Not built. It refuses `data[i] *= gain`, in which no item sees another's write. |
+| Two replays in each worker, always | Each builds a lazy operator again, so 4 workers would build 12 times. Now the second is left out where something may have been built. |
+| One replay, at the first change | 9 builds for 4 workers: item 0 wrote zeros, so its worker found a second change an item later. A dear replay now waits one item, once: 8 builds or fewer. |
+| Only each worker's own items | It missed a write by item 0 when another worker mapped all the rest, and `i % 3 in seen` on two workers. Hence the next row. |
+| A `Pair` that rides on a partial to the merge where its items meet | Kept, for the first items and for two that share a record. Both are finished by then, so nothing runs twice at once. That partial leaves the fast path until then. |
+| Refuse every write to a shared record | Not built. Clipping a record in place is harmless, and the release runs it. |
+| 48 seeds for an unseeded draw | Replaced by two whose first draws are near 0 and near 1, so a coin toss differs. A draw that decides nothing at either end passes. |
+
+The first version lost the `Pair` when item 0's node was killed: the worker that mapped it again knew the change already, and so saw nothing new.
+A fault test found that. The pair now follows from mapping item 0, whatever is new.
+
+**Two clocks remain, and neither changes the bits of a checked value.** With a worker for each item, three more runs of `fn` would multiply the call,
+so only items under a second get them; the others start from the caller's state and warn. And state that takes over 5 ms of processor time to read is looked at for
+2% of the time. Looking after every task would be exact, but the node sizes tasks by their time, so a slow look would shrink them to one item each.
+
+**What it costs.** During a replay a worker holds two copies of what `fn` has written, and in a first call all workers replay at about the same time.
+Carrying on in the replay's copy would avoid that, but the value in hand still refers to the first copy's classes and identities.

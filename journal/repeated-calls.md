@@ -69,3 +69,22 @@ A cached plan that held a view of a captured buffer was kept. In the next job `f
 
 Collecting once loading had taken longer than the last collection failed: a collection's time includes freeing the garbage, so the interval
 grew without end. A worker now collects when its heap in use has grown by a quarter.
+
+## What may outlive a job
+
+A kept cache was searched for the job's writable arrays. That missed a read-only view, an address kept as a number (NaN from freed memory, for 3.8e7), and
+a function that fills a global once. No search of a cache's values can find an address, so the rule now looks at the function: if it can reach an array or a mutable
+object, each copy of the job builds its own cache. A variable that was assigned during the job drops the job's caches too. The price is one more build in each call.
+
+numba's cache on disk goes by the file, and workers run the text that was sent. Turning it off was right, but made each new worker compile. It now stays on where
+the file is the text that was sent, and for a kernel that travels, where the file's stamp is the one that the caller's kernel has.
+
+## Devito
+
+| Problem | Cause | Cure | Gain by itself |
+|---|---|---|---|
+| A new worker in every call | The instance caches of Devito's compiler held the job's `Function`s. We had taken only large data from them. | Clear Devito's and SymPy's caches when a job ends | A warm call of two small shots: 3 to 6 s, to 0.28 s |
+| One kernel compiled 7 times in two runs | Its cache is under `$TMPDIR`, and each worker has its own | Devito gets the node's | Compiled once |
+| Operators built for every shot | State was restored before each long item | [One check](impure-functions.md#the-third-design-one-check-inside-the-jobs-tasks) | Built once a call, and once more for a replay |
+
+A wrong guess: `devito.tools` is not the package of that name, since a star import hides it, so the first cure cleared nothing.

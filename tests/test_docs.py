@@ -1,5 +1,6 @@
 """The manual's examples run, and its links lead somewhere."""
 
+import importlib.util
 import re
 import subprocess
 import sys
@@ -28,6 +29,9 @@ def page_id(page):
 
 @pytest.mark.parametrize("page", [page for page in PAGES if examples(page)], ids=page_id)
 def test_a_pages_examples_run_as_one_script(page, tmp_path):
+    for library in re.findall(r"^(?:import|from) (\w+)", "".join(examples(page)), re.MULTILINE):
+        if not importlib.util.find_spec(library):
+            pytest.skip(f"{library} is not installed")
     (tmp_path / "example.py").write_text("\n\n".join(examples(page)))
     done = subprocess.run([sys.executable, "example.py"], cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr

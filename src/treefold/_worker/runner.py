@@ -172,6 +172,9 @@ class Runner:
         inputs, holders = job.close()
         self._holders = set(map(_likeness, holders if inputs.mappings or self._mappings else ()))
         del holders
+        if self._jobs and any(mapping.is_in_use() for mapping in inputs.mappings):
+            libraries.let_go()  # or a replay's work arrays would stay beside the job's own until it ends
+            garbage.collect()
         self._mappings = [each for each in (*self._mappings, *inputs.mappings) if each.is_in_use()]
 
     def _cut_leftovers(self) -> None:
