@@ -51,11 +51,22 @@ def core_versions() -> dict[str, str]:
 
 
 def installed_versions() -> dict[str, str]:
-    return _scan(tuple(os.stat(folder).st_mtime_ns for folder in sys.path if os.path.isdir(folder))) | core_versions()
+    folders = [folder for folder in sys.path if os.path.isdir(folder)]
+    return _scan(tuple(_installs_in(folder, os.stat(folder).st_mtime_ns) for folder in folders)) | core_versions()
+
+
+@functools.lru_cache(maxsize=256)
+def _installs_in(folder: str, _changed_at: int) -> frozenset[tuple[str, int]]:
+    """A working folder is on the path too, and a new file there is no reason for a scan."""
+    found = set()
+    for path in Path(folder).glob("*-info"):
+        with contextlib.suppress(OSError):  # it is being uninstalled
+            found.add((path.name, path.stat().st_mtime_ns))
+    return frozenset(found)
 
 
 @functools.lru_cache(maxsize=1)
-def _scan(_folder_times: tuple[int, ...]) -> dict[str, str]:
+def _scan(_installs: tuple[frozenset[tuple[str, int]], ...]) -> dict[str, str]:
     found = [(each.metadata, each) for each in importlib.metadata.distributions()]
     return {canonical(entry["Name"]): build_of(each) for entry, each in reversed(found) if "Name" in entry}
 

@@ -18,8 +18,9 @@ def dial_as_driver(
     timeout_s: float,
     driver: str = "",
     owner: str = "",
+    greeting_s: float = 0.0,
 ) -> tuple[Connection, Welcome]:
-    connection, welcome = dial(address, keys, role, timeout_s, driver, owner)
+    connection, welcome = dial(address, keys, role, timeout_s, driver, owner, greeting_s)
     _sockets.add(connection.socket)
     return connection, welcome
 

@@ -21,7 +21,7 @@ from .._core.messages import Goodbye, Message, NodeId, Status
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
 from .._wire.addresses import join_address
 from .._wire.control import Control
-from .._wire.handshake import Connection, Credentials, OtherVersion
+from .._wire.handshake import HANDSHAKE_S, Connection, Credentials, OtherVersion
 from .._wire.lag import Lag
 from .._wire.pool import in_background
 from .._wire.protocol import AskMembers, Busy, Members, NodeSays, Welcome
@@ -195,10 +195,12 @@ class Links:
             failures, lost_at = 0, self._loop.time()
 
     async def _dial(self, address: str) -> tuple[Connection, Welcome, str]:
+        """A node that has accepted gets longer to answer, since dialling it again would only add to its load."""
         timeout_s = max(DIAL_S, patience_under(self.lag.seconds))
+        who = (self.driver, self._owner)
 
         def dial() -> tuple[Connection, Welcome, str]:
-            connection, facts = dial_as_driver(address, self._keys, "control", timeout_s, self.driver, self._owner)
+            connection, facts = dial_as_driver(address, self._keys, "control", timeout_s, *who, greeting_s=HANDSHAKE_S)
             return connection, facts, join_address(*connection.socket.getpeername()[:2])
 
         return await _in_thread(dial)

@@ -110,7 +110,7 @@ class _Node:
         self._runtime = Runtime(workers, memory)
         self._id, self._processor = secrets.token_hex(8), processor()
         self._loop = asyncio.get_running_loop()
-        self._lag = Lag()
+        self._lag, self._scanning = Lag(), threading.Lock()
         self._peers = Pool(lambda peer, timeout_s: dial_node(peer, self._keys, timeout_s), self._lag)
         self._membership = Membership(self._peers)
         self._port: int = listener.getsockname()[1]
@@ -159,7 +159,10 @@ class _Node:
         return self._membership.address or join_address(host, self._port)
 
     def _welcome(self, host: str, hello: Hello, secret: bytes) -> Welcome:
-        versions = installed_versions() if hello.role == "control" else {}
+        versions = {}
+        if hello.role == "control":
+            with self._scanning:  # or after an install every caller that dials would start a scan of its own
+                versions = installed_versions()
         facts = (self._reached_at(host), self._workers, self._memory, self._processor, versions)
         return Welcome(secret, self._id, *facts, rack=self._rack)
 

@@ -80,15 +80,16 @@ def dial(
     timeout_s: float,
     driver: str = "",
     owner: str = "",
+    greeting_s: float = 0.0,
 ) -> tuple[Connection, Welcome]:
+    """Once the peer's kernel has accepted, the time-out is `greeting_s` if that is longer."""
     hello = Hello(os.urandom(32), role, driver, owner)
-    with (
-        socket.create_connection(split_address(address), timeout_s) as plain,
-        keys.client.wrap_socket(_tune(plain)) as tls,
-    ):
-        _send(tls, hello)
-        welcome = _receive(tls, Welcome)
-        return _leave_tls(tls, hello.secret, welcome.secret), welcome
+    with socket.create_connection(split_address(address), timeout_s) as plain:
+        plain.settimeout(max(timeout_s, greeting_s))
+        with keys.client.wrap_socket(_tune(plain)) as tls:
+            _send(tls, hello)
+            welcome = _receive(tls, Welcome)
+            return _leave_tls(tls, hello.secret, welcome.secret), welcome
 
 
 def answer(
