@@ -4,7 +4,7 @@ import numpy as np
 from hypothesis import settings
 from hypothesis import strategies as st
 
-from treefold._fold.rule import Rule
+from treefold._fold.plan import OpPlan
 from treefold._ship.identity import Originals
 from treefold._values.containers import attributes
 from treefold._values.elementwise import ELEMENTWISE
@@ -55,7 +55,7 @@ def fold(op, values):
 
 def rule(op):
     """For a function, the name of a listed one, or None."""
-    return op and Rule(ELEMENTWISE[op].op if isinstance(op, str) else op)
+    return op and OpPlan(ELEMENTWISE[op].op if isinstance(op, str) else op)
 
 
 def store(value, op_name, span=None):

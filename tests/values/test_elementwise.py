@@ -10,8 +10,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.values.samples import assert_same, awkward, codes, quick, seeds
+from treefold._fold.plan import OpPlan
 from treefold._values.add import add
-from treefold._values.elementwise import ELEMENTWISE, combine_owned, elementwise_name
+from treefold._values.elementwise import ELEMENTWISE, combine_owned
 from treefold._values.window import Window, densify
 
 
@@ -44,8 +45,8 @@ def accumulate(total, part):
     ],
 )
 def test_knows_only_the_tested_operators(op, name):
-    assert elementwise_name(op) == name
-    assert elementwise_name(pickle.loads(cloudpickle.dumps(op))) == name
+    assert OpPlan(op).name == name
+    assert OpPlan(pickle.loads(cloudpickle.dumps(op))).name == name
 
 
 @quick

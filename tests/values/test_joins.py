@@ -16,7 +16,8 @@ from treefold._core.form import Form
 from treefold._core.joining import join_siblings
 from treefold._driver import collector
 from treefold._fold.compare import digest
-from treefold._fold.gathering import gathering_of, joinable
+from treefold._fold.gathering import joinable
+from treefold._fold.plan import OpPlan
 from treefold._launch import group
 from treefold._wire.streams import pull_value
 
@@ -165,7 +166,7 @@ def test_only_plain_containers_under_known_ops_are_left_to_the_caller():
         left.insert(right)
         return left
 
-    assert [gathering_of(op) for op in (np.add, insert, lambda a, b: b + a, lambda a, b: {**b, **a})] == [None] * 4
+    assert [OpPlan(op).gathering for op in (np.add, insert, lambda a, b: b + a, lambda a, b: {**b, **a})] == [None] * 4
     for op in (
         lambda a, b: np.concatenate([b, a]),
         lambda a, b: np.concatenate([a, b])[-9:],
@@ -175,6 +176,6 @@ def test_only_plain_containers_under_known_ops_are_left_to_the_caller():
         lambda a, b: np.sort(np.concatenate([a, b])),
         lambda a, b: a if a == b else np.concatenate([a, b]),
     ):
-        assert gathering_of(op) is None
+        assert OpPlan(op).gathering is None
     assert joinable("in order", Reversing(), 1 << 20) is None
     assert joinable("leaf by leaf", {object(): 1}, 1 << 20) is None

@@ -10,7 +10,6 @@ from typing import Any
 
 import numpy as np
 
-from treefold._core.node.sizing import SMALL_PARTIAL_BYTES
 from treefold._core.tree import Span, children, cover
 from treefold._fold.associativity import (
     LARGEST_TRIAL_BYTES,
@@ -21,16 +20,16 @@ from treefold._fold.associativity import (
     is_all_zeros,
     trial_stop,
 )
-from treefold._fold.gathering import gathering_of, only_gathers
+from treefold._fold.gathering import only_gathers
 from treefold._fold.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
 from treefold._fold.notes import add_note, merge_place, note_place
 from treefold._fold.numerics import SMALLEST, default_float_state, one_thread, reset_float_state
 from treefold._fold.objects import ATOMS, first_large_array, is_larger
 from treefold._fold.ownership import Ownership
+from treefold._fold.plan import OpPlan
 from treefold._fold.position import NO_ITEM, new_position
-from treefold._fold.rule import Rule
 from treefold._libc import return_freed_memory
-from treefold._ship.arrays import owner_of
+from treefold._values.arrays import owner_of
 from treefold._values.chunked import carry_out, elementwise, plan, sample
 from treefold._values.collect import with_lists
 from treefold._values.elementwise import ELEMENTWISE, LEAFWISE_ADD, combine_owned
@@ -41,6 +40,8 @@ from treefold._values.window import Window, densify
 _WIDEST_RECHECKED = 64
 """Looking through every long list that `op` joins, at every level, would cost more than the joins."""
 _BLOCK_ITEMS = 64
+_TRIMMED_BYTES = 64_000_000
+"""Before it merges larger partials, a worker gives back its heap."""
 TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`
 _NEVER_STOPPED = new_position()
 _PRODUCTS = (operator.mul, operator.imul, np.multiply)
@@ -62,9 +63,8 @@ class Folder:
         """`initial` is only read, for its types and for the trial of `op`."""
         self.fn = fn
         self.op = op
-        self.rule = Rule(op)
-        self.op_name = self.rule.name
-        self.gathering = gathering_of(op)
+        self.plan = OpPlan(op)
+        self.op_name = self.plan.name
         self.ownership = Ownership(op)
         self.first_values: dict[int, Any] = {}
         """Copies for the trial of `op`, by index."""
@@ -191,7 +191,7 @@ class Folder:
 
     def _merge_whole(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
         """It takes one partial of the worker's memory, whether or not `op` works in place."""
-        if self._kept is None and first_large_array(stack) is not None and is_larger(stack[-1], SMALL_PARTIAL_BYTES):
+        if self._kept is None and first_large_array(stack) is not None and is_larger(stack[-1], _TRIMMED_BYTES):
             return_freed_memory()  # copy-on-write pages cannot come from the heap
             self.ownership.mappings = [owner_of(first_large_array(each)) for each in stack]
         for place in self._kept or ():
@@ -266,7 +266,9 @@ class Folder:
         return not errors_that_raise() <= self._callers_errors
 
     def _needs_a_trial(self, value: Any) -> bool:
-        if only_gathers(self.gathering, value) and (self._initial is NO_INITIAL or type(self._initial) is type(value)):
+        if only_gathers(self.plan.gathering, value) and (
+            self._initial is NO_INITIAL or type(self._initial) is type(value)
+        ):
             return False
         if self.op_name and is_plain_sum(self._initial, value, leafwise=self._leafwise):
             return False
@@ -274,7 +276,7 @@ class Folder:
         is_alike = self._initial is NO_INITIAL or (
             is_plain_sum(self._initial, value, leafwise=True) and not is_narrower(value, self._initial)
         )
-        return not (is_alike and self.rule.explains(value))
+        return not (is_alike and self.plan.explains(value))
 
     def _keep_for_the_trial(self, index: int, value: Any) -> None:
         most_bytes = LARGEST_TRIAL_BYTES if index < TRIAL_ITEMS else _SMALL_ARRAY_BYTES

@@ -1,9 +1,7 @@
-"""The ops that gather, and how much of a partial such an op could still combine with another's."""
+"""How much of a partial an op that gathers could still combine with another's."""
 
-import operator
 from collections.abc import Callable
 from itertools import repeat
-from types import FunctionType
 from typing import Any, Literal
 from zlib import crc32
 
@@ -12,11 +10,8 @@ import numpy as np
 from treefold._core.form import Joinable
 from treefold._core.joining import LEAST_BYTES, MOST_WASTE, SAMPLE_LEAVES
 from treefold._fold.objects import ATOMS, is_immutable, reachable, shows_all_its_state, sizes
-from treefold._fold.stacking import stacker_of
-from treefold._values.add import add
 from treefold._values.collect import Collect
 from treefold._values.containers import summed_kind, take_apart
-from treefold._values.elementwise import plus_in_place
 from treefold._values.plain_data import plain_bytes
 
 Gathering = Literal["in order", "by key", "leaf by leaf", "end to end"]
@@ -28,46 +23,6 @@ _CONTAINERS: dict[Gathering | None, tuple[type, ...]] = {
 }
 _LEAF_BYTES = 8
 _TEXTS = (str, bytes)
-
-
-def _extend(a: Any, b: Any) -> Any:
-    a.extend(b)
-    return a
-
-
-def _or_in_place(a: Any, b: Any) -> Any:
-    a |= b
-    return a
-
-
-def _update(a: Any, b: Any) -> Any:
-    a.update(b)
-    return a
-
-
-# On plain lists, tuples, dicts and sets these change no element and call no code of the user's, so they run anywhere.
-_OPS: dict[Gathering, list[Callable[[Any, Any], Any]]] = {
-    "in order": [
-        *(operator.add, operator.iadd, operator.concat, operator.iconcat, plus_in_place, _extend),
-        *(lambda a, b: a + b, lambda a, b: [*a, *b]),
-    ],
-    "by key": [operator.or_, operator.ior, _or_in_place, _update, lambda a, b: a | b, lambda a, b: {**a, **b}],
-    "leaf by leaf": [add],
-}
-
-
-def _identity(op: Any) -> object:
-    """A body that uses no constant, global or closure does all that its bytecode says."""
-    if type(op) is FunctionType and op is not add and op.__code__.co_argcount == 2:
-        return op.__code__.co_code, op.__code__.co_names
-    return id(op)
-
-
-_GATHERINGS = {_identity(op): how for how, ops in _OPS.items() for op in ops}
-
-
-def gathering_of(op: object) -> Gathering | None:
-    return _GATHERINGS.get(_identity(op)) or ("end to end" if stacker_of(op) else None)
 
 
 def only_gathers(how: Gathering | None, value: Any) -> bool:

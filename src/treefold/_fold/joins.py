@@ -11,10 +11,9 @@ from typing import Any
 import numpy as np
 
 from treefold._core.tree import Span, children, cover
-from treefold._fold.gathering import gathering_of
 from treefold._fold.notes import merge_place, note_place
 from treefold._fold.numerics import default_float_state
-from treefold._fold.stacking import stacker_of
+from treefold._fold.plan import OpPlan
 from treefold._values.add import add
 from treefold._values.arrays import Array, is_plain
 from treefold._values.encoding import decode
@@ -33,12 +32,12 @@ def load(stored: Iterable[memoryview], span: Span, codec: Codec, op: Op) -> Any:
         values = {each: _with_sides(part, each, codec, op) for each, part in operands_of(iter(stored), span)}
         if span in values:
             return values[span]
-        kinds = set(map(type, values.values()))
-        if kinds == {list} and gathering_of(op) == "in order":
+        kinds, plan = set(map(type, values.values())), OpPlan(op)
+        if kinds == {list} and plan.gathering == "in order":
             return functools.reduce(operator.iadd, values.values())
-        if kinds == {np.ndarray} and (stack := stacker_of(op)) and _are_alike(arrays := list(values.values())):
+        if kinds == {np.ndarray} and plan.stack and _are_alike(arrays := list(values.values())):
             with contextlib.suppress(ValueError, RuntimeError):  # the tree names the fault, and needs no thread
-                return stack(arrays)
+                return plan.stack(arrays)
         with default_float_state():
             return (_merge_dicts if kinds == {dict} else _merge)(values, span, op)
 

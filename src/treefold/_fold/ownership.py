@@ -30,8 +30,8 @@ from treefold._fold.objects import (
     reachable,
     shows_all_its_state,
 )
-from treefold._ship.arrays import owner_of
 from treefold._values.add import add
+from treefold._values.arrays import owner_of
 from treefold._values.chunked import elementwise
 from treefold._values.containers import attributes
 from treefold._values.window import Window

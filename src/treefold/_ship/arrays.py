@@ -15,7 +15,7 @@ from numpy.lib.stride_tricks import as_strided
 
 from treefold._native.kernels import describe
 from treefold._ship.joined import Buffer, joined
-from treefold._values.arrays import Array, Index
+from treefold._values.arrays import Array, Index, bases_of, owner_of
 from treefold._values.layout import ALIGNMENT, aligned
 
 LARGE_BYTES = 256 << 10
@@ -47,16 +47,6 @@ def extent_of(array: Array) -> tuple[int, int, int]:
         return first, first + array.nbytes, first
     before, nbytes = _extent(array.shape, array.strides, array.itemsize)
     return first - before, first - before + nbytes, first
-
-
-def bases_of(array: Any) -> list[Any]:
-    """The array, what it is a view of, and so on. The last owns the memory."""
-    base = array.obj if type(array) is memoryview else getattr(array, "base", None)
-    return [array] if base is None else [array, *bases_of(base)]
-
-
-def owner_of(array: Any) -> Any:
-    return bases_of(array)[-1]
 
 
 def is_a_files_memory(array: Array) -> bool:

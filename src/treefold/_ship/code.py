@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from treefold._fold.objects import attributes, compares_by_identity, reachable, shows_all_its_state
 from treefold._ship import caches
-from treefold._ship.arrays import MOST_KEPT_BYTES, Layout, Sent, array_at, extent_of, owner_of
+from treefold._ship.arrays import MOST_KEPT_BYTES, Layout, Sent, array_at, extent_of
 from treefold._ship.bundles import LEAST_ARRAYS, Bundles
 from treefold._ship.bytecode import mentions
 from treefold._ship.identity import globals_of, module_space
@@ -38,7 +38,7 @@ from treefold._ship.reach import Reach, Setting, label
 from treefold._ship.settings import capture_variables, current_folder
 from treefold._ship.tables import KINDS, TableFinder
 from treefold._ship.variables import is_plain_user_class
-from treefold._values.arrays import Array
+from treefold._values.arrays import Array, owner_of
 
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 

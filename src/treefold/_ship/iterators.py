@@ -25,12 +25,12 @@ import numpy as np
 from treefold._errors import InputChanged, InputTooLarge, JobTimeout
 from treefold._fold.objects import ATOMS, is_immutable, is_larger
 from treefold._fold.ownership import ONE_HOLDER, holds_only_private_parts
-from treefold._ship.arrays import LARGE_BYTES, bases_of, extent_of, large_read_only_map
+from treefold._ship.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._ship.code import Shipment
 from treefold._ship.common import NEAR_OBJECTS, SharedParts, objects_in
 from treefold._ship.snapshot import Snapshot, digest_of
 from treefold._ship.variables import changes, take_marks
-from treefold._values.arrays import Array, array_over, memory_order
+from treefold._values.arrays import Array, array_over, bases_of, memory_order
 from treefold._values.garbage import no_collections
 
 _STORED = (list, tuple, set, frozenset, dict, str, bytes, range, collections.deque, np.ndarray, np.memmap)

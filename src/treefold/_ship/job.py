@@ -23,6 +23,7 @@ from treefold._fold.notes import show_place
 from treefold._fold.numerics import default_float_state, one_thread
 from treefold._fold.objects import is_larger, is_tensor, reachable
 from treefold._fold.ownership import Ownership
+from treefold._fold.plan import OpPlan
 from treefold._fold.serial import check_arguments, serial_map_reduce
 from treefold._options import CallOptions
 from treefold._ship.code import Shipment
@@ -41,7 +42,6 @@ from treefold._ship.packet import Packet, Piece, copy_memory, join, piece_for
 from treefold._ship.requests import Answers
 from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables, current_folder
 from treefold._ship.snapshot import freeze
-from treefold._values.elementwise import elementwise_name
 
 _SECRET = os.urandom(32)  # so that a digest in the nodes' cache says nothing of the variables
 _THREADS_OWN_SETTINGS = ("numpy", "decimal")
@@ -138,7 +138,7 @@ class PackedJob:
         shipment.reach.locate = self._mapped_files.locate
         roots = {"fn": fn, "op": op, "setup": options.setup, "items": common.objects, "error_callback": np.geterrcall()}
         roots["scratch"] = self._scratch = [] if isinstance(options.scratch, bool) else list(options.scratch)
-        is_tried = options.check_op and not elementwise_name(op)
+        is_tried = options.check_op and not OpPlan(op).name
         most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
         if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch

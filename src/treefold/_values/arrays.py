@@ -18,6 +18,16 @@ def is_plain(dtype: np.dtype[Any]) -> bool:
     return dtype.char in PLAIN_CODES and dtype.isnative and dtype.metadata is None
 
 
+def bases_of(array: Any) -> list[Any]:
+    """The array, what it is a view of, and so on. The last owns the memory."""
+    base = array.obj if type(array) is memoryview else getattr(array, "base", None)
+    return [array] if base is None else [array, *bases_of(base)]
+
+
+def owner_of(array: Any) -> Any:
+    return bases_of(array)[-1]
+
+
 def reduce_tiny(array: Array) -> tuple[Any, ...] | None:
     """A pickle's reduction for an array that is cheaper to copy than to describe. It loads as a writable one."""
     dtype = array.dtype

@@ -2,7 +2,6 @@
 
 import operator
 from collections.abc import Callable
-from types import FunctionType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -31,28 +30,6 @@ ELEMENTWISE = {
     "np.maximum": Elementwise(np.maximum, np.maximum),
     "np.minimum": Elementwise(np.minimum, np.minimum),
 }
-
-
-def _plus(a: Any, b: Any) -> Any:
-    return a + b
-
-
-def plus_in_place(a: Any, b: Any) -> Any:
-    a += b
-    return a
-
-
-# These bodies use no constant, global or closure, so their bytecode says all that they do.
-_NAMES_BY_BYTECODE = {_plus.__code__.co_code: "operator.add", plus_in_place.__code__.co_code: IN_PLACE_ADD}
-
-
-def elementwise_name(op: object) -> str | None:
-    for name, known in ELEMENTWISE.items():
-        if op is known.op:
-            return name
-    if type(op) is FunctionType and op.__code__.co_argcount == 2 and not op.__code__.co_kwonlyargcount:
-        return _NAMES_BY_BYTECODE.get(op.__code__.co_code)
-    return None
 
 
 def combine_owned(name: str, left: Any, right: Any) -> Any:

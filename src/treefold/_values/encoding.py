@@ -8,10 +8,9 @@ import numpy as np
 
 from treefold._core.form import Form
 from treefold._core.tree import Span, length
-from treefold._values.flat import FlatValue, NotFlat, Rule, unflatten
-from treefold._values.float_flags import report_flags
+from treefold._values.flat import FlatValue, NotFlat, Plan, unflatten
 from treefold._values.garbage import no_collections
-from treefold._values.layout import Layout, Pickled, flags_of, read_index
+from treefold._values.layout import Layout, Pickled, read_index
 from treefold._values.pickled import Codec, PickledValue, unpickle
 from treefold._values.sides import Side
 from treefold._values.splitting import split
@@ -29,22 +28,22 @@ class Encoded(Protocol):
         """Fill `form.nbytes` bytes, which the value itself must not be using."""
 
 
-def encode(value: Any, rule: Rule | None, codec: Codec, span: Span | None = None) -> Encoded:
-    """With no `rule`, only `op` itself will combine it. With no `span`, it gets no side."""
-    if value is None and rule and rule.is_leafwise_add:
+def encode(value: Any, plan: Plan | None, codec: Codec, span: Span | None = None) -> Encoded:
+    """With no `plan`, only `op` itself will combine it. With no `span`, it gets no side."""
+    if value is None and plan and plan.is_leafwise_add:
         absent = PickledValue(None, "some partial results are None", codec)
         absent.form = msgspec.structs.replace(absent.form, is_absent=True)
         return absent
-    if rule is None:
+    if plan is None:
         return PickledValue(value, "op is not known to be elementwise, or setup has made float errors raise", codec)
     is_leaf = span is not None and length(span) == 1
     try:
-        if span and (with_side := _with_side(value, rule, codec, span, if_flat_too=True)):
+        if span and (with_side := _with_side(value, plan, codec, span, if_flat_too=True)):
             return with_side
         try:
-            return FlatValue(value, rule, codec, is_leaf=is_leaf)
+            return FlatValue(value, plan, codec, is_leaf=is_leaf)
         except NotFlat:
-            if span and (with_side := _with_side(value, rule, codec, span, if_flat_too=False)):
+            if span and (with_side := _with_side(value, plan, codec, span, if_flat_too=False)):
                 return with_side
             raise
     except NotFlat as reason:
@@ -54,15 +53,15 @@ def encode(value: Any, rule: Rule | None, codec: Codec, span: Span | None = None
     return PickledValue(value, why_whole, codec)
 
 
-def _with_side(value: Any, rule: Rule, codec: Codec, span: Span, *, if_flat_too: bool) -> FlatValue | None:
-    if not (rule.is_leafwise_add and (parts := split(value, length(span), only_if_it_may_vary=if_flat_too))):
+def _with_side(value: Any, plan: Plan, codec: Codec, span: Span, *, if_flat_too: bool) -> FlatValue | None:
+    if not (plan.is_leafwise_add and (parts := split(value, length(span), only_if_it_may_vary=if_flat_too))):
         return None
-    side = encode(parts.side, rule, codec)
+    side = encode(parts.side, plan, codec)
     dense_bytes = sum(prod(array.shape) * array.dtype.itemsize for array in parts.arrays.values())
     if side.form.nbytes > _MOST_SIDE_SHARE * length(span) * dense_bytes:
         return None
     side.write_into(stored := np.empty(side.form.nbytes, np.uint8).data)
-    return FlatValue(parts.arrays, rule, codec, Side(span, side.form.signature, stored), is_leaf=length(span) == 1)
+    return FlatValue(parts.arrays, plan, codec, Side(span, side.form.signature, stored), is_leaf=length(span) == 1)
 
 
 def decode(data: memoryview, codec: Codec) -> Any:
@@ -72,7 +71,6 @@ def decode(data: memoryview, codec: Codec) -> Any:
     """
     index, body_start = read_index(data)
     if isinstance(index, Layout):
-        report_flags(flags_of(data))
         return unflatten(index, data, codec)
     assert isinstance(index, Pickled), "only `op` can give a joined partial's value"
     with no_collections():

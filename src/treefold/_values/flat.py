@@ -18,6 +18,7 @@ from treefold._values.containers import (
     summed_kind,
     take_apart,
 )
+from treefold._values.float_flags import report_flags
 from treefold._values.fused import Flat, FusedValue
 from treefold._values.layout import (
     SCALAR_CODES,
@@ -25,6 +26,7 @@ from treefold._values.layout import (
     Layout,
     ScalarLeaf,
     aligned,
+    flags_of,
     places_of,
     read_scalar,
     write_scalar,
@@ -33,6 +35,7 @@ from treefold._values.operations import Operation
 from treefold._values.pickled import Codec
 from treefold._values.runs import Runs, order_for, read_array, runs_of_array, runs_of_window
 from treefold._values.sides import Side
+from treefold._values.tensors import array_of, tensor_over
 from treefold._values.window import Window, transposed
 
 MAX_PARTS = 10_000
@@ -48,24 +51,28 @@ class NotFlat(Exception):
     """Says why a value cannot be stored flat."""
 
 
-class Operations(Protocol):
-    """What a job's `op` does to a value's parts. Both methods raise `NotFlat` if that is not known."""
+class Plan(Protocol):
+    """What a job's `op` does to a value's parts. `kinds` and `operations` raise `NotFlat` if that is not known."""
+
+    is_leafwise_add: bool
 
     def kinds(self, value: Any) -> Callable[[type], Kind | None]: ...
 
     def operations(self, value: Any, leaves: list[Any]) -> list[Operation]: ...
 
-
-class Rule(Operations, Protocol):
-    is_leafwise_add: bool
+    def uses_plus(self, value: Any) -> bool:
+        """Whether it is known to apply `+` to each leaf, whatever that is."""
 
 
 class Flattened:
     """A value's arrays and scalars, depth first, with the operation that combines each."""
 
-    def __init__(self, value: Any, rule: Operations) -> None:
-        self._kind_of, self._parts = rule.kinds(value), 0
+    def __init__(self, value: Any, plan: Plan) -> None:
+        self._kind_of, self._parts = plan.kinds(value), 0
+        self._takes_tensors = plan.uses_plus(value)
         self.leaves: list[Any] = []
+        self.tensors: set[int] = set()
+        """The ids of the leaves that are a tensor's memory."""
         self.classes: set[type] = set()
         self.skeleton = None
         if self._kind_of(value.__class__):
@@ -74,7 +81,7 @@ class Flattened:
                 raise NotFlat("the partial results hold no array")
         else:
             self._take_array(value)
-        self.operations = rule.operations(value, self.leaves)
+        self.operations = plan.operations(value, self.leaves)
 
     def _flatten(self, value: Any) -> Any:
         """Collect the leaves. Returns the skeleton: None, a leaf's sort, or a container's (class, keys, children)."""
@@ -110,6 +117,8 @@ class Flattened:
                 raise NotFlat(f"a partial result holds an array of dtype {value.dtype}, not of plain numbers")
             if not value.ndim:
                 raise NotFlat("a partial result holds an array with no axes")
+        elif self._takes_tensors and (array := array_of(value)) is not None:
+            self.tensors.add(id(value := array))
         elif type(value) is not Window:
             hint = "; treefold.add sums containers of arrays" if summed_kind(value.__class__) else ""
             raise NotFlat(f"a partial result holds a {type(value).__name__}, not a plain numpy array{hint}")
@@ -118,9 +127,9 @@ class Flattened:
 
 class FlatValue(FusedValue):
     def __init__(
-        self, value: Any, rule: Operations, codec: Codec, side: Side | None = None, *, is_leaf: bool = False
+        self, value: Any, plan: Plan, codec: Codec, side: Side | None = None, *, is_leaf: bool = False
     ) -> None:
-        parts = Flattened(value, rule)
+        parts = Flattened(value, plan)
         skeleton, description, skeleton_bytes = b"", b"", 0
         if parts.skeleton:
             skeleton, description = _pickle_skeleton(parts.skeleton, codec), repr(parts.skeleton).encode()
@@ -132,7 +141,11 @@ class FlatValue(FusedValue):
         scalars = [
             (leaf, ScalarLeaf(how, SCALAR_CODES[type(leaf)])) for leaf, how in pairs if type(leaf) in SCALAR_CODES
         ]
-        arrays = [(leaf, _describe(leaf, how, is_leaf)) for leaf, how in pairs if type(leaf) not in SCALAR_CODES]
+        arrays = [
+            (leaf, _describe(leaf, how, is_leaf=is_leaf, is_tensor=id(leaf) in parts.tensors))
+            for leaf, how in pairs
+            if type(leaf) not in SCALAR_CODES
+        ]
         layout = Layout(skeleton_bytes, tuple([leaf for _, leaf in scalars]), tuple([leaf for _, leaf in arrays]))
         places = places_of(layout)
         if places.scalars.stop > MOST_HEADER_BYTES:
@@ -152,11 +165,18 @@ class FlatValue(FusedValue):
 
 def unflatten(layout: Layout, partial: memoryview, codec: Codec) -> Any:
     places = places_of(layout)
-    arrays = (read_array(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True))
+    if not any(leaf.is_tensor for leaf in layout.arrays):  # torch says nothing of an overflow
+        report_flags(flags_of(partial))
+    arrays = (_read(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True))
     if not layout.skeleton_bytes:
         return next(arrays)
     scalars = (read_scalar(partial, at, leaf.code) for at, leaf in zip(places.scalars, layout.scalars, strict=True))
     return _fill(codec.load(partial[places.skeleton], []), {_ARRAY: arrays, _SCALAR: scalars})
+
+
+def _read(stored: memoryview, leaf: ArrayLeaf) -> Any:
+    array = read_array(stored, leaf)
+    return tensor_over(array) if leaf.is_tensor else array
 
 
 def _fill(skeleton: Any, leaves: dict[str, Iterator[Any]]) -> Any:
@@ -178,9 +198,9 @@ def _pickle_skeleton(skeleton: Any, codec: Codec) -> bytes:
     return b"".join(frames)
 
 
-def _describe(array: Array | Window, operation: Operation, is_leaf: bool) -> ArrayLeaf:
+def _describe(array: Array | Window, operation: Operation, *, is_leaf: bool, is_tensor: bool) -> ArrayLeaf:
     if not isinstance(array, Window):
-        return ArrayLeaf(operation, array.dtype.char, array.shape, memory_order(array))
+        return ArrayLeaf(operation, array.dtype.char, array.shape, memory_order(array), is_tensor=is_tensor)
     order = order_for(array) if is_leaf else ()
     return ArrayLeaf(operation, array.dtype.char, array.shape, order, is_transposed=bool(order))
 

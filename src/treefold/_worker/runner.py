@@ -143,13 +143,13 @@ class Runner:
         if (pair := pair if pair and pair.waits_in(span) else None) or first_values:
             return encode(_WithTrials(value, first_values, pair), None, job)
         is_awaited = folder.awaits_its_trial(value, span)
-        encoded = encode(value, None if is_awaited or folder.has_stricter_errors() else folder.rule, job, span)
+        encoded = encode(value, None if is_awaited or folder.has_stricter_errors() else folder.plan, job, span)
         if not is_awaited:
             form, last = encoded.form, self._last_form
             if form.signature and form.signature == last.signature and not form.side_bytes:  # the same leaves
                 facts = last.joinable
             else:
-                facts = joinable(folder.gathering, value, form.nbytes, operand_bytes)
+                facts = joinable(folder.plan.gathering, value, form.nbytes, operand_bytes)
             encoded.form = self._last_form = replace(form, joinable=facts)
         return encoded
 

@@ -1,4 +1,7 @@
-"""What is known of a job's `op`: which operation it applies to each array and scalar of a value."""
+"""All that is known of a job's `op`: at sight, or by a proof for each structure of value.
+
+For `lambda a, b: (a[0] + b[0], np.maximum(a[1], b[1]))` on pairs of a float and an array, that is "+" and "maximum".
+"""
 
 import functools
 from collections.abc import Callable
@@ -7,11 +10,12 @@ from typing import Any
 
 import numpy as np
 
+from treefold._fold.known_ops import recognise
 from treefold._proof.closed import Unproved
 from treefold._proof.prove import Prover
 from treefold._values.chunked import elementwise
 from treefold._values.containers import Kind, container_kind, summed_kind, take_apart
-from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD, elementwise_name
+from treefold._values.elementwise import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD
 from treefold._values.flat import Flattened, NotFlat
 from treefold._values.operations import Operation
 from treefold._values.window import Window
@@ -20,9 +24,10 @@ _UNKNOWN = "op is not known to be elementwise"
 _KEPT_PROOFS = 16
 
 
-class Rule:
+class OpPlan:
     def __init__(self, op: Callable[[Any, Any], Any]) -> None:
-        self.op, self.name = op, elementwise_name(op)
+        self.op = op
+        self.name, self.gathering, self.stack = recognise(op)
         self._for_chunks = op.op if type(op) is elementwise else None
         self._proofs: dict[object, list[Operation] | str] = {}
         self._unproved = 0
@@ -51,6 +56,9 @@ class Rule:
             return self._proved(value)
         for_arrays = Operation(ELEMENTWISE[self.name].ufunc.__name__, in_place=self.name == IN_PLACE_ADD)
         return [for_arrays if type(leaf) in (np.ndarray, Window) else Operation("+") for leaf in leaves]
+
+    def uses_plus(self, value: Any) -> bool:
+        return self.name in ("operator.add", IN_PLACE_ADD, LEAFWISE_ADD) and self._is_listed(value)
 
     def explains(self, value: Any) -> bool:
         """Whether `op` is proved to apply only associative operations to values like this."""
