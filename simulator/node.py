@@ -159,6 +159,8 @@ class Node(Host):
                 self._add(task)
             case do.Run(task, worker):
                 self.workers.run(task, worker)
+            case do.Prepare(_, worker):
+                self.workers.prepare(worker)
             case do.Stop(_, worker):
                 self.workers.stop(self.workers.processes[worker])
             case do.Place(_, worker):

@@ -65,6 +65,10 @@ class Workers:
         self._hung: list[tuple] = []
         self._unkilled: list[Worker] = []
 
+    def prepare(self, worker_id: WorkerId) -> None:
+        self.processes[worker_id] = Worker(worker_id)
+        self._measure(self.processes[worker_id])
+
     def run(self, task: Task, worker_id: WorkerId) -> None:
         node, worker = self._node, self.processes.setdefault(worker_id, Worker(worker_id))
         if worker.task or worker.killed:

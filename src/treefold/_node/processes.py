@@ -30,6 +30,7 @@ from .._worker.protocol import (
     Computed,
     FromWorker,
     Need,
+    Prepared,
     Raised,
     Stopped,
     Tell,
@@ -68,6 +69,8 @@ class WorkerProcess:
         self._peak: tuple[JobId, int] = "", 0
         self._messages_since_peak = 0
         self.task: Task | None = None
+        self.preparing: JobId | None = None
+        """The job whose libraries it is importing. Any task waits behind that."""
         self.result: Segment | None = None
         """Where it is writing its task's result."""
         self.output: Segment | None = None
@@ -111,7 +114,7 @@ class WorkerProcess:
     def private_bytes(self) -> int:
         """The pages that a fork has copied look like those it shares, so they are allowed for and not measured."""
         now = time.monotonic()
-        if self.pid and (self.task or now >= self._measure_at):
+        if self.pid and (self.task or self.preparing or now >= self._measure_at):
             self._private_bytes = WORKER_BYTES + family_bytes(self.pid, self.inherited_bytes)
             self._measure_at = now + IDLE_MEASURE_S
             if self.task and (self.task.job != self._peak[0] or self._private_bytes > self._peak[1] + NOISE_BYTES):
@@ -215,6 +218,9 @@ class WorkerProcess:
                 self._expel(f"sent its node a message out of turn ({type(message).__name__})")
 
     def _is_in_turn(self, message: FromWorker) -> bool:
+        if self.preparing or isinstance(message, Prepared):
+            is_asking = isinstance(message, Ask) and message.job == self.preparing
+            return bool(self.preparing) and (is_asking or isinstance(message, Prepared))
         if isinstance(message, Unloaded):
             return message.job in self.unloading
         if isinstance(message, Ask | Tell):

@@ -173,6 +173,8 @@ class Runtime:
                 self._values.add(task, self._jobs[task.job].client.storage)
             case do.Run(task, int(worker)):
                 self._tasks.run(task, worker)
+            case do.Prepare(job_id, worker):
+                self._tasks.prepare(job_id, worker)
             case do.Stop(_, worker):
                 self._tasks.stop(worker)
             case do.Place(task, worker, nbytes):

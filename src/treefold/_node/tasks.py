@@ -15,6 +15,8 @@ from .._worker.protocol import (
     Computed,
     FromWorker,
     Need,
+    Prepare,
+    Prepared,
     Raised,
     Stopped,
     Store,
@@ -50,11 +52,20 @@ class Tasks:
     def close(self) -> None:
         self._launcher.close()
 
+    def prepare(self, job: JobId, worker: WorkerId) -> None:
+        try:
+            self._start_worker(job, worker)
+        except OSError:  # The job's first task will meet the same limit, and deal with it.
+            self._scheduler.retire(worker)
+        else:
+            self._processes[worker].preparing = job
+            self._processes[worker].send(Prepare(job))
+
     def run(self, task: Task, worker: WorkerId) -> None:
         job = self._jobs[task.job]
         if worker not in self._processes:
             try:
-                self._launcher.start(WorkerProcess(worker, job.client, self._worker_said, self._launcher.kill))
+                self._start_worker(task.job, worker)
             except OSError as error:
                 self._owners.refused(task.job, _no_worker(error), worker)
                 return
@@ -132,10 +143,19 @@ class Tasks:
         for process in self._processes.values():
             self._unload_ended_jobs(process)
 
+    def _start_worker(self, job: JobId, worker: WorkerId) -> None:
+        self._launcher.start(WorkerProcess(worker, self._jobs[job].client, self._worker_said, self._launcher.kill))
+
     def _worker_said(self, process: WorkerProcess, message: FromWorker) -> None:
         if process.may_have_changed_size():
             self._scheduler.measured(process.id, process.private_bytes())
-        if isinstance(message, Unloaded):
+        if isinstance(message, Prepared):
+            process.preparing = None
+            if not message.succeeded:
+                self._scheduler.retire(process.id)
+        elif isinstance(message, Ask):
+            self._owners.work_for(message.job, self._pass_on, process, message)
+        elif isinstance(message, Unloaded):
             process.unloading.remove(message.job)
             if message.released:
                 del process.loaded[message.job]
@@ -145,9 +165,7 @@ class Tasks:
             task = process.task
             assert task
             with self._owners.owned_by(task.job):
-                if isinstance(message, Ask):
-                    self._pass_on(process, message)
-                elif isinstance(message, Tell):
+                if isinstance(message, Tell):
                     self._scheduler.told(message.job, message.note)
                 elif isinstance(message, Stopped):
                     process.task = self._scheduler.task_stopped(process.id, message.reached)
@@ -192,7 +210,9 @@ class Tasks:
         self._unload_ended_jobs(process)
 
     def _unload_ended_jobs(self, process: WorkerProcess) -> None:
-        if not process.task:
+        if process.preparing and process.preparing not in self._jobs:  # Its questions would get no answer.
+            self._scheduler.retire(process.id)
+        elif not process.task:
             for job in process.loaded.keys() - self._jobs.keys() - process.unloading:
                 process.unloading.add(job)
                 process.send(Unload(job))
@@ -202,8 +222,10 @@ class Tasks:
         self._owners.decide_soon()
 
     def _worker_refused(self, process: WorkerProcess, error: OSError) -> None:
-        assert process.task
-        self._owners.refused(process.task.job, _no_worker(error), process.id)
+        if process.task:
+            self._owners.refused(process.task.job, _no_worker(error), process.id)
+        else:
+            self._worker_exited(process, "never started")
 
 
 def _store_in(segment: Segment) -> Store:

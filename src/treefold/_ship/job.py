@@ -37,7 +37,7 @@ from treefold._ship.iterators import as_sequence
 from treefold._ship.joined import Buffer
 from treefold._ship.mapped_files import MappedFiles
 from treefold._ship.modules import catalogue
-from treefold._ship.packages import requirements
+from treefold._ship.packages import is_library_module, requirements
 from treefold._ship.packet import Packet, Piece, copy_memory, join, piece_for
 from treefold._ship.requests import Answers
 from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables, current_folder
@@ -103,6 +103,17 @@ class Manifest(NamedTuple):
     """The keys under which the check of `fn` has passed before, and whether it is due again."""
     has_records: bool
     """Whether some objects or memory are shared by only a few items, which one worker may never get together."""
+
+
+class Imports(NamedTuple):
+    """What a worker needs in order to import a job's libraries before the manifest has come."""
+
+    libraries: list[str]
+    threads: int
+    files: bytes
+    search_path: list[str]
+    variables: dict[str, str | None]
+    settings: Settings
 
 
 class PackedJob:
@@ -172,7 +183,7 @@ class PackedJob:
             passes=self._passes.due(),
             has_records=self._pages.has_records,
         )
-        self._manifest = manifest
+        self._manifest, self._files, self._loaded_modules = manifest, files, set(shipment.reach.loaded_modules)
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
         """The broadcast inputs, until `detach`."""
         self.buffer_sizes, self.blocks = [len(buffer) for buffer in self.buffers], cut_into_blocks(self.buffers)
@@ -225,6 +236,11 @@ class PackedJob:
                 return self.page(number)
             case ("wrote", number, places):
                 return join(lambda _: self._pages.note_writes(number, places))
+            case ("imports",):
+                names = [name for name in list(sys.modules) if name in self._loaded_modules and is_library_module(name)]
+                job = self._manifest
+                imports = Imports(names, job.threads, self._files, job.search_path, self._variables, job.settings)
+                return join(lambda _: imports)
             case ("variables",):
                 return join(lambda _: self._variables)
             case ("must_send_map", key, _):

@@ -39,6 +39,8 @@ _DRAWING_METHODS = ("__init__", "__iter__", "__next__")
 class Reach:
     def __init__(self) -> None:
         self.modules: set[str] = set()
+        self.loaded_modules: set[str] = set()
+        """Those that loading the job imports. An import inside a function may never run."""
         self.names: set[str] = set()
         """Any of these may be read from a module that is used as an object."""
         self.strings: set[str] = set()
@@ -63,7 +65,9 @@ class Reach:
         vars(other).update({name: copy.copy(value) for name, value in vars(self).items()})
         return other
 
-    def add_module(self, name: str) -> None:
+    def add_module(self, name: str, *, is_loaded: bool = True) -> None:
+        if is_loaded:
+            self.loaded_modules.add(name)
         while name and name not in self.modules:
             self.modules.add(name)
             if is_user_module(name) and not can_be_emptied(sys.modules[name]):  # so a worker cannot tell what it uses
@@ -99,7 +103,7 @@ class Reach:
         is_drawing = code.co_flags & inspect.CO_GENERATOR or code.co_name in _DRAWING_METHODS
         (self.drawing_names if is_drawing else self.mapping_names).update(facts.names, facts.strings, code.co_freevars)
         for name in facts.absolute_imports(function.__globals__.get("__package__")):
-            self.add_module(name)
+            self.add_module(name, is_loaded=False)
             while name:
                 if name in sys.modules and (name == SCRIPT or is_user_module(name)):
                     self.pending.append((None, "", sys.modules[name]))  # so that it is imported before `fn` runs

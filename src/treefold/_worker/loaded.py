@@ -87,7 +87,7 @@ class LoadedJob(Originals):
     def start(self, *, check_op: bool) -> None:
         manifest = self.manifest
         try:
-            _size_thread_pools(manifest.threads)
+            size_thread_pools(manifest.threads)
             sys.path += [entry for entry in manifest.search_path if entry not in sys.path]
             finder.add(bytes(self._piece(manifest.files, self.inputs.read)))
             with self.namespaces.loading():
@@ -351,7 +351,7 @@ def _arrays_at(places: list[Any], regions: list[memoryview]) -> list[Array]:
 
 
 @functools.cache
-def _size_thread_pools(count: int) -> None:
+def size_thread_pools(count: int) -> None:
     """Those that a worker has loaded, and those it will load. They start at one thread."""
     if count != 1:
         os.environ.update(dict.fromkeys(THREAD_VARIABLES, str(count)))

@@ -30,6 +30,12 @@ def framed(message: Message) -> bytes:
     return LENGTH.pack(len(data)) + data
 
 
+class Prepare(Message):
+    """Import the job's libraries. Only a new worker is told to."""
+
+    job: JobId
+
+
 class Load(Message):
     job: JobId
     inputs: list[list[Extent]]
@@ -79,6 +85,10 @@ class Tell(Message):
     note: bytes
 
 
+class Prepared(Message):
+    succeeded: bool
+
+
 class Stopped(Message):
     """It has mapped only the items before this one. A result follows for each of the spans that cover those."""
 
@@ -112,8 +122,8 @@ class Unloaded(Message):
     """False if user code still refers to the job's inputs."""
 
 
-ToWorker = Load | Compute | Store | Unload | Answer | ClearCache
-FromWorker = Ask | Tell | Stopped | Need | Computed | Raised | Unloaded
+ToWorker = Prepare | Load | Compute | Store | Unload | Answer | ClearCache
+FromWorker = Prepared | Ask | Tell | Stopped | Need | Computed | Raised | Unloaded
 
 
 class Fork(Message):

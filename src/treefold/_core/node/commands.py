@@ -83,6 +83,14 @@ class FetchPiece:
 
 
 @dataclass(frozen=True)
+class Prepare:
+    """Start this worker, and have it import the job's libraries while the inputs arrive."""
+
+    job: JobId
+    worker: WorkerId
+
+
+@dataclass(frozen=True)
 class Run:
     """A worker that has not been named before is to be started."""
 
@@ -181,6 +189,7 @@ Command = (
     | FetchBlocks
     | FetchPage
     | FetchPiece
+    | Prepare
     | Run
     | Stop
     | Place

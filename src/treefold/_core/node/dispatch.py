@@ -3,14 +3,17 @@
 from collections import Counter
 from math import inf
 
+from .. import ranges
 from .budget import MemoryBudget
-from .commands import Command, Place, Run, Stop
+from .commands import Command, Place, Prepare, Run, Stop
 from .job import NodeJob
 from .sizing import TASK_S, TURN_S
 from .steps import Step
 from .workers import Worker, WorkerTable
 
 PAUSE_SHARE = 0.02  # of an item's time, which is the most that a core stays idle for another user's next call
+LONG_BROADCAST_BYTES = 16 << 20  # smaller inputs come as quickly as a worker starts
+IMPORTS_BYTES = 512 << 20  # what a large library takes in each worker
 RESULT_WAIT_S = 2.0  # the tasks whose memory it waits for may be long ones
 
 
@@ -80,6 +83,19 @@ class Dispatch:
                 break  # if others went on, what it needs might never be free at once
             else:
                 candidates.remove(job)
+
+    def prepare_workers(self, jobs: list[NodeJob], now: float) -> None:
+        """While large inputs arrive, free cores start the workers that the job will need."""
+        for job in jobs:
+            if job.state == "fetching" and not job.has_prepared_workers and job.folding.backlog.unstarted:
+                job.has_prepared_workers = True
+                if sum(job.admit.buffer_sizes) < LONG_BROADCAST_BYTES:
+                    continue
+                cores = self._free_cores() // sum(other.state == "fetching" for other in jobs)
+                count = min(cores // job.cores, ranges.size(job.folding.backlog.unstarted))
+                count -= len(self._workers.idle_for(job)) + len(self._workers.working_for(job))
+                for _ in range(min(count, self._budget.free_bytes() // IMPORTS_BYTES)):
+                    self._commands.append(Prepare(job.id, self._workers.add(job, now).id))
 
     def end_waits_for(self, silent: list[NodeJob], ready: list[NodeJob]) -> None:
         """A worker that waits for a silent driver's answer gives up its core, if another job could use that."""

@@ -44,6 +44,7 @@ class NodeJob:
     """Its need, if it was admitted because that is small, although all memory was promised."""
     waiting_slots: tuple[int, int, int] = (0, 0, 0)
     """Those that it has items for and does not run, for want of memory, of the items, and of cores."""
+    has_prepared_workers: bool = False
     most_workers: int = 0
     """A limit, once the system has refused it something."""
     refused_at: float = float("inf")

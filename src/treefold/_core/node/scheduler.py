@@ -241,6 +241,7 @@ class Scheduler:
         self._dispatch.start_merges(ready, silent, now)
         if not needs_room:
             self._dispatch.share_cores(ready, silent, now)
+            self._dispatch.prepare_workers(list(self.jobs.values()), now)
         self._dispatch.stop_maps(ready, now)
         self._dispatch.end_waits_for(silent, ready)
         self.budget.leave_room_for_reuse()

@@ -75,21 +75,26 @@ class WorkerTable:
     def idle(self) -> Iterator[Worker]:
         return (worker for worker in self.all.values() if not worker.task and not worker.ending)
 
+    def idle_for(self, job: NodeJob) -> list[Worker]:
+        return [w for w in self.idle() if w.driver == job.driver and w.environment == job.admit.environment]
+
     def warm_for(self, job: NodeJob) -> Worker | None:
-        suitable = (w for w in self.idle() if w.driver == job.driver and w.environment == job.admit.environment)
-        return max(suitable, key=lambda worker: worker.since, default=None)
+        return max(self.idle_for(job), key=lambda worker: worker.since, default=None)
+
+    def add(self, job: NodeJob, now: float) -> Worker:
+        for surplus in sorted(self.idle(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
+            self.end(surplus)
+        worker = Worker(next(self._ids), job.driver, job.user, job.admit.environment, now)
+        self.all[worker.id] = worker
+        return worker
 
     def assign(self, job: NodeJob, task: Task, now: float) -> Worker:
-        worker = self.warm_for(job)
-        if worker is None:
-            for surplus in sorted(self.idle(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
-                self.end(surplus)
-            worker = Worker(next(self._ids), job.driver, job.user, job.admit.environment, now)
+        worker = self.warm_for(job) or self.add(job, now)
         worker.stop_at = now + job.folding.sizing.longest_s(task)
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes, worker.is_asking = worker.expected_bytes, 0, False
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
-        self.all[worker.id] = self.busy[worker.id] = worker
+        self.busy[worker.id] = worker
         return worker
 
     def rest(self, worker: Worker, now: float) -> None:
