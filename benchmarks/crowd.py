@@ -78,12 +78,14 @@ def _tree(image: Any, start: int, stop: int) -> np.ndarray:
     return image(start) if stop - start == 1 else _tree(image, start, split) + _tree(image, split, stop)
 
 
-def _timed(cluster: treefold.Cluster, load: Load, call: Call) -> Call:
+def _timed(cluster: treefold.Cluster, load: Load, call: Call, since: float, until: float) -> Call:
+    """The image's last cell sums the seconds of the shots that lie between those times."""
     image, shot_s = load.images(call), call["shot_s"]
 
     def shot(i: int) -> np.ndarray:
-        done_at, value = time.monotonic() + shot_s * (0.5 + i * 0.618034 % 1), image(i)
-        time.sleep(max(done_at - time.monotonic(), 0))
+        began, value = time.time(), image(i)
+        time.sleep(max(began + shot_s * (0.5 + i * 0.618034 % 1) - time.time(), 0))
+        value[-1] = max(min(time.time(), until) - max(began, since), 0)
         return value
 
     began = time.time()
@@ -92,7 +94,7 @@ def _timed(cluster: treefold.Cluster, load: Load, call: Call) -> Call:
     except treefold.JobError as error:
         outcome = {"ended": time.time(), "error": repr(error)}
     else:
-        outcome = {"ended": time.time(), "digest": hashlib.sha256(total).hexdigest()}
+        outcome = {"ended": time.time(), "digest": hashlib.sha256(total[:-1]).hexdigest(), "busy_s": float(total[-1])}
     report = cluster.last_report
     mapped = sum(node.items_mapped for node in report.nodes)
     notes = Counter(node.note[:40] for node in report.nodes if node.note)
@@ -103,7 +105,7 @@ def keep_calling(cluster: treefold.Cluster, load: Load, user: int, workers: int,
     calls, rng, until = [], random.Random(load.seed * 1000 + user), start_at + load.seconds
     time.sleep(max(start_at - time.time(), 0))
     while time.time() < until:
-        calls.append(_timed(cluster, load, load.draw(user, workers, rng)))
+        calls.append(_timed(cluster, load, load.draw(user, workers, rng), start_at + RAMP_S, until))
         time.sleep(min(rng.expovariate(1) * load.think_s, max(until - time.time(), 0)))
     return [call | {"workers": workers, "from": start_at + RAMP_S, "until": until} for call in calls]
 
@@ -111,7 +113,7 @@ def keep_calling(cluster: treefold.Cluster, load: Load, user: int, workers: int,
 def checked(load: Load, calls: list[Call]) -> list[Call]:
     @functools.cache
     def digest(model: int, items: int) -> str:
-        return hashlib.sha256(_tree(load.images({"model": model}), 0, items)).hexdigest()
+        return hashlib.sha256(_tree(load.images({"model": model}), 0, items)[:-1]).hexdigest()
 
     return [call | {"right": call.get("digest") == digest(call["model"], call["items"])} for call in calls]
 
@@ -125,12 +127,12 @@ def summarise(calls: list[Call]) -> bool:
         [np.clip(np.minimum(ended, c["ended"]) - np.maximum(began, c["began"]), 0, None).sum() for c in calls]
     )
     fair_s = np.maximum(work_s * crowd / seconds / workers, 1.5 * shot_s)  # no call beats its longest shot
-    inside = np.clip(np.minimum(ended, until) - np.maximum(began, since), 0, None) / seconds
+    busy_s = sum(call.get("busy_s", 0.0) for call in calls)
     notes = sum((Counter(call["notes"]) for call in calls), Counter())
     wrong = Counter(call.get("error", "wrong bits") for call in calls if not call["right"])
     for title, column in {"seconds": seconds, "times an equal share": seconds / fair_s}.items():
         print("{}: median {:.1f}, slowest 1% {:.1f}, worst {:.1f}".format(title, *np.percentile(column, [50, 99, 100])))
-    print(f"busy: {(work_s * inside).sum() / workers / (until - since):.1%} of {workers} workers")
+    print(f"busy: {busy_s / workers / (until - since):.1%} of {workers} workers")
     print(f"the last call ended {ended.max() - until:.1f} s after the last could begin")
     print(f"shots run twice: {sum(max(call['mapped'] - call['items'], 0) for call in calls)} of {items.sum()}")
     print(f"most rounds of a call: {max(call['rounds'] for call in calls)}; notes on nodes: {dict(notes) or 'none'}")
