@@ -16,6 +16,7 @@ import numpy as np
 from treefold._core.job.coordinator import Coordinator
 
 from . import node as node_module
+from . import stripes
 from .scenario import MB, Fault, JobSpec, NodeSpec, Scenario
 from .world import World
 
@@ -96,6 +97,7 @@ def play(survey: Survey) -> dict:
     nodes = [NodeSpec(survey.workers, int(survey.memory_gb * 1e9))] * survey.nodes
     world = World(Scenario(survey.seed, nodes, [job], rate, faults=faults, heal_at=1e5), coordinator_type=Timed)
     node_module.BUSY_TICK_S = 0.3
+    stripes.BATCHES = 24  # with few, filling the pipeline would take most of the round
     world.overlaps.began = lambda *_: None  # it compares each task with all others
     for machine, slowdown in zip(world.machines, slowdowns.tolist(), strict=True):
         machine.cpu_slowdown = slowdown

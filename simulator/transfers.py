@@ -80,11 +80,11 @@ class Transfers:
         self.scope.cancel()
         self.set_round(None)
 
-    def _in_round(self, plan: Round, peer: Peer, receive, *args) -> Steps:
+    def _in_round(self, plan: Round | None, peer: Peer, receive, *args) -> Steps:
         try:
-            yield from receive((yield from self.connect(peer, plan.patience_s)), *args)
+            yield from receive((yield from self.connect(peer, plan.patience_s if plan else MOST_PATIENCE_S)), *args)
         except OSError as error:
-            self.broke(peer, plan.id, unreachable=not isinstance(error, ConnectionResetError))
+            self.broke(peer, plan.id if plan else 0, unreachable=not isinstance(error, ConnectionResetError))
 
     def _receive_stripes(self, route: Route, plan: Round, flow: Flow) -> Steps:
         def deliver(*batch) -> None:

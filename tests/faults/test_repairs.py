@@ -1,12 +1,14 @@
 """What is done again after a fault, and by whom."""
 
 import itertools
+import operator
 import os
 import signal
 import time
 from collections import Counter
 from concurrent.futures import wait
 
+import numpy as np
 import pytest
 from stage import BULK, DRIVER, MBIT, PHASES, SEED
 from traced_job import MB, TracedJob, this_host, wait_until
@@ -68,12 +70,36 @@ def test_a_node_that_comes_back_is_spared_doing_its_items_again(stage):
     assert stage.node_report(report, victim).outcome == "ok"
 
 
-def test_a_striped_round_resumes_where_it_broke(stage):
+def test_a_striped_round_that_lost_no_piece_resumes_where_it_broke(stage):
     stage.start(PHASES["striped_round"].job, rebalance=False)
     stage.wait_for(lambda: stage.received()[DRIVER] > 0.3 * BULK)
+    for host in stage.hosts[:-1]:
+        stage.bed.cut(host, stage.hosts[-1])
+    report = stage.finish()
+    assert report.rounds > 1
+    assert report.driver_partial_bytes_received < 1.2 * BULK
+
+
+def test_every_cell_holds_the_same_attempt_after_a_loss_in_mid_round(stage):
+    def is_one_sum(cluster):
+        def cells():  # which do not compress, and whose sums are exact
+            return np.random.default_rng(0).integers(1 << 63, size=BULK // 8, dtype=np.uint64) | np.uint64(1)
+
+        def draw(_):
+            return cells() * int.from_bytes(os.urandom(2))
+
+        total = cluster.map_reduce(draw, operator.add, range(8), rebalance=False, timeout=90)
+        factor = int(total[0]) * pow(int(cells()[0]), -1, 1 << 64) % (1 << 64)
+        return np.array_equal(total, cells() * np.uint64(factor)), cluster.last_report.rounds
+
+    before = stage.bed.bytes(DRIVER)[0]
+    outcome = stage.cluster.submit(is_one_sum)
+    wait_until(lambda: stage.bed.bytes(DRIVER)[0] - before > 0.3 * BULK)
     stage.kill(stage.hosts[-1])
-    assert stage.finish().rounds > 1
-    assert stage.received()[DRIVER] < 1.2 * BULK
+    is_whole, rounds = outcome.result()
+    assert is_whole
+    assert rounds > 1
+    assert stage.bed.bytes(DRIVER)[0] - before < (0.3 + 1.2) * BULK
 
 
 @pytest.mark.parametrize("speculate", [False, True], ids=["stopped", "raced"])

@@ -93,6 +93,14 @@ class Round(Struct, array_like=True):
     """Spans below its merges that have no value. The merge with one is the other operand, unchanged."""
 
 
+class Copy(Struct, frozen=True, array_like=True):
+    """Another node's piece, which is to become one of this node's too."""
+
+    span: Span
+    source: Peer
+    form: Form
+
+
 class Probe(Struct, frozen=True, array_like=True):
     """Map an item that is known to be sound and drop its value, unless a task numbered above `after` has succeeded."""
 
@@ -133,6 +141,9 @@ class Orders(Message):
     """How many nodes the job has."""
     order: list[Span] = field(default_factory=list)
     """Wanted items go in this order, and those that it leaves out go last."""
+    copy: Copy | None = None
+    add: Span | None = None
+    """It has pieces of one signature that tile this span. Their sum is to become a piece too."""
 
 
 class End(Message):

@@ -70,10 +70,10 @@ def merges_after(spans: Sequence[Span]) -> list[int]:
     return merges
 
 
-def tile(spans: Iterable[Span], count: int) -> list[Span] | None:
-    """The fewest of `spans` that hold every item exactly once, in order, or None if an item is missing."""
+def tile(spans: Iterable[Span], count: int, start: int = 0) -> list[Span] | None:
+    """The fewest of `spans` that hold each item from `start` on once, in order, or None if an item is missing."""
     tiling: list[Span] = []
-    reached = 0
+    reached = start
     for span in sorted(spans, key=lambda span: (span[0], -span[1])):
         if span[0] == reached:
             tiling.append(span)

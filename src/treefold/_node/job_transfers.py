@@ -12,6 +12,7 @@ from concurrent.futures import Future
 from typing import Protocol, TypeVar
 
 from .._core.blocks import block_sizes, digest
+from .._core.job.member import MOST_PATIENCE_S
 from .._core.joining import padded
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
@@ -189,13 +190,14 @@ class JobTransfers:
         answer.set_result(placed[0])
 
     def _fetch_piece(self, command: FetchPiece, scope: Scope) -> None:
+        round_id, patience_s = (command.round.id, command.round.patience_s) if command.round else (0, MOST_PATIENCE_S)
         try:
             request = PullPiece(self._job, command.span)
-            nbytes = self._fetch(command.value, command.source, request, command.round.patience_s, scope)
+            nbytes = self._fetch(command.value, command.source, request, patience_s, scope)
             self._traffic.partials_received += nbytes
         except OSError as error:
             if not scope.cancelled.is_set():
-                self._flow_broke(command.round.id, command.source, error)
+                self._flow_broke(round_id, command.source, error)
 
     def _fetch(
         self,

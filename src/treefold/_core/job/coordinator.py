@@ -242,6 +242,8 @@ class Coordinator:
             self._assignment.drop_finished_elsewhere(live, now)
         if not self.reduction.is_tiled:
             self._assignment.help_the_late(live, now)
+        if not self.reduction.rounds:
+            self.reduction.sending_ahead.plan(live, self.link_rate, now)
 
     def _hopeless(self, now: float) -> errors.JobError | None:
         if self._deadline is not None and now >= self._deadline:

@@ -6,7 +6,7 @@ from typing import Literal
 
 from .. import ranges
 from ..form import Form
-from ..messages import JobId, NodeId, Orders, Peer, Round, Rulings, Running, Status, Work
+from ..messages import Copy, JobId, NodeId, Orders, Peer, Round, Rulings, Running, Status, Work
 from ..node_order import OrderKey, order_key
 from ..ranges import Ranges
 from ..tree import Span
@@ -68,6 +68,8 @@ class Member:
     sources: tuple[Peer, Peer] | None = None
     rulings: Rulings = field(default_factory=Rulings)
     round: Round | None = None
+    copy: Copy | None = None
+    add: Span | None = None
     place: float = 0.0
     nodes: int = 1
     owes_ballast: bool = False
@@ -189,6 +191,7 @@ class Member:
         ballast = BALLAST * self.owes_ballast
         orders = Orders(job, self.serial, self.wanted, self.offered, self.sources, self.rulings, self.round, ballast)
         orders.place, orders.nodes, orders.order = self.place, self.nodes, self.order
+        orders.copy, orders.add = self.copy, self.add
         self.in_force.append((orders, now))
         return orders
 

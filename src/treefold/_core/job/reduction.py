@@ -11,6 +11,7 @@ from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
 from .member import MOST_PATIENCE_S, PATIENCE_S, Member
 from .roster import Roster
 from .rounds import buffer_bytes, plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
+from .sending_ahead import SendingAhead
 from .standing import Cause
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
@@ -36,6 +37,7 @@ class Collect:
 class Reduction:
     def __init__(self, admit: Admit, roster: Roster) -> None:
         self._count, self._roster, self._members = admit.count, roster, roster.members
+        self.sending_ahead = SendingAhead(admit.count, roster)
         self.rounds = 0
         self.reducing_since: float | None = None
         self.holders: dict[Span, NodeId] = {}
@@ -111,10 +113,11 @@ class Reduction:
         self.is_tiled = False
         if self.held_items < self._count:
             return None
-        held = {span: member.id for member in sorted(live, key=lambda m: m.role != "slow") for span in member.pieces}
+        held = self.sending_ahead.holders(live)
         if not (tiling := tile(held, self._count)):
             return None
         self.is_tiled = True
+        self.sending_ahead.stop()
         intact = all(member.live for member in self._members.values() if member.round) and all(
             span in self._members[node].pieces for span, node in self.holders.items()
         )
@@ -124,7 +127,7 @@ class Reduction:
         if broken and intact and self.holders and not self.why_whole:  # other pieces would void the chunks so far
             return self._start_round(self.holders, live, now)
         if broken or merges_move or not intact or not self.holders:
-            return self._start_round({span: held[span] for span in tiling}, live, now)
+            return self._start_round({span: held[span].id for span in tiling}, live, now)
         return None
 
     def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> Collect:

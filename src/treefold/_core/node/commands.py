@@ -76,7 +76,8 @@ class FetchPage:
 @dataclass(frozen=True)
 class FetchPiece:
     job: JobId
-    round: Round
+    round: Round | None
+    """None for a copy during the map. `SetRound` stops that too."""
     span: Span
     source: Peer
     value: ValueId

@@ -11,9 +11,9 @@ import msgspec
 from .. import ranges
 from ..form import Form
 from ..joining import join_siblings
-from ..messages import Admit, FailedAttempt, Orders, Round, Work, WorkKind
+from ..messages import Admit, Copy, FailedAttempt, Orders, Round, Work, WorkKind
 from ..ranges import Ranges
-from ..tree import Span, children, first_span, length, parent
+from ..tree import Span, children, first_span, length, parent, tile
 from .backlog import Backlog
 from .commands import Command, FetchPiece, Publish, SetRound, Task, ValueId
 from .ledger import Ledger, least_bytes
@@ -45,6 +45,8 @@ class Folding:
         self._merges: list[Step] = []
         self._fetched: dict[Span, Partial] = {}
         self._fetching: dict[ValueId, Span] = {}
+        self._copy: Copy | None = None
+        self._sum_wanted: Span | None = None
         self._most_side_bytes = SIDE_BYTES
         self._probe: Span | None = None
         self._round_buffers: list[ValueId] = []
@@ -54,8 +56,11 @@ class Folding:
 
     def obey(self, orders: Orders) -> None:
         self.backlog.obey(orders)
+        if orders.copy != self._copy:
+            self._set_copy(orders.copy)
         if orders.round != self.round:
             self._set_round(orders.round)
+        self._sum_wanted = orders.add
         self._rethink()
 
     def expects(self, value: ValueId) -> bool:
@@ -65,7 +70,11 @@ class Folding:
         """A page or another node's piece has come. False if it is no longer expected."""
         is_expected = self.expects(value)
         self.pages.fetching.discard(value)
-        if span := self._fetching.pop(value, None):
+        span = self._fetching.pop(value, None)
+        if self._copy and (span, form.nbytes) == (self._copy.span, self._copy.form.nbytes):
+            self._publish(Partial(self._copy.span, value, self._copy.form))
+            self._rethink()
+        elif span:
             self._fetched[span] = Partial(span, value, form)
         return is_expected
 
@@ -141,7 +150,7 @@ class Folding:
 
     def next_merge(self) -> Step | None:
         free = (step for step in reversed(self._merges) if not self.backlog.holds_back(step.span))
-        merge = next(free, None) or self._next_round_merge()
+        merge = next(free, None) or self._next_round_merge() or self._wanted_sum()
         if merge and merge.kind == "merge" and self._must_wait_for_merges(2 * self.sizing.mapped_bytes):
             return None
         return merge if merge and (merge.kind == "add" or self._may_start(merge.span)) else None
@@ -316,6 +325,20 @@ class Folding:
                     value = self._ledger.reserve(self._admit.job, 0)
                     self._fetching[value] = flow.span
                     self._commands.append(FetchPiece(self._admit.job, plan, flow.span, flow.peer, value))
+
+    def _set_copy(self, copy: Copy | None) -> None:
+        self._copy = copy
+        self._set_round(None)  # which stops the earlier copy; there are none once a round has begun
+        if copy and copy.span not in self.pieces:
+            self._fetching[value := self._ledger.reserve(self._admit.job, 0)] = copy.span
+            self._commands.append(FetchPiece(self._admit.job, None, copy.span, copy.source, value))
+
+    def _wanted_sum(self) -> Step | None:
+        span = self._sum_wanted
+        if not span or span in self.pieces or any(step.for_round for step in self.running.values()):
+            return None
+        tiling = tile((each for each in self.pieces if each[1] <= span[1]), span[1], span[0])
+        return Step("add", span, tuple(self.pieces[each] for each in tiling), for_round=True) if tiling else None
 
     def _next_round_merge(self) -> Step | None:
         # One at a time, because finishing one drops its fetched operands.

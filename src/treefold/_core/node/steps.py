@@ -24,6 +24,7 @@ class Step:
     span: Span
     operands: tuple[Partial, ...] = ()
     for_round: bool = False
+    """Its result is a piece, and so are its operands or they have been fetched."""
     is_probe: bool = False
     is_remainder: bool = False
     """A map that was stopped has a value for each span of its items. It gives the first, and then this remainder."""
@@ -33,7 +34,7 @@ class Step:
     def targets(self) -> list[ValueId]:
         """The operands that an add could overwrite with its sum."""
         dense = (operand.value for operand in self.operands if not (operand.form.sparse or operand.form.side_bytes))
-        return list(dense) if self.kind == "add" else []
+        return list(dense) if self.kind == "add" and not self.for_round else []
 
 
 def side_bytes(partials: tuple[Partial, ...]) -> int:
