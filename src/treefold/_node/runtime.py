@@ -152,10 +152,11 @@ class Runtime:
     def _tick_s(self) -> float:
         if not self.scheduler.jobs:
             return IDLE_TICK_S
-        return min(max(self.scheduler.budget.measure_in_s(), SOONEST_TICK_S), BUSY_TICK_S)
+        latest_s = max(self.scheduler.steady_s(time.monotonic()), BUSY_TICK_S)
+        return min(max(self.scheduler.budget.measure_in_s(), SOONEST_TICK_S), latest_s)
 
     def _tick(self) -> None:
-        self._timer = self._loop.call_later(self._tick_s(), self._tick)
+        self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)  # The decision brings it forward.
         self._tasks.measure()
         self._decide()
         if self._loop.time() >= self._trim_at:

@@ -43,7 +43,7 @@ class Dispatch:
             if worker.task and worker.stop_at < inf and now >= worker.since + TURN_S:
                 is_in_the_way = is_idle or any(job is not worker.job for job in waiting)
                 if is_in_the_way or now >= worker.stop_at:
-                    worker.stop_at = inf
+                    worker.stop_at, worker.is_to_stop = inf, True
                     self._commands.append(Stop(worker.task, worker.id))
 
     def start_merges(self, ready: list[NodeJob], silent: list[NodeJob], now: float) -> None:

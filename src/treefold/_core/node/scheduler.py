@@ -254,6 +254,16 @@ class Scheduler:
         self._commands.clear()
         return commands
 
+    def steady_s(self, now: float) -> float:
+        """How long nothing needs a decision but events and memory. That is so while one job keeps every core busy."""
+        jobs = [job for job in self.jobs.values() if job.state != "waiting"]
+        if len(jobs) != 1 or not jobs[0].folding.backlog.queue or len(self.workers.busy) < jobs[0].folding.slots:
+            return 0.0
+        busy = self.workers.busy.values()
+        if any(worker.is_to_stop or worker.unplaced_bytes for worker in busy):
+            return 0.0
+        return min([jobs[0].reported_at + jobs[0].admit.beat_s, *(worker.stop_at for worker in busy)]) - now
+
     def _count_waiting(self, ready: list[NodeJob], now: float) -> None:
         running = Counter(worker.job for worker in self.workers.busy.values())
         cores = sum(job.cores * tasks for job, tasks in running.items() if job)

@@ -8,7 +8,9 @@ from ..tree import Span, floor_power_of_two, length
 from .commands import Task
 from .ledger import DAEMON_BYTES, WORKER_BYTES
 
-TASK_S = 0.25  # long enough to hide the cost of a task and of its merge, short enough to move work
+TASK_S = 0.25  # long enough to hide most of the cost of a task and of its merge, short enough to move work
+LONG_TASK_S = 2.0  # hides the rest of that cost, and is still little to lose in a crash
+LONG_TASKS_LEFT = 16  # for each worker, so that nobody could want the items of a long task before it ends
 TURN_S = 0.05  # instead, while others wait for a core or for items
 NODE_S = 0.003  # about what a map and its merge take of the node's one thread, while workers have all the cores
 OVERRUN = 3  # a map that takes so many times as long as foreseen hands back the items that it has not begun
@@ -85,9 +87,12 @@ class Sizing:
         return bool(self.leaf_bytes) and self._work.dense_bytes >= SMALL_PARTIAL_BYTES
 
     def _items_in(self, task_s: float, unstarted: int) -> float:
+        left_s = unstarted * self.item_s
+        long_s = min(left_s / self._slots / LONG_TASKS_LEFT, LONG_TASK_S)
+        if task_s == TASK_S and long_s > TASK_S:
+            return long_s / self.item_s
         if not 0 < self.item_s < TURN_S:  # such an item hides the cost of a task by itself
             return 1
-        left_s = unstarted * self.item_s
         # The rest in n tasks takes left_s / n of a worker and n * NODE_S of the node, so shorter ones would not help.
         seconds = min(max(left_s / self._slots, sqrt(left_s * NODE_S)), task_s)
         if self._admit.page_items >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page unpickles all of it

@@ -31,6 +31,7 @@ class Worker:
     """What its task was expected to reach when it began."""
     stop_at: float = inf
     """When its task will have overrun."""
+    is_to_stop: bool = False
     ending: bool = False
     is_asking: bool = False
     """It is waiting for an answer from its driver."""
@@ -90,7 +91,7 @@ class WorkerTable:
 
     def assign(self, job: NodeJob, task: Task, now: float) -> Worker:
         worker = self.warm_for(job) or self.add(job, now)
-        worker.stop_at = now + job.folding.sizing.longest_s(task)
+        worker.stop_at, worker.is_to_stop = now + job.folding.sizing.longest_s(task), False
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes, worker.is_asking = worker.expected_bytes, 0, False
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
