@@ -4,6 +4,7 @@ The queue is computed. It hands each free worker the next item, and its transfer
 """
 
 import argparse
+import gc
 import heapq
 import json
 import multiprocessing
@@ -102,6 +103,7 @@ def play(survey: Survey) -> dict:
     for machine, slowdown in zip(world.machines, slowdowns.tolist(), strict=True):
         machine.cpu_slowdown = slowdown
     world.drivers[0].link_rate = rate  # which the broadcast of a large model would have measured
+    gc.set_threshold(100_000, 50, 1000)  # or the driver would be charged for the whole world
     world.run_jobs()
     coordinator, wall_s = world.ended["job0"].coordinator, world.clock.now
     pieces = Counter(coordinator.reduction.holders.values())

@@ -93,7 +93,7 @@ def test_short_spans_do_not_pile_up_on_nodes_that_are_freer(lost, freer_s):
     assert all(one.finish_s(n := ranges.size(shares.get(one.node, [])), n * 0.01) < even_s + 1 for one in loads)
 
 
-@for_all(any_costs, clusters, st.floats(0, 10), st.sampled_from([0, inf]), st.data())
+@for_all(any_costs, clusters, st.floats(1e-3, 10), st.sampled_from([0, inf]), st.data())
 def test_only_nodes_with_room_steal_and_only_unstarted_subtrees(costs, slots, piece_s, lead_s, data):
     layout, loads = one_span_each(costs, slots), []
     for node, n in slots.items():

@@ -4,6 +4,7 @@ from statistics import median
 
 from .. import ranges
 from ..messages import Admit, Running, Status
+from ..tree import length
 from .costs import Costs
 from .layout import Load, count_pieces
 from .member import Member
@@ -79,5 +80,7 @@ class Outlook:
 
 
 def piece_s(members: list[Member], link_rate: float) -> float:
-    """What it takes to send one more piece."""
-    return PIECE_S + max(member.work.partial_bytes for member in members) / link_rate
+    """What it takes to send one more piece. It will be a short one, and a short span's Windows cover less."""
+    shortest = [member.pieces[min(member.pieces, key=length)].nbytes for member in members if member.pieces]
+    nbytes = median(shortest) if shortest else max(member.work.partial_bytes for member in members)
+    return PIECE_S + nbytes / link_rate

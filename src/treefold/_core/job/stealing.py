@@ -59,11 +59,8 @@ def steal(costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.
         excess = (victim.finish_s() - even_s) * victim.slots / victim.unit_s
         span = _cut(costs, victim, thief, unit_s, in_time_s, max(excess, MOST_SHARE * victim.cost))
         work_s = costs.of(span) * unit_s
-        # However large this cut, some node will in the end have lost only the excess, and will be left in more pieces.
-        pieces = max(min(_pieces_left(costs, victim, times * excess) for times in (1, 2)), thief.pieces + 1)
-        # Nodes send in parallel, so only a new record in pieces lengthens the round by whole transfers.
-        price_s = piece_s * (max(pieces - record, 0) + CROWDING * (pieces - 1))
-        if max(thief.finish_s(length(span), work_s), even_s) + price_s + LEAST_GAIN_S >= victim.finish_s():
+        gain_s = victim.finish_s() - max(thief.finish_s(length(span), work_s), even_s) - LEAST_GAIN_S
+        if gain_s <= 0 or not _pays(costs, victim, thief, excess, record, gain_s / piece_s):
             continue
         moves.append(Move(span, victim.node, thief.node, unit_s))
         thief.add(length(span), work_s)
@@ -84,6 +81,20 @@ def _cut(costs: Costs, victim: Load, thief: Load, unit_s: float, in_time_s: floa
     return _tail(
         costs, victim, min(room, most), lambda span: thief.finish_s(length(span), costs.of(span) * unit_s) <= limit_s
     )
+
+
+def _pays(costs: Costs, victim: Load, thief: Load, excess: float, record: int, gain: float) -> bool:
+    """Whether a gain of so many transfers is more than the round would lose. `record` is the most pieces on a node."""
+
+    def transfers(pieces: int) -> float:
+        # Nodes send in parallel, so only a new record lengthens the round by whole transfers.
+        return max(pieces - record, 0) + CROWDING * (pieces - 1)
+
+    if gain > transfers(record + victim.items.bit_length() + 1):  # whatever the cut; this spares the counting
+        return True
+    # However large this cut, some node will in the end have lost only the excess, and will be left in more pieces.
+    left = min(_pieces_left(costs, victim, times * excess) for times in (1, 2))
+    return gain > transfers(max(left, thief.pieces + 1))
 
 
 def _pieces_left(costs: Costs, victim: Load, cost: float) -> int:
