@@ -86,7 +86,7 @@ class Assignment:
             self.cover_orphans(live, now)
         while self._unordered:
             member = self._unordered.pop()
-            member.order = self._costs.order(member.unstarted, member.slots)
+            member.order = self._costs.order(member.outstanding, member.slots)  # a stopped task hands items back
 
     def cover_orphans(self, live: list[Member], now: float) -> None:
         """Give out the items that no live node holds or is working on."""
@@ -192,7 +192,7 @@ class Assignment:
                 is_blocked = victim.is_blocked(LEAST_OVERDUE_S)
                 self._reliefs[victim] += is_blocked
                 victim.steals_from = now + ROBBED_S * 2 ** min(is_blocked * self._reliefs[victim], MOST_DOUBLINGS)
-                self._offer([move.span], victim, thief, unit_s=move.unit_s)
+                self._offer([move.span], victim, thief, unit_s=move.unit_s if victim.pace.mapped_s else 0.0)
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
         """Let idle nodes have the items of one that cannot run them. The wait doubles each time, up to a limit."""

@@ -44,6 +44,8 @@ class Load:
     """The same for each slot, in order, if it has a whole number of them."""
     longest_s: float = 0.0
     """What is left of its longest running item, if that is known."""
+    doubt_s: float = 0.0
+    """By how much its finish may be misjudged."""
     unsent: Ranges = field(default_factory=list)
     """The items of the pieces that it will have to send."""
     pieces: int = 0
@@ -56,7 +58,10 @@ class Load:
             return self.free_in_s
         item_s = (self.cost * self.unit_s + work_s) / items
         if not (free := self.slots_free_in_s):
-            return self.free_in_s + ceil(items / self.slots) * item_s
+            return (
+                self.free_in_s
+                + (ceil(items / self.slots) if self.slots % 1 == 0 else max(items / self.slots, 1)) * item_s
+            )
         waves, slot = divmod(items - 1, len(free))
         # A slot that is long busy is passed over for one that has had a further turn.
         finish_s = min(free[slot], free[slot // 2] + item_s) + (waves + 1) * item_s

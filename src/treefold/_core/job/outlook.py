@@ -26,11 +26,20 @@ class Outlook:
         free_in_s = median(load.free_in_s for load in relays) if relays else 0.0
         for load in relays:
             load.free_in_s = free_in_s
+        # Items that have waited for a core on one shared node would wait as long on another.
+        queued = [
+            load
+            for m, load in zip(members, loads, strict=True)
+            if load.doubt_s and m.state == "ready" and not m.running
+        ]
+        wait_s = max((load.free_in_s for load in queued), default=0.0)
+        for load in queued:
+            load.free_in_s = wait_s
         return loads
 
     def usual_unit_s(self, members: list[Member]) -> float:
         """Before any item has finished, this says only how long ago the first began."""
-        if known := [member.pace.unit_s for member in members if member.pace.unit_s]:
+        if known := [member.pace.unit_s for member in members if member.pace.mapped_s]:
             return median(known)
         return max([1e-3, *(member.status.item_s for member in members if member.status)]) / self.mean_cost
 
@@ -49,6 +58,8 @@ class Outlook:
         load.items, load.cost = ranges.size(member.unstarted), costs.total(member.unstarted)
         load.unsent = ranges.subtract(member.wanted, member.offered) if member.offered else member.wanted
         load.pieces = count_pieces(load.unsent, costs.count)
+        if load.slots < member.slots:  # when its turns come depends on other jobs' tasks
+            load.doubt_s = unit_s * self.mean_cost / min(load.slots, 1)
         load.can_take = member.state == "ready" and now >= member.steals_from and not member.is_doubted
         # Until it has finished a task, there is no telling when a node whose workers are all busy will be free.
         load.can_take &= member.has_free_slot or member.longest_task_s > 0
@@ -57,7 +68,7 @@ class Outlook:
         elif status.running:
             self._note_running(load, status.running, min(now - member.heard_at, self._beat_s))
         else:
-            load.free_in_s = status.quiet_s
+            load.free_in_s = max(status.quiet_s - self._beat_s, 0.0)  # a worker takes a moment to start
         return load
 
     def _note_running(self, load: Load, running: list[Running], since_s: float) -> None:

@@ -42,7 +42,7 @@ def steal(costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.
 
     def enter(at: int) -> None:
         load = loads[at]
-        if load.unstarted and (finish_s := load.finish_s()) > in_time_s:
+        if load.unstarted and (finish_s := load.finish_s()) > in_time_s + load.doubt_s:
             heapq.heappush(victims[load.rack], (even_s - finish_s, at))
         elif load.can_take and load.cost * load.unit_s <= lead_s * load.slots:
             heapq.heappush(thieves, (0 if ahead else load.pieces, load.finish_s(), at))
@@ -57,9 +57,10 @@ def steal(costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.
         victim = loads[heap[0][1]]
         unit_s = thief.unit_s if costs.is_known else victim.unit_s
         excess = (victim.finish_s() - even_s) * victim.slots / victim.unit_s
-        span = _cut(costs, victim, thief, unit_s, in_time_s, max(excess, MOST_SHARE * victim.cost))
+        span = _cut(costs, victim, thief, unit_s, in_time_s + thief.doubt_s, max(excess, MOST_SHARE * victim.cost))
         work_s = costs.of(span) * unit_s
-        gain_s = victim.finish_s() - max(thief.finish_s(length(span), work_s), even_s) - LEAST_GAIN_S
+        gain_s = victim.finish_s() - max(thief.finish_s(length(span), work_s), even_s)
+        gain_s -= max(LEAST_GAIN_S, victim.doubt_s, thief.doubt_s)
         if gain_s <= 0 or not _pays(costs, victim, thief, excess, record, gain_s / piece_s):
             continue
         moves.append(Move(span, victim.node, thief.node, unit_s))
