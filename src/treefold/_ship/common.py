@@ -11,7 +11,7 @@ import numpy as np
 
 from treefold._core import ranges
 from treefold._fold.objects import ATOMS, CONSTANTS, is_immutable, is_larger
-from treefold._ship.arrays import extent_of
+from treefold._ship.arrays import any_share_memory, extent_of
 from treefold._ship.overlaps import few_uses
 from treefold._ship.pickling import STAND_IN
 from treefold._ship.snapshot import Snapshot
@@ -84,24 +84,25 @@ def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:
     """Another item that holds one of the same records, if there is one near it."""
     known = {*map(id, common.objects)}
 
-    def held(start: int, stop: int) -> tuple[set[int], ranges.Ranges]:
+    def held(start: int, stop: int) -> tuple[set[int], ranges.Ranges, list[Any]]:
         pickled = SharedParts(items[start:stop], (), known)
-        arrays = (each for each, _ in pickled.arrays if type(each) is np.ndarray and each.flags.writeable)
-        return common.seldom & pickled.common.keys(), ranges.union(extent_of(each)[:2] for each in arrays)
+        arrays = [each for each, _ in pickled.arrays if type(each) is np.ndarray and each.flags.writeable]
+        return common.seldom & pickled.common.keys(), ranges.union(extent_of(each)[:2] for each in arrays), arrays
 
     def search(start: int, stop: int) -> int | None:
         if start >= stop:
             return None
         if stop - start <= _SEARCHED_TOGETHER:
-            other_objects, other_memory = held(start, stop)
+            other_objects, other_memory, other_arrays = held(start, stop)
             if not (objects & other_objects or ranges.intersect(memory, other_memory)):
                 return None
-        if stop - start == 1:
-            return start
+            if stop - start == 1:  # the columns of one array lie among each other, and share nothing
+                is_shared = any(any_share_memory([a, b]) for a in own_arrays for b in other_arrays)
+                return start if is_shared or objects & other_objects else None
         found = search(start, middle := (start + stop) // 2)
         return search(middle, stop) if found is None else found
 
-    objects, memory = held(index, index + 1)
+    objects, memory, own_arrays = held(index, index + 1)
     first, stop = max(index - _SEARCHED_EACH_WAY, 0), min(index + _SEARCHED_EACH_WAY, len(items))
     return search(index + 1, stop) or search(first, index) if objects or memory else None
 
