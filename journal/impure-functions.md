@@ -104,7 +104,7 @@ every core. And restoring made Devito's solver build its operators for every sho
 
 Now every worker that sees a change replays its own next item on a new copy of the state, in the task that maps that item. A fault that ends the
 check also loses the value, so there is nothing to hand over or to wait for. Findings go to the driver as notes in `Status`, which cannot arrive after
-the piece. The caller remembers a pass by a digest of the code, the changed variables and the boolean switches.
+the piece. The caller remembers a pass by a digest of the code, the changed variables and the switches: booleans, strings and types.
 
 | Option | Outcome |
 |---|---|

@@ -15,6 +15,7 @@ import types
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 from blake3 import blake3
 
 from treefold._core import ranges
@@ -279,5 +280,12 @@ def _key_of(job: LoadedJob, names: list[str]) -> bytes:
     """Switches count as code: `if clear: work[:] = 0` passes with one setting only."""
     # Later versions of marshal write what the reference counts happen to be.
     code = {marshal.dumps(each.__code__, 2) for each in job.objects.values() if type(each) is types.FunctionType}
-    switches = sorted((name, value) for name, value in job.leaves() if type(value) is bool)
+    switches = sorted((name, _as_a_switch(value)) for name, value in job.leaves() if name not in names)
     return blake3(b"".join(sorted(code)) + repr((names, switches)).encode()).digest(16)
+
+
+def _as_a_switch(value: Any) -> str:
+    """Numbers and arrays change from call to call, so only their types count."""
+    if type(value) in (bool, str, np.ufunc, types.BuiltinFunctionType):
+        return getattr(value, "__name__", None) or repr(value)
+    return type(value).__name__
