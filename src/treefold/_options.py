@@ -26,10 +26,14 @@ class CallOptions(TypedDict, total=False):
     costs: Annotated[
         Iterable[float] | None, None, "a hint of each item's cost, in any unit. By default, what the last call showed."
     ]
+    # This makes a hung item cost seconds, and not the 30 to 600 s before it is stopped. It is off because two copies at
+    # once can corrupt a file that fn writes. Turn it on if fn has no side effects. See journal/switches.md.
     speculate: Annotated[bool, False, "True lets an item that is slow run on a second node at the same time."]
     retries: Annotated[
         int, 2, "the further attempts at an item that crashes its worker, or raises `OSError` or `MemoryError`."
     ]
+    # This spares the check of fn, which repeats a few items. It is off because a lost update would then be silent.
+    # Turn it on for work arrays that fn overwrites. See journal/switches.md.
     scratch: Annotated[
         list[Any] | tuple[Any, ...] | bool,
         False,
@@ -40,6 +44,8 @@ class CallOptions(TypedDict, total=False):
         None,
         "a function that each worker calls first, for a setting that cannot travel.",
     ]
+    # This finds a setting that did not travel, such as state in compiled code. It is off because it copies the inputs
+    # and runs fn in the caller first. Turn it on for a new program or cluster. See journal/switches.md.
     verify: Annotated[int, 0, "how many items to map in this process too. A difference raises `EnvironmentMismatch`."]
     check_op: Annotated[bool, True, "False if `op` depends on the grouping, and the tree's value is wanted."]
 

@@ -18,7 +18,7 @@ def test_a_healthy_job_in_six_lines():
         "1,024 items in 20 s on 4 nodes (8 workers): 75% math, 18% transfer, 5% idle workers, 2% preparing.",
         "  prepare     500 ms  pickling and hashing",
         "  broadcast    2.5 s  2 GB of inputs; 4 nodes received 2 GB; no cache hits",
-        "  map           16 s  workers 94% busy (idle: 5% no items left, 2% starting workers and tasks);"
+        "  map           16 s  workers 94% busy (idle: 5% no items left, 2% starting and between tasks);"
         " longest item 200 ms",
         "  reduce         1 s  400 MB result; 1 partial a node; striped (op is elementwise)",
         "What to change: Add nodes, or make fn faster.",

@@ -204,6 +204,8 @@ class Work(Struct, array_like=True):
     merges: int = 0
     last_mapped: int = 0
     """The highest number of a map task that has succeeded. A node numbers its tasks as they begin."""
+    added_s: float = 0.0
+    """The part of `busy_s` that went to the node's own adds, and not to workers."""
     for_memory_s: float = 0.0
     for_items_s: float = 0.0
     for_other_jobs_s: float = 0.0

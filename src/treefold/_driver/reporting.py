@@ -117,7 +117,7 @@ def _node_report(
         partial_bytes_received=traffic.partials_received,
         partial_bytes_sent=traffic.partials_sent,
         items_mapped=work.items,
-        busy_s=work.busy_s,
+        busy_s=work.busy_s - work.added_s,
         worker_crashes=work.crashes,
         peak_memory_bytes=work.peak_memory,
         timeline=tuple(

@@ -11,7 +11,7 @@ from treefold._sizes import format_size
 _TOO_SHORT_TO_TUNE_S = 0.05
 _WORTH_TUNING = 0.2  # of the wall time; more nodes would only make such a part larger
 _SMALL_RESULT_BYTES = 4_000_000  # a gigabit link carries that in 30 ms
-_UNEXPLAINED = "starting workers and tasks"
+_UNEXPLAINED = "starting and between tasks"
 
 Cost = Literal["math", "transfer", "idle workers", "preparing"]
 
@@ -110,7 +110,10 @@ def _idle_advice(report: ReportData, cause: str) -> str:
     if report.longest_item_s > map_s / 2:
         return f"Split the longest items: one took {duration(report.longest_item_s)} of the map's {duration(map_s)}."
     if cause == _UNEXPLAINED:
-        return "Workers were starting, or loading the job. A second call finds them warm; or give each call more items."
+        return (
+            "Workers were starting, or waiting for their node between tasks. A second call finds them warm; "
+            "or leave the node a core of its own."
+        )
     return (
         "Some workers ran out of items while others went on. Pass costs= or repeat the call, so that long items begin "
         "early; and leave rebalance on."

@@ -46,7 +46,7 @@ class NodeReport:
     partial_bytes_sent: int
     items_mapped: int
     busy_s: float
-    """Time in `fn` and `op`, summed over its workers."""
+    """Time in `fn` and `op` and storing their values, summed over its workers."""
     worker_crashes: int
     peak_memory_bytes: int
     timeline: tuple[Activity, ...]

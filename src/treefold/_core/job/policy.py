@@ -10,11 +10,6 @@ from numpy.typing import NDArray
 class Policy:
     rebalance: bool = True
     speculate: bool = False
-    """An overdue item also runs on an idle node, so a hung item costs seconds and not the 30 to 600 s before its stop.
-
-    It is off because two copies at once can corrupt a file that `fn` writes. Turn it on if `fn` has no side effects
-    and nodes are known to hang or crawl. See journal/attempts.md.
-    """
     retries: int = 2
     costs: NDArray[np.float64] | None = field(default=None, compare=False)
     """What each item is expected to cost, in any unit. It is only a hint."""

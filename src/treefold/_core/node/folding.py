@@ -89,6 +89,7 @@ class Folding:
         """Gives its remainder, which has begun in the same worker."""
         step, remainder = self.running.pop(task.id), None
         self.work.busy_s += seconds
+        self.work.added_s += seconds * (step.kind == "add")
         self.work.longest_task_s = max(self.work.longest_task_s, seconds)
         self.work.partial_bytes = max(self.work.partial_bytes, form.nbytes)
         self.work.dense_bytes = max(self.work.dense_bytes, form.dense_bytes)
