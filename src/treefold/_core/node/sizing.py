@@ -72,7 +72,7 @@ class Sizing:
         share, dense_bytes = self._spare_bytes // self._slots, self._work.dense_bytes
         if not self.has_large_leaves():
             return min(PRIVATE_PARTIAL_BYTES, share)
-        if self.leaf_bytes <= COSTLY_RATE * self.item_s:
+        if self.leaf_bytes <= COSTLY_RATE * self.item_s or self.output_bytes((0, 1)):
             return min(PRIVATE_PARTIAL_BYTES, share, dense_bytes)
         return min(max(PRIVATE_PARTIAL_BYTES, HELD_COSTLY_LEAVES * self.leaf_bytes), 2 * share, 2 * dense_bytes)
 
