@@ -162,6 +162,18 @@ class FlatValue(FusedValue):
         description += b"beside" if side else b""
         super().__init__([self.flat], [(0, 1)], blake3(places.prefix + description).digest(16))
 
+    def is_like(self, value: Any) -> bool:
+        """A quick test that both are a lone Window in C order, and so would have the same header."""
+        layout = self.flat.layout
+        if type(value) is not Window or layout.skeleton_bytes or not self.flat.are_windows[0]:
+            return False
+        leaf = layout.arrays[0]
+        return (value.shape, value.dtype.char) == (leaf.shape, leaf.code) and not (leaf.order or order_for(value))
+
+    def flat_for(self, window: Window) -> Flat:
+        """For one that it `is_like`."""
+        return self.flat._replace(arrays=[runs_of_window(window)])
+
 
 def unflatten(layout: Layout, partial: memoryview, codec: Codec) -> Any:
     places = places_of(layout)

@@ -51,7 +51,7 @@ def packed(starts: Array, stops: Array) -> Array:
 
 
 def union(tables: list[Array]) -> Array:
-    starts, stops = (np.sort(np.concatenate([table[row] for table in tables]), kind="stable") for row in (0, 1))
+    starts, stops = tables[0][:2] if len(tables) == 1 else np.sort(np.concatenate(tables, axis=1)[:2], kind="stable")
     apart = starts[1:] > stops[:-1]
     return packed(np.concatenate([starts[:1], starts[1:][apart]]), np.concatenate([stops[:-1][apart], stops[-1:]]))
 
@@ -74,6 +74,8 @@ def order_for(window: Window) -> Index:
     """
     box = window._boxes.get(())
     if box is None or box[2].nbytes < LEAST_HELD_WINDOW_BYTES or window._has_nan:  # a NaN's bits depend on its place
+        return ()
+    if box[2].shape[-1] * window.dtype.itemsize >= _LEAST_RUN_BYTES:
         return ()
     for first in (0, *range(len(window.shape) - 1, 0, -1)):
         order = (*range(first, len(window.shape)), *range(first))
