@@ -22,6 +22,12 @@ followed is the path for every value of that structure. Whatever fails, `op` is 
 Two traps: Python 3.11 ignores an exception from looking up `__eq__`, so a missing special method must be a function that raises. And a list that
 a value holds twice is changed twice by an in-place `op`, so such values are not proved.
 
+A copy that differs from the real thing takes another branch, and then the proof is wrong: 96 to 524, by layout, where the loop gave 39. Copies of classes had lost their
+bases, a captured list had become a tuple, and two stand-ins for one module were unequal. Making each copy more faithful has no end, so the proof gives up in those places.
+It still answers `isinstance` for a value's own class and for the standard containers, since `__add__` methods commonly ask that.
+
+`OpPlan` is the one place that is asked about `op`. It has one table of ops known at sight, where there were two tables of bytecode and a test for stacking, and then the proof.
+
 Seventeen ufuncs keep their bits when cut as below, in place or not, on numpy 1.26, 2.4 and 2.6. Complex `multiply` passed too, but is left out: a vector
 loop and a scalar one may round it differently, and then more than a NaN's payload would be at stake.
 
@@ -56,6 +62,22 @@ At full size `elementwise` now takes 1.6 times the loop by hand, and an op in pl
 An op in place once took the node to 120 partials or more, against a bound of 104. Each worker's first merge of a job wrote to copy-on-write pages, which cannot come from the heap
 that the worker had kept, and then copied the result. Now the heap is returned first, and the result is stored from those pages. Knowing beforehand that `op` works in place
 would gain nothing: 4.7 to 4.9 s either way.
+
+Merging four at once, and writing a merge straight to its place, were later deleted. They gained 1.2 to 1.3 times each, only for `elementwise` of an op with no proof, and took
+159 lines across the node, the worker and the check of `fn`. So was a fast path for Counters (0.8 s against 1.2).
+
+## Overflows
+
+A node's add gave `inf` with no warning, and to keep exceptions, any `np.errstate(...="raise")` or warnings as errors made the whole job travel whole. The fold now reads the
+processor's flags, and they ride in a byte of the partial's header. Whoever decodes the partial makes numpy raise the same flags on one element, so the warning, the exception and
+the callback are numpy's own. Looking for `inf` in the result was not built: it cannot tell `fn`'s from a sum's. Only if `setup` or `fn` makes errors stricter than the caller's
+do workers still do the merges.
+
+## Tensors
+
+A dict of torch tensors travelled whole. Under `+` a plain contiguous CPU tensor is now stored as its array. Torch computes `a + 1 * b`, which has the bits of `a + b` for real
+numbers and integers, but need not for complex ones or for two different NaNs. So those stay with torch, at the cost of one pass to look for a NaN. DataArrays were left out: their
+`+` aligns labels and drops attributes, by options that the user can change.
 
 ## Where two NaNs meet
 

@@ -26,7 +26,7 @@ A second machine of the same kind had twice the bandwidth. There the pair stored
 **We chose to keep several leaves in the worker and store only their sum.** A task still has one result, and a dead worker loses only its task.
 `process_vm_readv` is 13% faster on dense leaves, and was not built. Finished leaves would live in workers, so a crash, a spill or ending an idle
 worker would each have to undo finished work, and the call needs leave to trace. It is the way to the aim of 0.75.
-Making leaves in shared memory needs an allocator whose writes a fork would share.
+Making leaves in shared memory came later, and is [below](#dense-leaves-made-in-place).
 
 We had meant a Window's copy to go straight to shared memory. The table shows that to be no better than any copy: 35 against 24. So the copy is dropped
 where nothing can tell: `return Window(patch, ...)` as the last act of `fn`, with no other reference to the patch (`last_use.py`). A reference count alone
@@ -67,11 +67,37 @@ The second lost because it read every cold block twice, and its rate sat at its 
 which made one call take 3.9 s between calls of 1 s. For `accumulate` that cost 5 s and gained nothing, so only thin use is watched.
 The price elsewhere is that a large `np.zeros` used as work space has new pages each time, as in a serial program.
 
+**Watching was later deleted.** Write protection does not see a write through a pinned page, as a network card makes it: 247 of 250 items were counted. Most clusters' kernels lack it too.
+A thinly used block is now kept with small pages, and every page that is present is looked at. In a prototype on 32 workers that took the peak from 21 GB to 4.5, and `accumulate`'s from
+29 to 7. It cost 5.6-6.3 s for 4.1-4.4 with no math, and 0.6-0.9% for 0.5-0.7% beside 2.4 s of it. A worker now holds no more such leaves than it keeps blocks, which is eight.
+
+## Dense leaves made in place
+
+Beside 2.4 s of math, a dense 400 MB leaf cost 3.6% of a full node and 66 GB. Half of that was the copy into shared memory. A prototype gave the first array of the result's size the
+result's own segment: 1.8-2.8% and 29 GB, and 1.03-1.13 times the bandwidth's limit with no math, against 1.30-1.48. But it could end the worker when an array was kept. What makes it exact:
+
+| `fn` | What happens |
+|---|---|
+| Forks | The child copies the array before the parent goes on. A process that has forked is offered no more, so a `fn` that always forks never pays. |
+| Keeps the array, or leaves a thread writing to it | The result goes elsewhere. The worker says so, and the node ends it before the segment is used again. |
+| Resizes it | It moves to the heap. |
+| Raises | The worker ends, since the exception may hold the array. |
+| Returns something else, or a Window | It is copied, as before. |
+
+Turning the worker's mapping private would have spared ending it, and the wait at a fork. We did not, because that changes the pages under a device that has pinned them, the very fault of watching zeros.
+
+The first array of the right size is often a temporary. So the allocator notes large allocations, and the segment goes to the one of the same size and rank as the last result. If three
+waves of leaves in a row miss, as torch's do, the node goes back to pairs.
+
+We expected the node's add to gain from prefetching, at 14-16 GB/s where a core reads 23. In a bare loop with 8 and 32 operands, tiles of 4,096 elements with no prefetch were the fastest
+(19 GB/s), and tiles of 64 to 1,024 with or without it gave 8 to 17. It was left alone.
+
 ## Wrong guesses
 
 - We expected 4 kB pages to win, since they clear a fifth as much. Alone they take 12 to 16 ms, but 32 processes contend in the kernel.
 - A recursive closure kept each task's leaves in a cycle. The node filled 130 GB, and dense sums took 1.5 times the loop's time.
 - Results differ in size, so the pool's exact matches missed, and 4.8 GB of new shared memory cost over a second. It now lends larger ranges.
+- We suspected `mallinfo`, which a worker calls after each job, of slowing tiny jobs. With the count of Python's blocks it takes 3 µs, and 60 with torch and scipy loaded.
 - We let 100 MB leaves use the 256 MB that a worker may hold in small ones. The memory tests caught that.
 
 ## What is still slow
@@ -79,3 +105,6 @@ The price elsewhere is that a large `np.zeros` used as work space has new pages 
 `accumulate` with shots in random order takes 1.9 times the loop's time. A block of 16 then covers half of the image, which has to be cleared, searched,
 stored and read: by a count of passes, even the best design would take 1.2. Keeping that image warm, or watching it, gained nothing (2.4 to 2.6 at 2,000 items).
 A larger `block` avoids the cost.
+
+A fixed block of 16 ran 16 long shots on one worker. The default may not follow the cluster, so it follows the number of items: a sixteenth of its square root, from 1 to 16.
+Short jobs then have a block for each shot, and the leaves, which each cost a search and a store, grow only as the root. We did not time other formulas.

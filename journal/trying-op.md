@@ -37,3 +37,12 @@ A new worker was budgeted 8 MiB and measures 12 to 14 MB. With 16 MiB, sixteen r
 That was not all: 4 of 24 loaded runs still passed the bound, at up to 2,104 MB, and none did with the pair's trial off. While it runs, the
 trial holds two results at once. We guessed at an overlap with a result still being stored, and waiting for that changed nothing (5 of 40).
 The node now counts one more partial while the first four items are under way: 0 of 40, at most 2,012 MB.
+
+**Dead shots.** With the first four 2 MB images all zeros, `total + part * part` passed its one trial. A worker cannot know where the job's first live item is, and trying each
+worker's first would make the error depend on the layout. But the merges that begin at item 0 are the same everywhere, and there are only log n. So `op` is also tried at each
+of those in which just one operand is all zeros. That first missed a lone live item, whose value five squarings had taken to 2e-10: the difference was judged against the operand's
+size. Nothing can cancel beside zeros, so there it is judged against the results alone.
+
+**No clock.** A slow `op` used to be tried on fewer values, so a busy machine could pass what an idle one refused. It is now tried on all eight.
+
+**Other libraries' floats.** bfloat16 has the dtype kind `V`, and got no tolerance, so a plain sum was refused for its rounding. It is now compared as a short float, and a known sum of arrays has no trial.

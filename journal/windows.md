@@ -57,3 +57,28 @@ A Window and its dense array share a signature, so they can meet in one round. A
 rendered. When only one operand's chunk is missing, zeros are really added, since the other may come from a dense array
 that holds −0.0. Testing every box for each chunk took 0.24 s for a nearly empty 400 MB image in 64 KiB chunks;
 bisecting sorted boxes takes 0.01 s.
+
+## Thin Windows
+
+Stored values are runs of elements, at 24 bytes a run. A depth slice of a C-ordered image has a run for each element, so its table was six times its data, uncounted, and
+the node sorted such tables. A 2.5 GB node passed its limit, and one offset of an `(x, y, z, offset)` image took 9 times one core's loop.
+
+| Option | Verdict |
+|---|---|
+| A second stored form, of boxes with strides | Not built. The fold, the stripes and the reader would each need it. |
+| Pickle thin Windows, and let workers add their boxes | Not built. The round would be whole. |
+| Store the axes in another order, thin ones first | Chosen. A box is then a few long runs, and only the reader changes: it transposes the sum once. |
+
+The second case now takes 0.9 times that loop, in 2.2 GB, and the first peaks at 654 MB (one run each, on a busy machine). Sums do not depend on an element's place, but for two different NaNs,
+so a Window with a NaN keeps C order. So do Windows under 128 KiB, whose sums have changing shapes and would not agree on an order. For those, an add whose tables pass an eighth of the image is dense.
+
+## Weak references
+
+A patch in a `WeakValueDictionary` has no other strong reference, so it was kept without a copy, and the first sum overwrote what the cache then gave to the next item.
+Weak references now count, and on a Python that this has not been tested on the patch is always copied.
+
+## The cost of a leaf
+
+With shots of 42 ms and Windows of 400 KB, the library took about 0.7 ms a leaf in the worker, nearly all of it Python running on caches that `fn` had emptied. Each held leaf was
+encoded in full, only to compare its signature with the first one's. A lone Window of the same shape and type is now just kept. In one process, with spans of four and the caches
+emptied between leaves, that took a leaf from 0.77 ms to 0.40-0.51 (two and three runs, on a busy machine). A Window in a tuple still takes the long way.
