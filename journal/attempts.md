@@ -104,6 +104,12 @@ After those it doubles as before, or a merge that is only slow would put out eve
 The last chance went to nodes whose failures had been *heard* over a second ago, and a caller that wakes hears all of them at once. Dating a failure by the clock in the status that brought it mended the real case but
 not the seed: a status holds eight failures, and the ninth comes only after the caller's answer. So failures are dated by the first status of an unbroken run that has any.
 
+## A share of sick nodes
+
+Once crowded nodes admitted a job to only a share of the cluster, a mistyped path no longer failed: the verdict waited for nodes that would not admit the job until the cluster had emptied. A job whose
+live nodes all fail, or that has no node to spare for a verdict, now tells every node that it is first in its order. That alone was not enough. A late node gets only retries, which said nothing against it, so it had to fail
+every item in turn, each time waiting for a core. Three waves with no success now make it doubted. Beside eleven callers on twelve simulated nodes the error comes after 20 s; before, the crowd ended first, at 142 s.
+
 ## Items behind a spinning one
 
 A busy item is left alone until nearly all are done, so one that spun on a node's only worker, with `rebalance=False`, hung the job. Counting the items behind it as done would restart

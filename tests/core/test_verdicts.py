@@ -7,6 +7,8 @@ import pytest
 from simulator.node import Node
 from simulator.scale import healthy_job
 from simulator.scenario import Fault
+from simulator.values import reference
+from simulator.workers import Workers
 from simulator.world import World
 from treefold._core.job.standing import Cause
 
@@ -94,3 +96,51 @@ def test_a_time_out_between_overloaded_nodes_is_a_cut_only_if_it_lasts(monkeypat
     stall = Fault("reach_only_driver", "start", 0.0, lasts_s, (0, 1, 2, 3), 0)
     _, coordinator = play(healthy_job(4, 1, 16, 0.1, "even"), stall, partial_bytes=8, rebalance=False)
     assert any(member.cut_from for member in coordinator.members.values()) == is_cut
+
+
+def beside_a_crowd(monkeypatch, is_sick):
+    """Plays one job on 12 nodes that eleven other callers keep full for minutes. It stops when any job ends."""
+    compute, ends = Workers._compute, {}
+
+    def compute_or_err(self, worker, spec, operands):
+        if worker.task.job == "job0" and worker.task.kind == "map" and is_sick(self._node.machine.address):
+            spec = replace(spec, bad_item=("errs", worker.task.span[0]))
+        compute(self, worker, spec, operands)
+
+    def note_end(world, run, outcome):
+        ends[run.id] = outcome, world.clock.now
+        world.ended = dict.fromkeys(world.specs)
+
+    monkeypatch.setattr(Workers, "_compute", compute_or_err)
+    monkeypatch.setattr(World, "job_ended", note_end)
+    scenario = healthy_job(12, 2, 640, 1.0, "even")
+    crowd = [replace(scenario.jobs[0], driver=number, partial_bytes=8) for number in range(1, 12)]
+    late = replace(healthy_job(12, 2, 24, 0.1, "even").jobs[0], starts_at=2.0, partial_bytes=8)
+    World(replace(scenario, jobs=[late, *crowd], heal_at=600)).run_jobs()
+    return ends
+
+
+def test_a_job_that_fails_everywhere_does_not_wait_for_a_busy_cluster_to_empty(monkeypatch):
+    ends = beside_a_crowd(monkeypatch, lambda host: True)
+    assert isinstance(ends["job0"][0], OSError) and ends["job0"][1] < 60
+
+
+@pytest.mark.parametrize("healthy", ["host0", "host4", "host8"])
+def test_a_job_whose_share_of_the_nodes_is_sick_moves_to_others(monkeypatch, healthy):
+    ends = beside_a_crowd(monkeypatch, lambda host: host != healthy)
+    assert ends["job0"][0] == {reference(0, 0, 24)} and ends["job0"][1] < 60
+
+
+def test_a_job_whose_share_of_the_nodes_stalls_moves_to_others(monkeypatch):
+    add = Node._add
+    first_nodes = set()
+
+    def stall_on_the_first_two(node, task):
+        if task.job == "job0" and len(first_nodes) < 2:
+            first_nodes.add(node)
+        if task.job != "job0" or node not in first_nodes:
+            add(node, task)
+
+    monkeypatch.setattr(Node, "_add", stall_on_the_first_two)
+    ends = beside_a_crowd(monkeypatch, lambda host: False)
+    assert ends["job0"][0] == {reference(0, 0, 24)} and 30 < ends["job0"][1] < 90

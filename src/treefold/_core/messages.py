@@ -210,6 +210,8 @@ class Work(Struct, array_like=True):
     for_items_s: float = 0.0
     for_other_jobs_s: float = 0.0
     """These three are the seconds that its slots have waited while it had items to begin, by cause."""
+    has_shared: bool = False
+    """The node has run other jobs beside this one."""
 
 
 class Running(Struct, frozen=True, array_like=True):

@@ -100,7 +100,7 @@ def _node_report(
         member.reason,
         coordinator.attempts.note(member),
         f"it kept going silent, {member.lapses} times in all" * (member.lapses > 1),
-        "its link was slow" * (member.role == "slow"),
+        "its link was slow" * (member.role == "slow" and not work.has_shared),  # other jobs may have filled it
         *(TERMS[cause].note_once_over for cause in Cause if cause in member.past_causes),
         "it could not reach some other nodes" * any(coordinator.members[node].live for node in member.cut_from),
     ]

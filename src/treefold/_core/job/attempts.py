@@ -256,6 +256,7 @@ class Attempts:
         if self._roster.can_spare(member):
             self._roster.mark(member, Cause.MERGES_FAIL, now, last.summary)
             return True
+        self._roster.needs_more_nodes = True
         if len(failures) > self._retries and not (self._has_hope and any(m in self._available for m in untried)):
             self._give_up(failures, now)
             return False

@@ -191,8 +191,7 @@ class Coordinator:
             self._health.wake(now)
             self._health.check(now, is_reducing=self.reduction.is_tiled)
             self.attempts.decide(now)
-            if roster.changed:
-                place_nodes(roster, self.admit.user or self.admit.job)
+            place_nodes(roster, self.admit.user or self.admit.job)
             if self.attempts.fatal:
                 self._blame(self.attempts.fatal)
             elif error := self._health.error or self._hopeless(now):

@@ -137,6 +137,7 @@ class Health:
         elif self._stuck_s(member, now) >= self._no_data_s(member) and not self._may_be_queued(member):
             if not self._roster.can_spare(member):
                 self._roster.recall(self._roster.set_aside(), now)
+                self._roster.needs_more_nodes = True
             if self._roster.can_spare(member):
                 self._roster.mark(member, Cause.NO_DATA, now)
 

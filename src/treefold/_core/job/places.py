@@ -13,11 +13,16 @@ NEWS_SHARE = 0.1
 
 def place_nodes(roster: Roster, user: str) -> None:
     """A user's places begin at the same node in every call, where the model and the workers are warm."""
+    needs_all = roster.needs_more_nodes or (bool(roster.live) and all(member.is_ailing for member in roster.live))
+    roster.needs_more_nodes = False
+    if not (roster.changed or needs_all):
+        return
     usable = [member for member in roster.members.values() if member.cause in (None, Cause.WAITING)]
     first = int.from_bytes(blake3(user.encode(errors="replace")).digest(4)) * len(usable) >> 32
     nodes = max(len(roster.live), 1)
     for at, member in enumerate(sorted(usable, key=attrgetter("order_key"))):
-        place = (at - first) % len(usable) / len(usable)
+        # Work that fails on all its share has to be tried on the others before it can be blamed.
+        place = 0.0 if needs_all else (at - first) % len(usable) / len(usable)
         has_moved = not member.live and abs(place - member.place) > NEWS_SHARE * member.place
         has_grown = member.live and abs(nodes - member.nodes) > NEWS_SHARE * nodes
         if has_moved or has_grown or not member.serial:

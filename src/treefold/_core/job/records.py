@@ -85,7 +85,9 @@ class NodeRecord:
             self.recalls, self.recent, self.against = member.recalls, [], []
         self.recent = [attempt for attempt in self.recent if not attempt.is_confirmed]
         self.streak = _waves(attempt for attempt in self.recent if attempt.is_first or attempt.is_sound)
-        member.is_ailing = self.is_held or (bool(self.recent) and not member.work.items and member.is_idle)
+        # One that came late may be given only retries, and must not have to fail them all before it is doubted.
+        has_had_its_turn = not member.work.items and (member.is_idle or _waves(self.recent) >= WAVES)
+        member.is_ailing = self.is_held or (bool(self.recent) and has_had_its_turn)
 
     @property
     def is_held(self) -> bool:

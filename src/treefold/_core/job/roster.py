@@ -21,6 +21,8 @@ class Roster:
         """Since the last plan, the live nodes have changed or one has lost pieces."""
         self.has_loose_items = False
         """Some may be in no live node's hands."""
+        self.needs_more_nodes = False
+        """A node would be set aside if there were another, so those that have not admitted the job should."""
         self._live: list[Member] | None = None
         self._working_at = 0.0
         self.all_silent_at = float("-inf")

@@ -75,6 +75,8 @@ class Stalls:
             roster.recall([other for other in roster.set_aside() if _own_work_s(other) < IDLE_S], now)
         if any(not other.is_doubted and _own_work_s(other) < IDLE_S for other in roster.live):
             roster.mark(member, Cause.STALLED, now, f"{waited_s:.0f} s")
+        else:
+            roster.needs_more_nodes = True
 
 
 def _own_work_s(member: Member) -> float:

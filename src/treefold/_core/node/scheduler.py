@@ -373,9 +373,10 @@ class Scheduler:
     def _report(self, jobs: list[NodeJob], now: float) -> None:
         if not jobs:
             return
-        shares = CoreShares(self.cores, [job for job in self.jobs.values() if job.admitted])
-        used_bytes = self.budget.used_bytes()
+        admitted = [job for job in self.jobs.values() if job.admitted]
+        shares, used_bytes = CoreShares(self.cores, admitted), self.budget.used_bytes()
         for job in jobs:
+            job.folding.work.has_shared |= len(admitted) > 1
             job.folding.work.peak_memory = max(job.folding.work.peak_memory, used_bytes)
             for_tasks = self.usable - self.ledger.pinned_bytes
             cores = min(shares.tasks(job), job.most_workers or inf, max(for_tasks // job.task_bytes, 1))
