@@ -86,10 +86,11 @@ def run(args: argparse.Namespace, mbit: int, logs: Path) -> None:
         if len(cores[-1]) >= 2:
             for host, own in enumerate(cores):
                 bed.set_cores(host, own[: args.cores if host else args.driver_cores].tolist())
-        nodes = BedCluster(bed, logs, memory=f"{2 * args.model_mb + 1000}MB", tell_racks=args.tell_racks)
         if args.caller_ms:
             bed.delay([0], range(1, bed.hosts), args.caller_ms)
-            nodes.driver = nodes.start_driver()
+        if args.zones_ms:
+            bed.delay(range(args.nodes // 2 + 1), range(args.nodes // 2 + 1, bed.hosts), args.zones_ms)
+        nodes = BedCluster(bed, logs, memory=f"{2 * args.model_mb + 1000}MB", tell_racks=args.tell_racks)
         if args.loss:
             bed.lose(None, None, args.loss)
         for kind, form in itertools.product(args.kind, args.form):
@@ -129,6 +130,7 @@ def main() -> None:
     option("--rack-size", type=positive, help="put the nodes in racks, with uplinks 4 to 1")
     option("--tell-racks", action="store_true", help="start the nodes with --rack")
     option("--caller-ms", type=float, help="the round trip between the driver and the nodes")
+    option("--zones-ms", type=float, help="the round trip between the two halves of the nodes")
     option("--loss", type=float, help="the share of packets that are lost")
     option("--runs", type=positive, default=5, help="timed runs (5)")
     args = parser.parse_args()

@@ -43,18 +43,19 @@ def punch_hole(fd: int, offset: int, nbytes: int) -> None:
     _libc.fallocate(fd, _PUNCH_HOLE_KEEP_SIZE, ctypes.c_int64(offset), ctypes.c_int64(nbytes))
 
 
-def prefault(*views: memoryview) -> None:
+def prefault(*views: memoryview, is_seeded: bool = False) -> None:
     """Ready page-aligned shared memory for writing. It is only advice, so failure does no harm.
 
     Huge pages are ten times quicker to make, and cost other processes almost nothing to map and unmap. Few systems give
     them to shared memory by default, but Linux 6.1 does on request, for a range that has a page already.
+    `is_seeded` says that each has one. That is twice as quick, if it was made through the file and is not mapped.
     """
     runs: list[list[int]] = []
     for start, nbytes in ((np.asarray(view).ctypes.data, whole_pages(len(view))) for view in views):
         runs.append([runs.pop()[0] if runs and runs[-1][1] == start else start, start + nbytes])
     for start, stop in runs:
         huge_pages = range(start + -start % HUGE_PAGE_BYTES, stop - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
-        for huge in huge_pages:
+        for huge in () if is_seeded else huge_pages:
             _advise(huge, mmap.PAGESIZE, _MADV_POPULATE_WRITE)
         if huge_pages:  # in one call, since each waits for every core
             _advise(huge_pages.start, len(huge_pages) * HUGE_PAGE_BYTES, _MADV_COLLAPSE)

@@ -60,7 +60,8 @@ class Listener(Protocol):
 
 class BlockStore:
     def __init__(self, memory: int, chores: Executor) -> None:
-        self._storage, self._pages = Storage(memory, chores, for_values=False), PagesAhead(chores)
+        self._storage = Storage(memory, chores, for_values=False)
+        self._pages = PagesAhead(self._storage, chores)
         self.read_only_fds = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY) for fd in self._storage.fds]
         self.changed = threading.Condition()
         """Guards every block, `relayed`, and the fetches' own state."""

@@ -1,12 +1,14 @@
 """Makes the pages of new blocks before their chunks come. A page that is made by a write is small, and slow to make."""
 
 import contextlib
+import mmap
+import os
 import threading
 from collections import defaultdict, deque
 from concurrent.futures import Executor
 
-from .._libc import prefault
-from .arena import Segment
+from .._libc import HUGE_PAGE_BYTES, prefault
+from .arena import Segment, Storage
 
 STRETCH_BYTES = 16 << 20
 THREADS = 2
@@ -16,19 +18,28 @@ class Stretch:
     """Neighbouring memory, whose pages are made by whoever first gets to it."""
 
     def __init__(self) -> None:
-        self.views: list[memoryview] = []
+        self._views: list[memoryview] = []
+        self._huge_pages: list[tuple[int, int]] = []
         self._lock = threading.Lock()
 
+    def add(self, view: memoryview, fd: int, offset: int) -> None:
+        self._views.append(view)
+        starts = range(offset + -offset % HUGE_PAGE_BYTES, offset + len(view), HUGE_PAGE_BYTES)
+        self._huge_pages += ((fd, start) for start in starts)
+
     def make(self) -> None:
-        if self.views:
+        if self._views:
             with self._lock:
-                prefault(*self.views)
-                self.views = []
+                with contextlib.suppress(OSError):  # the pages are then small
+                    while self._huge_pages:
+                        os.posix_fallocate(*self._huge_pages.pop(), mmap.PAGESIZE)
+                prefault(*self._views, is_seeded=True)
+                self._views = []
 
 
 class PagesAhead:
-    def __init__(self, chores: Executor) -> None:
-        self._chores = chores
+    def __init__(self, storage: Storage, chores: Executor) -> None:
+        self._storage, self._chores = storage, chores
         self._due: deque[Stretch] = deque()
         self._turns = threading.Semaphore(THREADS)
 
@@ -42,7 +53,8 @@ class PagesAhead:
             needs.append([])
             for start in range(-(offset % STRETCH_BYTES), nbytes, STRETCH_BYTES):
                 needs[-1].append(stretch := stretches[file, offset + start])
-                stretch.views.append(segment.view[max(start, 0) : start + STRETCH_BYTES])
+                part = segment.view[max(start, 0) : start + STRETCH_BYTES]
+                stretch.add(part, self._storage.fds[file], offset + max(start, 0))
         self._due += stretches.values()
         for _ in range(min(len(stretches), THREADS)):
             self._chores.submit(self._make_all)
