@@ -1,5 +1,6 @@
 """Both ends prove the cluster key in mutual TLS 1.3, and agree inside it on the keys for the frames that follow."""
 
+import contextlib
 import datetime
 import functools
 import hashlib
@@ -24,6 +25,9 @@ from .protocol import VERSION, Hello, Welcome
 
 LEAST_KEY_LENGTH = 32
 HANDSHAKE_S = 10.0
+RESEND_US = 20_000
+"""A lost packet with none behind it waits for TCP's timer, which is otherwise 200 ms or more."""
+_TCP_RTO_MIN_US = 45
 _PREFIX = struct.Struct("!II")
 Greeting = TypeVar("Greeting", Hello, Welcome)
 
@@ -110,6 +114,8 @@ def answer(
 def _tune(plain: socket.socket) -> socket.socket:
     plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     plain.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    with contextlib.suppress(OSError):  # before Linux 6.15
+        plain.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, RESEND_US)
     return plain
 
 
