@@ -206,7 +206,7 @@ class Broadcast:
         return bool(self._lacking[tree]) and self._sources[tree] == source and not self._scope.cancelled.is_set()
 
     def _exchange(self, channel: Channel, tree: int, source: Peer, asked: deque[Place]) -> None:
-        window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trip_s())
+        window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trips())
         asked_bytes, is_starved = 0, True
         while asked or self._is_wanted(tree, source):
             # A starved source gets one request at a time, since each holds its chunks for STARVED_S.
@@ -217,6 +217,7 @@ class Broadcast:
                 if batch:
                     asked_bytes += sum(stop - start for _, start, stop in batch)
                     channel.send(PullChunks(self._job, batch))
+                    window.round_trips = channel.round_trips()
             began = time.monotonic()
             if not asked:  # another lane, or another job, is bringing the rest
                 with self._store.changed:

@@ -3,7 +3,6 @@
 import contextlib
 import socket
 import struct
-import sys
 
 import msgspec
 
@@ -11,6 +10,7 @@ from .._core.messages import Message
 from .frames import HEADER_BYTES, TAG_BYTES, BadFrame, decode, read_header
 from .handshake import Connection
 from .protocol import Reply, Request
+from .window import RoundTrips
 
 UNSENT_BYTES = 64 << 10  # with more queued in the kernel, a sender could not keep its flows in step
 KEEPALIVE = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 12}
@@ -18,7 +18,7 @@ KEEPALIVE = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCN
 PATIENCE_SLICES = 8  # a call that times out with part of a chunk does not say for how long it heard nothing
 _DECODER: msgspec.msgpack.Decoder[Request | Reply] = msgspec.msgpack.Decoder(Request | Reply)
 _TCP_NOTSENT_LOWAT = 25  # conda-forge's Python does not name it
-_MIN_RTT_AT = 148  # tcpi_min_rtt in struct tcp_info
+_TCP_INFO = struct.Struct("=68xI76xI")  # tcpi_rtt and tcpi_min_rtt, in microseconds
 
 
 class Channel:
@@ -35,11 +35,11 @@ class Channel:
         timeval = struct.pack("ll", *divmod(int(seconds / PATIENCE_SLICES * 1e6), 1_000_000))
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeval)
 
-    def round_trip_s(self) -> float:
-        """The shortest that TCP has seen lately, or 0 if the kernel does not say."""
-        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_RTT_AT + 4)
-        microseconds = int.from_bytes(info[_MIN_RTT_AT:], sys.byteorder, signed=True)  # -1 before the first
-        return max(microseconds, 0) / 1e6
+    def round_trips(self) -> RoundTrips:
+        """As TCP has measured them. They are 0 where the kernel does not say."""
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        usual, least = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+        return RoundTrips(min(least, usual) / 1e6, usual / 1e6)
 
     def send(self, message: Message, body: memoryview | None = None) -> None:
         self._socket.sendall(self._sending.seal(msgspec.msgpack.encode(message), body), socket.MSG_NOSIGNAL)
