@@ -4,6 +4,9 @@ from collections import Counter
 
 import pytest
 
+from simulator import faults
+from simulator.scenario import MB, Fault, JobSpec, NodeSpec, Scenario
+from simulator.world import World
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.form import Form
 from treefold._core.messages import Admit, End, Names, Orders, Ping, Rulings
@@ -122,6 +125,37 @@ def test_models_leave_room_for_the_shots_and_a_small_job_still_gets_in():
     assert 10 <= len(node.admitted()) <= 21
     node.submit("small", "small")
     assert "small" in node.admitted()
+
+
+def test_a_large_job_is_not_kept_out_by_small_ones_that_came_after_it():
+    node = Node(4, 100 * GB)
+    for job, model_bytes in (("early", 100), ("also early", 100), ("large", 45 * GB), ("late", 100), ("later", 100)):
+        node.now += 0.1
+        node.submit(job, job, model_bytes=model_bytes)
+        node.decide()
+    assert node.admitted() == {"early", "also early", "late", "later"}
+    node.scheduler.heard("early", End("early"), node.now)
+    assert "large" in node.admitted()
+
+
+def test_a_job_finishes_when_only_busy_nodes_that_had_not_taken_it_on_survive():
+    jobs = [
+        JobSpec(count, [0.5 * item for item in range(count + 1)], [2 * MB], MB, driver=user, model=user, starts_at=at)
+        for user, (count, at) in enumerate([(40, 2.0), *[(300, 0.05)] * 7])
+    ]
+    world = World(Scenario(1, [NodeSpec(2, 100 * GB)] * 8, jobs, 1e9))
+    hosts, ends, job_ended = [], [], world.job_ended
+
+    def power_off_its_nodes():
+        hosts.extend(index for index, machine in enumerate(world.machines) if "job0" in machine.host.jobs)
+        faults.strike(world, Fault("power_off", "map", 0, None, tuple(hosts), 0))
+
+    world.scenario.faults.append(Fault("power_off", "round", 1e9, None, (), 0))  # Items may be mapped twice.
+    world.job_ended = lambda run, outcome: (ends.append(run.id), job_ended(run, outcome))
+    world.clock.after(4, power_off_its_nodes)
+    world.run_jobs()
+    assert 0 < len(hosts) < 8
+    assert ends[0] == "job0"
 
 
 def test_items_begin_in_the_drivers_order():

@@ -61,7 +61,9 @@ class Admission:
         inputs = self._ledger.pinned_bytes - idle + own + sum(other.unnamed_bytes for other in active)
         promised = inputs + sum(each.working_bytes for each in (job, *active))
         # Once the cores have enough to do, a further job is worth taking on only if it slows no other.
-        if len(active) >= USERS_A_NODE and sum(other.wanted_cores for other in active) >= self._cores:
+        # It waits so only for jobs that came before it, or a stream of later ones could keep it out for ever.
+        earlier = sum(other.asked_at <= job.asked_at for other in active)
+        if earlier >= USERS_A_NODE and sum(other.wanted_cores for other in active) >= self._cores:
             tasks = min(max(other.all_tasks_bytes for other in active), MOST_TASKS_SHARE * self._usable)
             promised += int(tasks) + sum(each.waiting_bytes for each in (job, *active))
         if not active or promised <= self._usable:
