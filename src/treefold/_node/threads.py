@@ -1,4 +1,7 @@
-"""A pool that makes do with the threads that the system allows. Idle ones end, since they count against `ulimit -u`."""
+"""A pool that makes do with the threads that the system allows. Idle ones end, since they count against `ulimit -u`.
+
+The standard pool does neither, and it joins its threads at exit, so a stalled write would keep a node from stopping.
+"""
 
 import contextlib
 import functools

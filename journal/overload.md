@@ -1,0 +1,66 @@
+# Overload is not a fault
+
+## Problem
+
+With forty callers on sixteen healthy nodes, 82 of 141 calls reported cut links, 585 shots ran twice, and 79% of the workers were busy.
+Each caller had its own pool of connections between nodes and every connection a thread, so a node reached 762 threads and 1,599 connections.
+With its GIL full, dials timed out and counted as cuts. The repairs dropped finished work, which added load.
+
+A prototype that shared one pool, drained the accept queue and paced decisions ended the false cuts, but made false silences. So did our first step.
+
+## Each step
+
+`python -m benchmarks.crowd`, or the script that it was made from, with 40 callers and 16 nodes of 8 workers. One run each, on a machine that other work kept busy.
+
+| Step | A node's threads | Connections | False notes on nodes | Shots run twice | Slowest 1%, over an equal share |
+|---|---|---|---|---|---|
+| 874b21c | 762 | 1,599 | over 1,000 | 585 | 31 |
+| One pool, no thread for an idle connection, patience by lag | 144 | 407 | 611 silences, 30 slow links, no cuts | 10 | 10.9 |
+| Also `Busy`, and with other changes: nodes admit a share, and a round has one stream for each peer | 23 | 74 | 6 slow links | 0 | 3.7 |
+
+## Patience by lag
+
+Each event loop times its own ticks. Its *lag* is the delay that a quarter of the last twelve had, and it halves in five seconds, so it outlasts the job that caused it.
+A node's lag travels in its status. A silence or a failed transfer says nothing until it has lasted 50 times the lags of the processes concerned, or 30 s. Below 30 ms of lag that changes nothing.
+
+- **Not the longest delay.** A paused process sees one delay as long as its pause. Every later pause of that node would be noticed late, and one that flaps never.
+- **Not the doubled allowance, kept from job to job,** for the same reason.
+- **Lag alone came too late.** We guessed that load builds up. It does not: 636 of 641 false silences began within 3.5 s of the callers' common start, when a single turn of a node's loop took seconds, and before
+  it had measured anything. A thread now watches the loop, and while one turn lasts it writes `Busy` straight to the control sockets. A paused process stops that thread too, so a pause is still noticed in 1.5 s.
+- **`Busy` is no answer.** A node whose loop is stuck for good is lost after 30 s, and stays so for later jobs. In the first version each job waited again.
+
+## A repair costs no more than the wait
+
+To set a node aside loses its partials. A flapping node, one that moves no data, and one with a stalled add are all borne with for as long as the others would take to do its work again.
+A link that other jobs share is still avoided as a relay if it is slow, but the report no longer calls it slow.
+
+## Idle connections
+
+A thread that has answered a request waits 0.2 s for the next, and then leaves the connection to one `epoll` thread, which also accepts. That is not the event loop, because starting a thread waits for the GIL.
+Bulk connections to a caller close after 10 s of disuse, and a caller with no job pings every 20 s and not every second. Between nodes they stay for two minutes, since a round opens thousands at once.
+
+## The greeting that collapsed
+
+Forty callers that connected at once got only three of eight nodes in a minute. The nodes' working folder was `/tmp`, which is on `sys.path`, and any new file there made the next greeting scan every installed package.
+Forty scans ran together, the callers gave up after 3 s and dialled again. Only a change among the packages now causes a scan, one runs at a time, and a node that has accepted gets 10 s to answer.
+
+## A caller's memory
+
+A caller grew from 133 MB to 770 in 90 s of calls with a node killed every 3 s. Nothing leaked: glibc gives each thread a heap, results were allocated by passing threads, and each heap kept one.
+
+| Trial | MB |
+|---|---|
+| `malloc_trim` at the end | 750 to 685, since it leaves the top of a thread's heap alone |
+| `MALLOC_ARENA_MAX=1` | 144 to 208, but it would change the allocator of the user's whole program |
+| **Results of 1 MiB or more are mapped directly** | 191 to 302 |
+
+## Dead nodes
+
+A new caller waited 1.5 s for listed nodes that were dead. It now stops once none has answered for 0.5 s, or for as long as its slowest dial took, and names those that it goes without. A caller kept one list of members
+for each node, a million addresses at 1,000 nodes, and now keeps one. After two minutes out of reach a node is left out of new jobs.
+
+When the only seed is dead, the others keep its last list, because callers need it. Electing a successor would let that list expire, but a partition could then leave two clusters for good. We did not build it.
+
+## The standard thread pool
+
+`ThreadPoolExecutor` does not serve in a node. It joins its threads at exit, so one stalled write would keep a node from stopping. It also never ends idle threads, which count against `ulimit -u`, and raises if it cannot start one.
