@@ -1,9 +1,11 @@
 """Turns what a job's coordinator knows into progress and a report."""
 
+from collections import Counter
 from dataclasses import dataclass, field
 from itertools import pairwise
 from statistics import median_low
 
+from .._core import ranges
 from .._core.job.coordinator import Coordinator
 from .._core.job.costs import ItemTimes
 from .._core.job.member import Member
@@ -62,6 +64,9 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
     ready_at = min(median_low([member.ready_at for member in members if member.ready_at] or [reducing_at]), reducing_at)
     marks = pairwise([tally.called_at, tally.admitted_at, ready_at, reducing_at, tally.ended_at])
     plan, map_phase = coordinator.reduction, (ready_at, reducing_at)
+    # A piece that was copied to another node during the map counts for the node that made it.
+    makers = {span: m.id for m in members if m.live for span in m.pieces if ranges.contains(m.wanted, span)}
+    partials = Counter(makers.get(span, holder) for span, holder in plan.holders.items())
     if pieces <= 1:
         reason = "one node held the whole result" if pieces else "the job ended before the map did"
     else:
@@ -86,14 +91,22 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         else "striped",
         reduction_reason=reason,
         rounds=coordinator.reduction.rounds,
-        nodes=tuple(_node_report(coordinator, member, tally, processors[member.id], map_phase) for member in members),
+        nodes=tuple(
+            _node_report(coordinator, member, tally, processors[member.id], map_phase, partials[member.id])
+            for member in members
+        ),
         error=tally.error,
         item_costs=() if tally.error else tuple(tally.item_times.filled().round(9).tolist()),
     )
 
 
 def _node_report(
-    coordinator: Coordinator, member: Member, tally: Tally, processor: str, map_phase: tuple[float, float]
+    coordinator: Coordinator,
+    member: Member,
+    tally: Tally,
+    processor: str,
+    map_phase: tuple[float, float],
+    partials: int,
 ) -> NodeReport:
     traffic, work = member.status.traffic if member.status else Traffic(), member.work
     notes = [
@@ -113,7 +126,7 @@ def _node_report(
         model_bytes_received=traffic.model_received,
         model_bytes_sent=traffic.model_sent,
         model_bytes_cached=traffic.model_cached,
-        partials=sum(node == member.id for node in coordinator.reduction.holders.values()),
+        partials=partials,
         partial_bytes_received=traffic.partials_received,
         partial_bytes_sent=traffic.partials_sent,
         items_mapped=work.items,

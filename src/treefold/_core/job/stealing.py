@@ -61,7 +61,7 @@ def steal(costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.
         work_s = costs.of(span) * unit_s
         gain_s = victim.finish_s() - max(thief.finish_s(length(span), work_s), even_s)
         gain_s -= max(LEAST_GAIN_S, victim.doubt_s, thief.doubt_s)
-        if gain_s <= 0 or not _pays(costs, victim, thief, excess, record, gain_s / piece_s):
+        if gain_s <= 0 or not _pays(costs, span, victim, thief, excess, record, gain_s / piece_s):
             continue
         moves.append(Move(span, victim.node, thief.node, unit_s))
         thief.add(length(span), work_s)
@@ -84,7 +84,7 @@ def _cut(costs: Costs, victim: Load, thief: Load, unit_s: float, in_time_s: floa
     )
 
 
-def _pays(costs: Costs, victim: Load, thief: Load, excess: float, record: int, gain: float) -> bool:
+def _pays(costs: Costs, cut: Span, victim: Load, thief: Load, excess: float, record: int, gain: float) -> bool:
     """Whether a gain of so many transfers is more than the round would lose. `record` is the most pieces on a node."""
 
     def transfers(pieces: int) -> float:
@@ -94,12 +94,9 @@ def _pays(costs: Costs, victim: Load, thief: Load, excess: float, record: int, g
     if gain > transfers(record + victim.items.bit_length() + 1):  # whatever the cut; this spares the counting
         return True
     # However large this cut, some node will in the end have lost only the excess, and will be left in more pieces.
-    left = min(_pieces_left(costs, victim, times * excess) for times in (1, 2))
-    return gain > transfers(max(left, thief.pieces + 1))
-
-
-def _pieces_left(costs: Costs, victim: Load, cost: float) -> int:
-    return count_pieces(ranges.subtract(victim.unsent, [_tail(costs, victim, cost, lambda _: True)]), costs.count)
+    cuts = (cut, _tail(costs, victim, 2 * excess, lambda _: True))
+    left = (count_pieces(ranges.subtract(victim.unsent, [each]), costs.count) for each in cuts)
+    return gain > transfers(max(*left, thief.pieces + 1))
 
 
 def _tail(costs: Costs, victim: Load, most: float, fits: Callable[[Span], bool]) -> Span:
