@@ -7,10 +7,20 @@ the first items on trial, so refilling that began late, or was of a huge buffer,
 
 Copying every item is exact, but doubles the memory and copies a shared model once an item. So an item is saved only if reference counts show that
 something else can reach it. It goes to a spooled file, memory that recurs unchanged is saved once, and the saved item is used only if the live one
-differs at the end. A large array that has cost half a second of hashing is then only probed; if a later full read disagrees, the call raises.
+differs at the end.
+
+A large array that had cost half a second of hashing used to be only probed, at 2,048 cells, with a full read now and then. We thought that any real edit would show in
+the probe or last until the next full read. One cell that was set for three of 2,000 items did neither, and the answer was wrong at 5 million cells and right at 1,000.
+It is now hashed at every item. Past 8 GiB of reading one unchanged object the call is refused, so the limit is a count and not a time.
+Two fast paths for tiny arrays and tuples of arrays went too: refilled buffers take about 1.6 s where they took 1.2.
 
 An iterator can also set what `fn` captures. No copy of an item mends that, so it raises `InputChanged`. A million small
 lists from a generator take 4.6 s (2.8-4.8), against 1.3 s.
+
+**A generator's records.** The tree needs the number of items, so all are drawn first, and 2 GB of gathers took 2 GB in the caller. Now a record that only our list holds moves to
+the file once 256 MiB are held, and is read back for its page. It is weighed two items late, because the generator's own variables still hold the last ones.
+Our first version spilled nothing that was inside a dict: the weak references by which we recognise recurring memory counted as holders. Mapping the file back was
+rejected, since touched pages count as the caller's again. Records whose library hides their state, such as frames, stay in memory.
 
 ## Views that overlap
 
@@ -23,10 +33,9 @@ and the sum was silently wrong.
 | Stream the pages, and join them only for the audit | A second way to load items, and under `submit` the caller's may have changed. Not built. |
 | Send the memory with `fn`, as a large buffer that recurs already was | Chosen. It is then captured state like any other. |
 
-That made every node hold records that only two items use. Streaming them is as simple, but a
-write must then be an error, which breaks programs that clip a record in place. So memory that is used up to four times streams and is watched,
-and a write starts the job again with that memory broadcast. The write shows after its task, so little is lost. 1.2 GB of records, each used twice,
-take 1.9 times as long as when used once, and no node holds more than its pages.
+That made every node hold records that only two items use. For a while such memory streamed, and a write started the whole job again with it broadcast.
+That hidden rerun is gone. Writable memory that the survey finds in several pages is broadcast if it fits in half a node. Otherwise it streams, and a write is an error.
+1.2 GB of records, each used twice on nodes of 1 GB, take 1.9 times as long as when used once.
 
 The audit mapped a run of neighbours, and missed `[(band, record) for band in bands for record in records]`: 427 with a warning, where the loop gives 440.
 The driver now looks for an item that shares a record with the first that wrote, and the audit maps those two in both orders.
@@ -38,7 +47,7 @@ length that was begun again for each halving of the page, and done once more to 
 
 | Option | Outcome |
 |---|---|
-| Pickle pages only when they are asked for | Not built. An item that cannot travel, or an overlap, would show in mid-job. |
+| Pickle pages only when they are asked for | Rejected then, because an item that cannot travel, or an overlap, would show in mid-job. [Now used](starting-a-long-list.md) above 8,192 items. |
 | A census through `gc.get_referents`, without pickling | Not built. It covers only plain containers, so the pickling pass would stay beside it. |
 | Put tiny arrays inside the stream | Removed. It needed its own search for overlaps, and did nothing above 1 KiB. |
 | Place lone arrays all at once in numpy, keep pages that only refer to the caller's memory, and size pages by the largest of nine samples | Chosen: 2 to 3 microseconds a record, once. |
@@ -61,7 +70,9 @@ A pickle of an item now stops at objects that its neighbour holds too. 5,000 ite
 
 The caller finds the file behind its map in `/proc/self/maps`, and checks that the path still leads there. A *stamp* is the inode, size and both times,
 with the kernel's boot and device, or with the server of a network's file system. Workers check it when they open the file, and the caller again before it delivers.
-The network's case has been tested only against a made-up table of mounts.
+The network's case has been tested only against a made-up table of mounts. The server's path is no part of the stamp: with an automounter the first mount of a device is
+another user's, and expires. Where times are whole seconds, as on Lustre, the caller waits out the second of the last write. A node that lacks the file sits out,
+and is sent the content only once no node that has it is left.
 
 ## Libraries' models
 

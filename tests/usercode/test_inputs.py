@@ -14,6 +14,7 @@ import scipy.sparse
 from treefold._errors import InputChanged, NotSerializable
 from treefold._libc import memfd_create
 from treefold._ship.items import PAGE_BYTES
+from treefold._ship.job import Options, PackedJob
 from treefold._worker import inputs
 from treefold._worker.inputs import Mapping
 
@@ -165,17 +166,18 @@ class CopiesWhenPickled:
 
 @pytest.mark.parametrize("wrap", [lambda row: row, lambda row: row[::3], CopiesWhenPickled])
 @pytest.mark.parametrize("container", [list, iter])
-def test_the_driver_does_not_hold_a_copy_of_the_items(packed, wrap, container):
+@pytest.mark.parametrize(("workers", "most_bytes"), [(256, 2 * PAGE_BYTES), (2, 8.5 * PAGE_BYTES)])
+def test_the_driver_does_not_hold_a_copy_of_the_items(wrap, container, workers, most_bytes):
     items = container(wrap(row) for row in np.zeros((400, 125_000)))
     tracemalloc.start()
     try:
-        job = packed(id, max, items)
+        job = PackedJob(id, max, items, Options(), is_submitted=False, workers=workers)
         sizes = [sum(part.nbytes for part in job.page(k)) for k in range(400 // job.page_items)]
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
     assert len(job.buffers) == 1
-    assert max(sizes) <= job.largest_page_bytes < 8.5 * PAGE_BYTES  # 8 MiB, and 1/16 for pickling again
+    assert max(sizes) <= job.largest_page_bytes < most_bytes  # for few workers 8 MiB, and 1/16 for pickling again
     assert peak < 80e6
 
 
@@ -199,6 +201,9 @@ def test_records_are_pickled_once_whatever_the_order_of_their_sizes(packed):
 def test_pages_shrink_when_later_items_are_larger(packed, cluster):
     items = [b""] * 2000 + [os.urandom(50_000) for _ in range(400)]
     assert packed(len, operator.add, items).largest_page_bytes < 8 * PAGE_BYTES
+    for limits in {"workers": 256}, {"workers": 2, "memory": 128 * PAGE_BYTES}:  # where pages of records stay small
+        job = PackedJob(len, operator.add, items, Options(), is_submitted=False, **limits)
+        assert job.largest_page_bytes < 3 * PAGE_BYTES
     assert cluster.map_reduce(len, operator.add, items) == 400 * 50_000
 
 

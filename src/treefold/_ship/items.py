@@ -63,7 +63,8 @@ class _Pickled(NamedTuple):
         return sum(map(len, frames)) + sum(layout.sizes) + _PLACE_BYTES * (len(layout.arrays) + 4)
 
     def columns(self, *names: str) -> Array:
-        return np.stack([self.part.layout.rows[name] for name in names], axis=1)[self.is_callers]
+        table = np.array([self.part.layout.rows[name] for name in names]).T
+        return table if self.is_callers.all() else table[self.is_callers]
 
     def uses(self) -> Uses:
         arrays = itertools.compress(self.part.layout.arrays, self.is_callers.tolist())
@@ -104,7 +105,7 @@ class Pages:
         if self.inline is None:
             with no_collections():
                 if snapshot or len(items) <= MOST_SURVEYED_ITEMS or not self._sample():
-                    self.page_items = self._guess_page_items(max(self._samples, key=self._samples.__getitem__))
+                    self.page_items, _ = self._guess_page(max(self._samples, key=self._samples.__getitem__))
                     self._survey()
         if pending := shipment.reach.take_pending():
             shipment.reach.pending = pending
@@ -123,10 +124,10 @@ class Pages:
             return page
         if page is None:
             with lock:
-                page = self._pickle(start := number * self.page_items, start + self.page_items)
-                if number not in self._seen:
-                    self._seen[number], self._uses[number] = _Seen(page.nbytes, send_news()), page.uses()
-            self._check_size(start, page.nbytes, self._seen[number].nbytes)
+                dumped, parts = self._dump(start := number * self.page_items, start + self.page_items), send_news()
+            page = self._lay_out(*dumped)
+            self._uses.setdefault(number, page.uses())
+            self._check_size(start, page.nbytes, self._seen.setdefault(number, _Seen(page.nbytes, parts)).nbytes)
         return self._message(page, self._seen[number].parts)
 
     def note_writes(self, number: int, places: Iterable[int]) -> None:
@@ -168,7 +169,9 @@ class Pages:
         return join(lambda beside: Page(Packet.of(*page.part, beside), parts, homes))
 
     def _pickle(self, start: int, stop: int) -> _Pickled:
-        frames, arrays = self._dump(start, stop)
+        return self._lay_out(*self._dump(start, stop))
+
+    def _lay_out(self, frames: list[Any], arrays: list[Any]) -> _Pickled:
         is_held = _are_held_elsewhere(arrays)
         layout = Layout(arrays, *self._sent)
         return _Pickled(Part(frames, layout), is_held & (layout.rows["number"] >= 0))
@@ -213,9 +216,8 @@ class Pages:
         used_bytes = sum(array.nbytes for each in uses.values() for array in each.arrays)
         if overlaps.repeated_share > 1 / _SAMPLED_RUNS or used_bytes > few_uses(len(starts)) * sum(sizes.values()):
             return False
-        self.page_items = self._guess_page_items(at := max(sizes, key=sizes.__getitem__))
-        starts = [each - each % self.page_items for each in (at, len(self._items) - self.page_items)]
-        self.largest_bytes = _with_slack(max(self._pickle(each, each + self.page_items).nbytes for each in {*starts}))
+        self.page_items, nbytes = self._guess_page(max(sizes, key=sizes.__getitem__))
+        self.largest_bytes = _with_slack(nbytes)
         return True
 
     def _survey(self) -> None:
@@ -254,8 +256,8 @@ class Pages:
         most = min(_ALL_WORKERS_PAGE_BYTES / self._workers, _MOST_PAGE_BYTES, self._memory / _PAGES_IN_MEMORY)
         return max(PAGE_BYTES, most * (statistics.mean(self._samples.values()) > _RECORD_BYTES))
 
-    def _guess_page_items(self, at: int) -> int:
-        """By the pages around the largest item that was sampled."""
+    def _guess_page(self, at: int) -> tuple[int, int]:
+        """How many items a page should hold and its size then, by the pages around the largest that was sampled."""
         count, page_items, size = len(self._items), 1, self._pickle(at, at + 1).nbytes
         most = floor_power_of_two(count / (_PAGES_A_WORKER * self._workers))
         while page_items < most or (2 * size <= _MOST_INLINE_BYTES and page_items * _MANY_PAGES < count):
@@ -264,7 +266,7 @@ class Pages:
             if doubled > max(self._page_bytes, 1.1 * size) and self._halving_helps(start, 2 * page_items, doubled):
                 break
             page_items, size = 2 * page_items, doubled
-        return page_items
+        return page_items, size
 
     def _halving_helps(self, start: int, count: int, size: int) -> bool:
         """All pages hold as many items, and each costs a task, so a few large items must not make them all tiny."""

@@ -10,7 +10,7 @@ from treefold._values.arrays import Array
 class PageWrites:
     def __init__(self, page: Page, regions: list[memoryview]) -> None:
         self._pieces, self._regions = page.packet.regions, regions
-        self._homes = np.frombuffer(page.homes, np.int64).reshape(-1, 3).tolist()
+        self._homes = np.frombuffer(page.homes, np.int64).reshape(-1, 3)
         self._reported: set[int] = set()
 
     def new(self, message: memoryview) -> list[int]:
@@ -23,7 +23,7 @@ class PageWrites:
                 changed[number] = now, sent
         found = [
             place
-            for place, (number, offset, nbytes) in enumerate(self._homes if changed else ())
+            for place, (number, offset, nbytes) in enumerate(self._homes.tolist() if changed else ())
             if number in changed
             and place not in self._reported
             and not same_bytes(*(each[offset : offset + nbytes] for each in changed[number]))
