@@ -37,7 +37,7 @@ A link that other jobs share is still avoided as a relay if it is slow, but the 
 ## Idle connections
 
 A thread that has answered a request waits 0.2 s for the next, and then leaves the connection to one `epoll` thread, which also accepts. That is not the event loop, because starting a thread waits for the GIL.
-Bulk connections to a caller close after 10 s of disuse, and a caller with no job pings every 20 s and not every second. Between nodes they stay for two minutes, since a round opens thousands at once.
+Bulk connections to a caller close after 10 s of disuse, and a caller with no job pings every 20 s and not every second. Between nodes they stay for two minutes, since a round opens thousands at once, but not once the last caller has gone.
 
 ## The greeting that collapsed
 

@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from .._core.messages import Peer
 from .._file_stamps import stamp_at
 from .._machine import installed_versions, processor, raise_descriptor_limit
 from .._wire.addresses import join_address, split_address
@@ -111,8 +112,8 @@ class _Node:
         self._id, self._processor = secrets.token_hex(8), processor()
         self._loop = asyncio.get_running_loop()
         self._lag, self._scanning = Lag(), threading.Lock()
-        self._peers = Pool(lambda peer, timeout_s: dial_node(peer, self._keys, timeout_s), self._lag)
-        self._membership = Membership(self._peers)
+        self._peers = Pool(self._dial, self._lag)
+        self._membership = Membership(Pool(self._dial))
         self._port: int = listener.getsockname()[1]
         installed_versions()  # so that the first driver need not wait for the scan
 
@@ -158,6 +159,9 @@ class _Node:
             self._membership.address = join_address(host, self._port)
         return self._membership.address or join_address(host, self._port)
 
+    def _dial(self, peer: Peer, timeout_s: float) -> Channel:
+        return dial_node(peer, self._keys, timeout_s)
+
     def _welcome(self, host: str, hello: Hello, secret: bytes) -> Welcome:
         versions = {}
         if hello.role == "control":
@@ -181,7 +185,7 @@ class _Node:
 
     def _sweep(self) -> None:
         self._loop.call_later(SWEEP_S, self._sweep)
-        self._peers.sweep(PEER_UNUSED_S)
+        self._peers.sweep(PEER_UNUSED_S if self._runtime.clients else 0.0)
         for client in self._runtime.clients.values():
             client.pool.sweep(DRIVER_UNUSED_S)
 

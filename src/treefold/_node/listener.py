@@ -1,7 +1,6 @@
 """Accepts a node's connections, and watches the idle ones. A connection has a thread only while it is in use."""
 
 import contextlib
-import errno
 import logging
 import select
 import socket
@@ -10,12 +9,12 @@ import time
 from collections.abc import Callable
 
 from .._wire.channel import Channel
-from .._wire.handshake import Connection, Credentials, answer
+from .._wire.handshake import HANDSHAKE_S, Connection, Credentials, answer
 from .._wire.pool import in_background
 from .._wire.protocol import Hello, Request, Welcome
 
 MOST_STRANGERS = 1024
-"""Connections that have yet to prove the key. Beyond this, the oldest is dropped."""
+"""Of connections that have sent nothing, and of those that have yet to prove the key. Then the oldest is dropped."""
 ACCEPT_AGAIN_S = 0.1
 LINGER_MS = 200
 """How long a thread waits for its connection's next request. Requests in a row then cost no new thread."""
@@ -38,6 +37,8 @@ class Listener:
         """`welcome` is also told at which host the node was reached. All four are called on other threads."""
         self._listening, self._keys, self._welcome = listening, keys, welcome
         self._on_driver, self._on_request, self._on_shortage = on_driver, on_request, on_shortage
+        self._mute: dict[int, tuple[socket.socket, float]] = {}
+        """Those that have sent nothing yet, each with when it was accepted."""
         self._strangers: dict[socket.socket, None] = {}
         self._strangers_lock = threading.Lock()
         self._idle: dict[int, Channel] = {}
@@ -50,35 +51,48 @@ class Listener:
 
     def _listen(self) -> None:
         while self._listening.fileno() >= 0:
-            for fd, _ in self._epoll.poll():
+            for fd, _ in self._epoll.poll(HANDSHAKE_S / 10 if self._mute else None):
                 try:
                     if fd in self._idle:
                         self._wake(fd)
+                    elif fd in self._mute:
+                        self._begin_greeting(fd)
                     else:
                         self._accept_all()
                 except (OSError, RuntimeError):  # no descriptor or thread is left for now
                     self._on_shortage()
                     time.sleep(ACCEPT_AGAIN_S)
+            self._drop_the_mute()
 
     def _accept_all(self) -> None:
-        while True:
-            with contextlib.ExitStack() as undo:
-                try:
-                    plain = undo.enter_context(self._listening.accept()[0])
-                except OSError as error:
-                    if error.errno in (errno.EAGAIN, errno.ECONNABORTED):
-                        return
-                    raise
-                handle = plain.dup()  # TLS takes the original over
-                undo.callback(self._dismiss, handle)
-                with self._strangers_lock:
-                    self._strangers[handle] = None
-                    if len(self._strangers) > MOST_STRANGERS:
-                        del self._strangers[oldest := next(iter(self._strangers))]
-                        with contextlib.suppress(OSError):
-                            oldest.shutdown(socket.SHUT_RDWR)
-                in_background(_logging_bugs, self._greet, plain, handle)
-                undo.pop_all()
+        with contextlib.suppress(BlockingIOError, ConnectionAbortedError):
+            for _ in range(MOST_STRANGERS):
+                plain = self._listening.accept()[0]
+                self._mute[plain.fileno()] = plain, time.monotonic()
+                self._epoll.register(plain, select.EPOLLIN)
+
+    def _drop_the_mute(self) -> None:
+        oldest = time.monotonic() - HANDSHAKE_S
+        while self._mute and (len(self._mute) > MOST_STRANGERS or next(iter(self._mute.values()))[1] < oldest):
+            self._take_mute(next(iter(self._mute))).close()
+
+    def _take_mute(self, fd: int) -> socket.socket:
+        self._epoll.unregister(fd)
+        return self._mute.pop(fd)[0]
+
+    def _begin_greeting(self, fd: int) -> None:
+        with contextlib.ExitStack() as undo:
+            plain = undo.enter_context(self._take_mute(fd))
+            handle = plain.dup()  # TLS takes the original over
+            undo.callback(self._dismiss, handle)
+            with self._strangers_lock:
+                self._strangers[handle] = None
+                if len(self._strangers) > MOST_STRANGERS:
+                    del self._strangers[oldest := next(iter(self._strangers))]
+                    with contextlib.suppress(OSError):
+                        oldest.shutdown(socket.SHUT_RDWR)
+            in_background(_logging_bugs, self._greet, plain, handle)
+            undo.pop_all()
 
     def _dismiss(self, handle: socket.socket) -> None:
         with self._strangers_lock:
