@@ -52,6 +52,8 @@ class Admit(Message):
     """How much of the inputs a node asks for at a time."""
     user: str = ""
     """A node shares its cores equally among users. If it is empty, the driver is one of its own."""
+    variables: bytes = b""
+    """The job's environment variables, pickled. A node keeps them only for as long as the job."""
 
 
 class Names(Message):

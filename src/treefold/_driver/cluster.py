@@ -309,6 +309,7 @@ def _admit(packed: PackedJob, threads: int, links: list[Link], link_rate: float)
         beat_s=beat_s(len(links)),
         chunk_bytes=chunk_size(sum(packed.buffer_sizes), len(links), link_rate),
         log_levels=logging_levels(),
+        variables=packed.variables,
     )
     if fit and (error := refusal(admit, [link.facts.memory for link in fit])):
         raise error

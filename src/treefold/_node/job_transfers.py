@@ -92,7 +92,7 @@ class JobTransfers:
         segments = [block.segment for block in self.broadcast.blocks]
         extents = (segment.extent for segment in segments if segment.extent)
         inputs = [list(itertools.islice(extents, count)) for count in self._block_counts]
-        return Load(self._job, inputs, self.admit.log_levels), segments
+        return Load(self._job, inputs, self.admit.log_levels, self.admit.variables), segments
 
     def publish(self, span: Span, value: ValueId) -> None:
         with self._changed:

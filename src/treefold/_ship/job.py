@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
-from blake3 import blake3
 
 from treefold._errors import ImpureFunction
 from treefold._fold import joins
@@ -43,7 +42,6 @@ from treefold._ship.requests import Answers
 from treefold._ship.settings import Settings, apply_settings, capture_settings, capture_variables, current_folder
 from treefold._ship.snapshot import freeze
 
-_SECRET = os.urandom(32)  # so that a digest in the nodes' cache says nothing of the variables
 _THREADS_OWN_SETTINGS = ("numpy", "decimal")
 _SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
 
@@ -87,8 +85,6 @@ class Manifest(NamedTuple):
     threads: int
     files: Piece
     search_path: list[str]
-    variables_name: bytes
-    """A worker that lacks them asks. They may be secrets, which must not stay in the nodes' shared cache."""
     settings: Settings
     parts: list[Packet]
     inline_items: range | bytes | None
@@ -164,13 +160,14 @@ class PackedJob:
         self.environment = f"{options.threads}:{catalogue.edits()}:{setup}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
         self._variables = capture_variables(shipment.reach.strings)
+        self.variables = pickle.dumps(self._variables)
+        """They may be secrets, so they travel with the job's admission, and not among the inputs that nodes cache."""
         beside: list[Buffer] = []
         files = catalogue.bundle(shipment.reach.modules)
         manifest = Manifest(
             threads=options.threads,
             files=piece_for(files, beside),
             search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
-            variables_name=blake3(repr(self._variables).encode(), key=_SECRET).digest() if self._variables else b"",
             settings=capture_settings(),
             parts=[Packet.of(*part, beside) for part in parts],
             inline_items=self._pages.inline,
@@ -241,8 +238,6 @@ class PackedJob:
                 job = self._manifest
                 imports = Imports(names, job.threads, self._files, job.search_path, self._variables, job.settings)
                 return join(lambda _: imports)
-            case ("variables",):
-                return join(lambda _: self._variables)
             case ("must_send_map", key, _):
                 return join(lambda _: self._mapped_files.must_send(key))
             case ("map", key):

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import pickle
 import sys
 import types
 import warnings
@@ -52,10 +53,8 @@ class LoadedJob(Originals):
     _in_force: ClassVar[Manifest | None] = None
     """The job whose settings the process has."""
     _undo_variables: ClassVar[dict[str, str | None]] = {}
-    _last_variables: ClassVar[tuple[bytes, dict[str, str | None]]] = b"", {}
-    """They seldom change, and asking for them would be a tiny job's only wait for its caller."""
 
-    def __init__(self, manifest: Manifest, buffers: list[list[Extent]], ask: Ask) -> None:
+    def __init__(self, manifest: Manifest, variables: bytes, buffers: list[list[Extent]], ask: Ask) -> None:
         super().__init__()
         self.manifest, self.inputs, self._ask = manifest, Inputs(buffers), ask
         self.on_new_variables: Callable[[Variables], None] = lambda variables: None
@@ -69,9 +68,7 @@ class LoadedJob(Originals):
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
         self.tables: list[tuple[bytes, Table]] = []
-        if (name := manifest.variables_name) and name != LoadedJob._last_variables[0]:
-            LoadedJob._last_variables = name, ask("variables")[0]
-        self._variables = dict(LoadedJob._last_variables[1] if name else {})
+        self._variables: dict[str, str | None] = pickle.loads(variables) if variables else {}
         self._regions: list[memoryview] = []
         self._state = State(regions=self._regions)
         self._parts, self.roots = 0, dict[str, Any]()

@@ -40,6 +40,7 @@ class Load(Message):
     job: JobId
     inputs: list[list[Extent]]
     log_levels: dict[str, int]
+    variables: bytes = b""
 
 
 class Store(Message):

@@ -77,12 +77,17 @@ def _ending_task(encoded: dict[Span, Encoded], job: LoadedJob) -> dict[Span, Enc
 
 class Runner:
     def __init__(
-        self, buffers: list[list[Extent]], ask: Ask, tell: Callable[[bytes], None], position: memoryview | None = None
+        self,
+        buffers: list[list[Extent]],
+        ask: Ask,
+        tell: Callable[[bytes], None],
+        position: memoryview | None = None,
+        variables: bytes = b"",
     ) -> None:
         """`buffers` says where each of the job's is."""
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
-        self._tell = tell
+        self._tell, self._variables = tell, variables
         self._guard: Guard | None = None
         self._last_form = Form(0)
         self._jobs: list[LoadedJob] = []
@@ -162,7 +167,7 @@ class Runner:
             )
 
     def _load(self, check_op: bool = True) -> LoadedJob:
-        self._jobs.append(job := LoadedJob(self._manifest, self._buffers, self._ask))
+        self._jobs.append(job := LoadedJob(self._manifest, self._variables, self._buffers, self._ask))
         job.start(check_op=check_op and self._manifest.check_op)
         job.folder.position = self._position
         return job
