@@ -151,3 +151,8 @@ def test_a_long_item_at_the_end_begins_early_and_the_others_keep_their_order():
     at = order.index((999, 1000))
     assert 200 < ranges.size(order[at:]) < 500
     assert all(left[1] == right[0] for left, right in pairwise(order[:at] + order[at + 1 :]))
+
+
+def test_noise_in_the_costs_does_not_change_the_first_layout():
+    noisy = Costs(1_200_000, np.random.default_rng(0).lognormal(0, 0.5, 1_200_000))
+    assert noisy.is_known and one_span_each(noisy, TARGET) == one_span_each(Costs(1_200_000), TARGET)

@@ -127,8 +127,8 @@ class Run:
     def heard(self, node: NodeId, status: Status) -> None:
         if packed := self._packed:
             packed.notes.update(status.notes)
-        self.tally.item_times.add(status.timings)
         self.coordinator.heard(node, status, time.monotonic())
+        self.tally.item_times.add(self.coordinator.members[node].timings)
         if self._yet_to_end is None:
             self._decide_soon()
         elif status.state == "ended":

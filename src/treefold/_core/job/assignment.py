@@ -10,7 +10,7 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from .. import ranges
-from ..messages import Admit, NodeId, Status
+from ..messages import Admit, NodeId
 from ..node.pages import MOST_PAGE_FETCHES
 from ..ranges import Ranges
 from ..tree import Span
@@ -73,11 +73,11 @@ class Assignment:
         self._offers: list[_Offer] = []
         self._unordered: set[Member] = set()
 
-    def heard(self, member: Member, status: Status) -> None:
-        if status.timings:
-            cost = self._costs.total([(start, stop) for start, stop, _ in status.timings])
+    def heard(self, member: Member) -> None:
+        if member.timings:
+            cost = self._costs.total([(start, stop) for start, stop, _ in member.timings])
             window = 1.0 if self._costs.is_known else 0.1  # unknown costs drift from one region to the next
-            member.pace.add(cost, sum(seconds for _, _, seconds in status.timings), window)
+            member.pace.add(cost, sum(seconds for _, _, seconds in member.timings), window)
             self._cost_left -= cost
 
     def plan(self, live: list[Member], now: float) -> None:
@@ -92,7 +92,7 @@ class Assignment:
         """Give out the items that no live node holds or is working on."""
         # A small job does not wait. If nodes then turn it away, their items are orphans like any others.
         is_hurried = not self._laid_out and (self._has_small_model or len(live) == 1)
-        if not is_hurried and any(member.state == "asked" and now - member.joined_at < ANSWER_S for member in live):
+        if not is_hurried and any(self._is_yet_to_answer(member, now) for member in self._roster.members.values()):
             self._roster.has_loose_items = True
             return
         if not self._laid_out:
@@ -104,8 +104,11 @@ class Assignment:
         kept = ranges.union(*(member.wanted for member in live), *(member.pieces for member in live))
         loose = ranges.subtract([(0, self._count)], ranges.union(kept, self._attempts.items))
         # Nodes that are cut off together go silent, and come back, a moment apart.
-        live = [member for member in live if now - member.quiet_since < LAPSE_S]
-        is_settled = live and now >= self._roster.all_silent_at + RETURN_S
+        heard = [member for member in live if now - member.quiet_since < LAPSE_S]
+        # To share out a rack's items node by node would make slivers. Until the others run out, waiting costs nothing.
+        is_spreading = len(heard) < len(live) and all(member.unstarted for member in heard)
+        live = heard
+        is_settled = live and not is_spreading and now >= self._roster.all_silent_at + RETURN_S
         orphans = ranges.subtract(loose, self._may_be_mapping()) if loose and is_settled else []
         self._roster.has_loose_items = orphans != loose
         if orphans:
@@ -113,6 +116,12 @@ class Assignment:
             proven = [member for member in trusted if member.work.items or not member.is_newcomer] or trusted
             admitted = [member for member in proven if member.state != "asked"] or proven
             self._give_spares(orphans, self._worth_using(admitted, orphans) or admitted, now)
+
+    def _is_yet_to_answer(self, member: Member, now: float) -> bool:
+        """Or it has turned the job away, and has yet to confirm that it will not map the items that it was given."""
+        if now - member.joined_at >= ANSWER_S:
+            return False
+        return member.state == "asked" if member.live else member.state == "waiting" and bool(member.may_be_mapping)
 
     def _settle_offers(self) -> None:
         returned, self._roster.returned = [member for member in self._roster.returned if member.live], []
@@ -180,10 +189,8 @@ class Assignment:
             load.can_take &= load.node in useful
         slack_s = LATER_PLAN_SLACK * balanced_s(loads) if ahead and self._has_planned else 0.0
         if ahead:
-            self._has_planned, self._plan_at_cost = (
-                True,
-                self._cost_left / 2 if self._cost_left > self._costs.of((0, self._count)) / 4 else -inf,
-            )
+            is_last = self._cost_left < self._costs.of((0, self._count)) / 4
+            self._has_planned, self._plan_at_cost = True, -inf if is_last else self._cost_left / 2
         price_s = piece_s(live, self.link_rate)
         for move in steal(self._costs, loads, price_s, lead_s=inf if ahead else lead_s, slack_s=slack_s):
             victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]

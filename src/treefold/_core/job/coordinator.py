@@ -152,7 +152,7 @@ class Coordinator:
         member.update(status, now)
         if self._over:
             return
-        self._assignment.heard(member, status)
+        self._assignment.heard(member)
         self._note_pieces(member, earlier, status, now)
         if status.failure and Cause.FAILED not in member.causes:
             self._node_failed(member, status.failure, now)

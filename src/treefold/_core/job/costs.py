@@ -1,6 +1,7 @@
 """What items are expected to cost, and what they did cost. None of it can change a result."""
 
 from collections.abc import Sequence
+from math import exp2, log2
 from typing import cast
 
 import numpy as np
@@ -33,6 +34,11 @@ class Costs:
 
     def of(self, span: Span) -> float:
         return self._sums[span[1]] - self._sums[span[0]]
+
+    def roughly(self, span: Span) -> float:
+        """In items of the mean cost. It ignores noise, so that each call sends a node the items that it has cached."""
+        times_the_mean = self.of(span) / length(span) * self.count / self._sums[self.count]
+        return length(span) * exp2(round(2 * log2(times_the_mean)) / 2)
 
     def total(self, spans: list[Span]) -> float:
         sums = self._sums

@@ -92,14 +92,14 @@ def one_span_each(costs: Costs, slots: dict[NodeId, float]) -> dict[NodeId, Span
             spans.append(span)
             continue
         for half in children(span):
-            heapq.heappush(halvable, (-costs.of(half), int(f"{half[0]:064b}"[::-1], 2), half))
+            heapq.heappush(halvable, (-costs.roughly(half), int(f"{half[0]:064b}"[::-1], 2), half))
     spans = sorted([*spans, *(span for _, _, span in halvable)])
     nodes = sorted(slots, key=slots.__getitem__, reverse=True)
     is_alike = slots[nodes[0]] < 2 * slots[nodes[-1]]
     if is_alike:  # nodes without a span are spread over the racks too
         nodes = list(slots)
         return {nodes[at * len(nodes) // len(spans)]: span for at, span in enumerate(spans)}
-    return dict(zip(nodes, sorted(spans, key=costs.of, reverse=True), strict=False))
+    return dict(zip(nodes, sorted(spans, key=costs.roughly, reverse=True), strict=False))
 
 
 def spread(orphans: Ranges, costs: Costs, loads: list[Load], unit_s: float, piece_s: float) -> dict[NodeId, list[Span]]:

@@ -78,6 +78,10 @@ class Member:
 
     itemless_s: float = 0.0
     """The seconds that its slots have been free with no item to begin."""
+    timings: list[tuple[int, int, float]] = field(default_factory=list)
+    """Those of its last status, without any pause of the node."""
+    pause: tuple[float, float] = (0.0, 0.0)
+    """The length and the end of the last, by its own clock."""
     pace: Pace = field(default_factory=Pace)
     ready_at: float | None = None
     progress_clock: float = 0.0
@@ -198,6 +202,7 @@ class Member:
     def update(self, status: Status, now: float) -> None:
         earlier, self.status, self.heard_at, self.was_missing = self.status, status, now, False
         self.state, self.acknowledged, self.running = status.state, status.serial, status.running
+        self._note_timings(status, earlier.clock if earlier and earlier.running else status.clock)
         if earlier and earlier.state == "ready" and not (earlier.unstarted or self.round):
             self.itemless_s += max(self.slots - len(earlier.running), 0) * (status.clock - earlier.clock)
         if not earlier or earlier.state != "ready" or earlier.work.busy_s != status.work.busy_s:
@@ -210,6 +215,16 @@ class Member:
             self.unstarted = ranges.subtract(ranges.intersect(status.unstarted, self.wanted), self.offered)
         if status.state == "ready" and self.ready_at is None:
             self.ready_at = now
+
+    def _note_timings(self, status: Status, since: float) -> None:
+        """A pause would make the next call take the items that it struck for long ones."""
+        if status.clock - since > PATIENCE_S:
+            self.pause = status.clock - since, status.clock
+        pause_s, ended = self.pause
+        least_s = pause_s + max(since - ended, 0.0)  # of a task that began before it
+        self.timings = status.timings
+        if pause_s:
+            self.timings = [(start, stop, s - pause_s * (s > least_s)) for start, stop, s in status.timings]
 
     def give(self, span: Span) -> None:
         fresh = ranges.subtract([span], ranges.union(self.wanted, self.pieces))

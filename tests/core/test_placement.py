@@ -1,0 +1,65 @@
+"""Where items go, in the simulator: what moves gain, and how many pieces they leave."""
+
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from simulator.scale import healthy_job
+from simulator.scenario import MB, Fault
+from simulator.world import World
+from treefold._core.job.layout import count_pieces
+
+
+def play(scenario, *faults, **job):
+    world = World(replace(scenario, jobs=[replace(scenario.jobs[0], **job)], faults=list(faults), heal_at=600))
+    world.drivers[0].link_rate = scenario.link_rate
+    world.run_jobs()
+    return world.clock.now, world.ended["job0"].coordinator
+
+
+def pieces_made(coordinator):
+    members = [member for member in coordinator.members.values() if member.live]
+    return Counter(count_pieces(member.wanted, coordinator.admit.count) for member in members)
+
+
+@pytest.mark.parametrize("link_rate", [12.5e6, 125e6, 1.25e9])
+@pytest.mark.parametrize("items", [256, 250])
+def test_a_short_even_job_makes_one_piece_a_node(link_rate, items):
+    _, coordinator = play(replace(healthy_job(8, 2, items, 0.0625, "even"), link_rate=link_rate), partial_bytes=16 * MB)
+    assert pieces_made(coordinator) == {1: 8}
+
+
+def test_a_long_even_job_gives_away_no_share_of_its_time():
+    """One span a node would take 256 s."""
+    wall_s, coordinator = play(healthy_job(8, 2, 8 * 496, 1.0, "even"))
+    assert wall_s < 248 * 1.015
+    assert max(pieces_made(coordinator)) <= 5
+
+
+def test_known_costs_hide_a_long_last_item():
+    costs = np.array([0.1] * 1023 + [8.0])
+    scenario, job = (
+        healthy_job(4, 2, 1024, 0.1, "even"),
+        {"elapsed_s": [0, *costs.cumsum().tolist()], "partial_bytes": MB},
+    )
+    assert play(scenario, **job)[0] > 19
+    assert play(scenario, costs=costs * 1e6, **job)[0] < costs.sum() / 8 + 1
+
+
+def test_a_lost_rack_is_shared_out_in_few_pieces():
+    rack = Fault("power_off", "map", 4.0, None, tuple(range(8, 16)), 0)
+    wall_s, coordinator = play(
+        replace(healthy_job(32, 1, 2048, 0.25, "even"), link_rate=125e6), rack, partial_bytes=40 * MB
+    )
+    assert max(pieces_made(coordinator)) <= 4
+    assert wall_s < 2048 * 0.25 / 24 + 2.5
+
+
+def test_a_pause_is_not_taken_for_an_items_cost():
+    pause = Fault("pause", "map", 1.05, 2.0, (0,), 0)
+    _, coordinator = play(healthy_job(1, 1, 30, 0.1, "even"), pause, partial_bytes=8)
+    (member,) = coordinator.members.values()
+    assert member.pause[0] >= 2.0
+    assert member.pace.mapped_s == pytest.approx(3.0, abs=0.3)
