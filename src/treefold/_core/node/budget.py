@@ -138,6 +138,8 @@ class MemoryBudget:
 
     def stop_overflow(self) -> tuple[NodeJob, str] | None:
         """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
+        if self.used_bytes() + len(self._workers.busy) * MOST_STOPPING_BYTES <= self._usable:
+            return None
         if max(self._overflow(), self._overshoot()) <= 0:
             return None
         self.reclaim(self._overflow())

@@ -370,4 +370,5 @@ class Folding:
         return sum(sum(each) - max(each) for each in sizes)
 
     def _must_wait_for_merges(self, nbytes: int) -> bool:
-        return self.is_merging() and self._in_flight_bytes() + nbytes > self.sizing.most_in_flight_bytes()
+        room = self.sizing.most_in_flight_bytes() - nbytes
+        return self._ledger.value_bytes > room and self.is_merging() and self._in_flight_bytes() > room

@@ -35,6 +35,7 @@ from .workers import WorkerTable
 RECONNECT_S = 2.0  # a connection may have been closed by corruption, and not by the driver's death
 LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
 SILENT_S = 10.0
+COUNT_WAITING_S = 0.02  # idle slots are sampled, since a count at each event would slow short tasks
 WAITING_BEAT_S = 3.0  # every node hears of every job, so those that it does not run must cost it little
 FORGET_S = 86400.0
 JOBS_AT_EASE = 32  # with many more, a node's time goes on switching between them
@@ -57,7 +58,7 @@ class Scheduler:
         self._forget_at: dict[DriverId, float] = {}
         self._lost_at: dict[DriverId, float] = {}
         self._spilling_since = inf
-        self._decided_at = 0.0
+        self._counted_at = 0.0
         self._broken_serials = count(1)
 
     # Events from drivers
@@ -265,11 +266,13 @@ class Scheduler:
         return min([jobs[0].reported_at + jobs[0].admit.beat_s, *(worker.stop_at for worker in busy)]) - now
 
     def _count_waiting(self, ready: list[NodeJob], now: float) -> None:
+        if now < self._counted_at + COUNT_WAITING_S:
+            return
         running = Counter(worker.job for worker in self.workers.busy.values())
         cores = sum(job.cores * tasks for job, tasks in running.items() if job)
         for job in ready:
-            job.count_waiting(now - self._decided_at, running[job], cores - job.cores * running[job])
-        self._decided_at = now
+            job.count_waiting(now - self._counted_at, running[job], cores - job.cores * running[job])
+        self._counted_at = now
 
     def _keep_up(self, job: NodeJob, now: float) -> None:
         if job.admitted:

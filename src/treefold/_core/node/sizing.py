@@ -98,4 +98,4 @@ class Sizing:
         if self._admit.page_items >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page unpickles all of it
             seconds = max(seconds, LEAST_LONG_PAGE_TASK_S)
         # A few items tell little of the others.
-        return min(seconds / self.item_s, self._admit.count / (2 * self._slots))
+        return min(seconds / self.item_s, self._admit.count / self._slots)
