@@ -87,4 +87,15 @@ the file is the text that was sent, and for a kernel that travels, where the fil
 | One kernel compiled 7 times in two runs | Its cache is under `$TMPDIR`, and each worker has its own | Devito gets the node's | Compiled once |
 | Operators built for every shot | State was restored before each long item | [One check](impure-functions.md#the-third-design-one-check-inside-the-jobs-tasks) | Built once a call, and once more for a replay |
 
+With all three, `benchmarks/devito_fwi.py` (64 shots of 1.3 s, 8 workers of a quiet 32-core machine) is 3.7 and 4.4 times as fast as the loop in its first call, 4.7 and 6.4 in
+its second, and 6.8 to 7.2 in the next two, in two runs. A third run, with nothing compiled yet, passed our limit of 90 s for the whole script. Before, 16 shots gave 1.1 and 1.8.
+The limit is 8. Each worker builds three operators in each call, which takes 1.6 to 2.2 s, and in the second call one worker builds them again for its replay. Why that call once took 17.9 s is not known.
+
 A wrong guess: `devito.tools` is not the package of that name, since a star import hides it, so the first cure cleared nothing.
+
+## A tiny job
+
+`map_reduce(abs, add, range(8))` is 8 maps and 7 merges, each a round trip between the node and a worker, and each worker loads the job first. The workers' profile is flat:
+loading is 21% of their time, and below it no step is over 6% (applying settings, reading the generators' states, listing `$TMPDIR`, flushing files). One real wait was removed: every worker
+asked its caller for environment variables, and now keeps them under a keyed digest. On a quiet machine the call takes 11.5 to 12.3 ms, and 9.6 to 13.1 at `874b21c`, so 8.6 ms is not regained.
+Only fewer tasks would do that, such as adding plain numbers in the node.
