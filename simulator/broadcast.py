@@ -5,8 +5,8 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from treefold._core.blocks import TREES, BlockKey, all_block_sizes, half
-from treefold._core.job.member import MOST_PATIENCE_S, PATIENCE_S
 from treefold._core.messages import DRIVER, Peer
+from treefold._core.timings import MOST_PATIENCE_S, PATIENCE_S
 
 from .clock import Steps
 from .network import Route

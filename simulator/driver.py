@@ -7,8 +7,7 @@ import msgspec
 
 from treefold._core.job.coordinator import ASSUMED_LINK_RATE
 from treefold._core.messages import DriverId, Goodbye, JobId, Message, NodeId, Ping, Status
-from treefold._driver.links import DIAL_S, REDIAL_S
-from treefold._driver.session import PING_S
+from treefold._core.timings import DIAL_S, PING_S, REDIAL_S
 
 from .clock import Signal, Steps, Thread
 from .network import POLL_S, Control, Host, Machine

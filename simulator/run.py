@@ -4,14 +4,14 @@ import hashlib
 from typing import TYPE_CHECKING
 
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes, chunk_size
-from treefold._core.job.coordinator import TICK_S, Fail, Reraise, Send, beat_s
-from treefold._core.job.member import PATIENCE_S
+from treefold._core.job.coordinator import TICK_S, Fail, Reraise, Send
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import Collect
 from treefold._core.job.standing import Cause
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Round, Status
+from treefold._core.timings import DIAL_S, PATIENCE_S, beat_s
 from treefold._core.tree import Span, children
-from treefold._driver.run import DECIDE_S_PER_NODE, STALE_S
+from treefold._driver.run import DECIDE_S_PER_NODE
 
 from .clock import Scope, Steps
 from .network import Route
@@ -140,7 +140,7 @@ class Run:
         for member in self.coordinator.members.values():
             if Cause.SILENT in member.causes and (link := self._driver.links.get(member.id)):
                 link.silent |= link.heard_at <= max(member.heard_at, self._clock.now - PATIENCE_S)
-                if self._clock.now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > STALE_S:
+                if self._clock.now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > DIAL_S:
                     link.redial()
 
     def _collect(self, part: Round, first_round: int) -> None:

@@ -3,9 +3,9 @@
 from collections.abc import Generator
 from typing import TYPE_CHECKING
 
-from treefold._core.job.member import MOST_PATIENCE_S
 from treefold._core.messages import DRIVER, Admit, DriverId, Flow, JobId, Peer, Round, Traffic
 from treefold._core.node.commands import FetchPage, FetchPiece, ValueId
+from treefold._core.timings import MOST_PATIENCE_S
 from treefold._core.tree import Span
 
 from .broadcast import Broadcast

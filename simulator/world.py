@@ -6,7 +6,7 @@ from random import Random
 
 from treefold._core.job.coordinator import Coordinator
 from treefold._core.messages import JobId
-from treefold._core.node.scheduler import FORGET_S
+from treefold._core.timings import FORGET_S
 
 from . import faults
 from .checks import check_nothing_is_left, check_outcome

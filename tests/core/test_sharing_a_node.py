@@ -9,9 +9,10 @@ from simulator.scenario import MB, Fault, JobSpec, NodeSpec, Scenario
 from simulator.world import World
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.form import Form
-from treefold._core.messages import Admit, End, Names, Orders, Ping, Rulings
+from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan
 from treefold._core.node.commands import EndWorker, Log, Report, Run
-from treefold._core.node.scheduler import RECONNECT_S, SILENT_S, Scheduler
+from treefold._core.node.scheduler import Scheduler
+from treefold._core.timings import ABSENCE_S, RECONNECT_S
 
 GB = 10**9
 
@@ -26,7 +27,7 @@ class Node:
         digests = b"".join(
             f"{job} {block}".encode().ljust(DIGEST_BYTES) for block in range(len(all_block_sizes([model_bytes])))
         )
-        orders = Orders(job, 1, [(0, count)], [], None, Rulings(), None, place=place, nodes=nodes, order=list(order))
+        orders = Orders(job, 1, [(0, count)], [], None, RetryPlan(), None, place=place, nodes=nodes, order=list(order))
         for message in (Admit(job, count, [model_bytes], 0, 0, 0, b"", threads), Names(job, 0, digests), orders):
             self.scheduler.heard(user, message, self.now)
 
@@ -186,6 +187,6 @@ def test_a_worker_that_waits_for_a_silent_caller_gives_its_core_to_another_job()
     node.submit("paused", "paused")
     node.decide()
     node.scheduler.asking(node.runs[0].worker, True)
-    node.now += SILENT_S + 1
+    node.now += ABSENCE_S + 1
     node.submit("other", "other")
     assert node.settle(waves=0) == {"other": 1}

@@ -155,11 +155,11 @@ def test_a_node_that_flapped_early_in_the_map_is_reported_as_such():
     assert [node.note for node in nodes] == ["", "", "it kept going silent, 3 times in all", ""]
 
 
-def test_ballast_is_echoed_no_more_often_than_it_is_sent(monkeypatch):
+def test_padding_is_echoed_no_more_often_than_it_is_sent(monkeypatch):
     """On a slow link, many heartbeats leave before the driver's word that one echo has come."""
     sent, echoed, orders, update = [], [], Member.orders, Member.update
-    monkeypatch.setattr(Member, "orders", lambda self, *args: sent.append(self.owes_ballast) or orders(self, *args))
-    monkeypatch.setattr(Member, "update", lambda self, *args: echoed.append(args[0].ballast) or update(self, *args))
+    monkeypatch.setattr(Member, "orders", lambda self, *args: sent.append(self.owes_echo) or orders(self, *args))
+    monkeypatch.setattr(Member, "update", lambda self, *args: echoed.append(args[0].padding) or update(self, *args))
     scenario = replace(healthy_job(3, 1, 300, 0.1, "even"), latency_s=0.4)
     play(scenario, Fault("pause", "map", 1.0, 3.0, (1,), 0), partial_bytes=8)
     assert 0 < sum(map(bool, echoed)) <= sum(sent)

@@ -1,7 +1,7 @@
 """A job's first tasks begin before the size of its results is known."""
 
 from treefold._core.form import Form
-from treefold._core.messages import Admit, Orders, Rulings
+from treefold._core.messages import Admit, Orders, RetryPlan
 from treefold._core.node.commands import EndWorker, Place, Run
 from treefold._core.node.dispatch import RESULT_WAIT_S
 from treefold._core.node.scheduler import Scheduler
@@ -13,7 +13,7 @@ def first_wave(workers):
     """A 1 GB node, whose workers each hold a result of 100 MB."""
     node = Scheduler(workers, 1000 * MB)
     node.heard("driver", Admit("job", 64, [], 0, 0, 0, b""), 0)
-    node.heard("driver", Orders("job", 1, [(0, 64)], [], None, Rulings(), None), 0)
+    node.heard("driver", Orders("job", 1, [(0, 64)], [], None, RetryPlan(), None), 0)
     node.decide(0)
     node.inputs_ready("job", 0)
     runs = [command for command in node.decide(0) if isinstance(command, Run)]

@@ -10,7 +10,7 @@ from stage import PHASES, SEED
 from traced_job import TracedJob, blend, this_host
 
 import treefold
-from treefold._core.job.coordinator import REFUSED_S
+from treefold._core.timings import NO_NODES_S
 
 CRASHES = {
     "signal 11": lambda: ctypes.string_at(0),
@@ -91,7 +91,7 @@ def test_silence_is_waited_out_and_costs_no_resend(new_stage):
         for host in stage.hosts:
             stage.bed.isolate(host)
     stage.trace.note("gate")
-    time.sleep(REFUSED_S + 5)
+    time.sleep(NO_NODES_S + 5)
     assert stage.trace.has("waiting")
     stage.bed.heal()
     stage.finish()

@@ -153,7 +153,7 @@ def test_a_listed_node_that_does_not_answer_is_named_once(caplog, is_listed_firs
 
 
 def test_a_node_that_stays_silent_is_left_out_of_later_jobs_until_it_answers(monkeypatch):
-    monkeypatch.setattr(links, "GIVE_UP_S", 2.0)
+    monkeypatch.setattr(links, "LEAVE_OUT_S", 2.0)
 
     def nodes_of_a_job():
         add_images(seed.cluster)

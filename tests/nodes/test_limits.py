@@ -139,7 +139,7 @@ def test_a_bug_in_one_jobs_work_fails_that_job(module, name):
 def test_a_page_that_never_comes_fails_the_job():
     code = """
 from treefold._node import client, job_transfers
-client.RETRY_S = 0
+client.FETCH_AGAIN_S = 0
 job_transfers.pull_value = lambda *_: os.close(-1)
 """
     with AlteredNode(code) as node, pytest.raises(treefold.JobError, match="Bad file descriptor"):

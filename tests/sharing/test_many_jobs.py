@@ -15,11 +15,11 @@ from tests.memory.workloads import distinct_model
 from tests.sharing.gates import Gates
 from treefold._core.job import coordinator
 from treefold._core.node.scheduler import JOBS_AT_EASE
-from treefold._driver.lane import USUALLY_AT_ONCE
+from treefold._driver.job_queue import USUALLY_AT_ONCE
 
 
 @contextlib.contextmanager
-def full_lane(node, folder):
+def full_queue(node, folder):
     """Jobs that are submitted in the block have to wait until its end."""
     gates = Gates(folder)
     jobs = [node.cluster.submit(gates.enter, operator.add, range(2)) for _ in range(USUALLY_AT_ONCE)]
@@ -31,7 +31,7 @@ def full_lane(node, folder):
 
 def test_a_flood_of_jobs_waits_in_the_caller(tmp_path):
     with WatchedNode(workers=2) as node:
-        with full_lane(node, tmp_path):
+        with full_queue(node, tmp_path):
             jobs = [node.cluster.submit(lambda item, k=k: item + k, operator.add, range(4)) for k in range(300)]
             assert len(node.status()["jobs"]) == USUALLY_AT_ONCE
         assert [job.result() for job in jobs] == [6 + 4 * k for k in range(300)]
@@ -50,7 +50,7 @@ def test_many_callers_floods_share_the_places_on_a_node(tmp_path):
 
 
 def test_waiting_jobs_fail_with_the_first_when_no_node_is_left(tmp_path, monkeypatch):
-    monkeypatch.setattr(coordinator, "REFUSED_S", 1.0)
+    monkeypatch.setattr(coordinator, "NO_NODES_S", 1.0)
     with WatchedNode(workers=1) as node:
         jobs = [node.cluster.submit(Gates(tmp_path).enter, operator.add, range(1), timeout=20) for _ in range(400)]
         os.kill(node.pid, signal.SIGKILL)
@@ -93,7 +93,7 @@ def test_submits_share_one_copy_and_no_edit_leaks_into_any(tmp_path, place):
         return node.cluster.submit(lambda _: 0, lambda a, b: a + b + model[5], range(1), initial=0, check_op=False)
 
     with WatchedNode(workers=2) as node:
-        with full_lane(node, tmp_path):
+        with full_queue(node, tmp_path):
             growth, jobs = own_growth_bytes(lambda: [submit(k) for k in range(20)])
             model[5] = 1000
         rest = sum(part[5] for part in np.split(model, 10)[1:8]) if place == "items" else 0

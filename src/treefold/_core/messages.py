@@ -18,8 +18,6 @@ DriverId = str
 JobId = str
 
 DRIVER: NodeId = ""
-STOP_S = 10.0
-"""A worker that outlives its kill by this long is given up for lost."""
 
 
 class Message(Struct, array_like=True, tag=True):
@@ -110,7 +108,7 @@ class Probe(Struct, frozen=True, array_like=True):
     after: int
 
 
-class Rulings(Struct, array_like=True):
+class RetryPlan(Struct, array_like=True):
     """What a node is to do about attempts that have failed or stalled."""
 
     acknowledged: int = 0
@@ -133,9 +131,9 @@ class Orders(Message):
     offered: list[Span]
     """Wanted items that another node may get. It begins no more of them."""
     sources: tuple[Peer, Peer] | None
-    rulings: Rulings
+    retry_plan: RetryPlan
     round: Round | None
-    ballast: bytes = b""
+    padding: bytes = b""
     """To be sent back, which shows that full-size packets pass both ways."""
     place: float = 0.0
     """Where this node comes in the user's order of the nodes, from 0 to 1. Crowded nodes admit only low places."""
@@ -287,11 +285,9 @@ class Status(Message):
     awaits_items: bool = False
     root: bytes = b""
     """The value of all the items, if it has that and it is tiny. It saves the driver a round trip."""
-    is_adding: bool = False
-    """Merges that need no worker are not among `running`."""
     most_jobs: int = 0
     """How many of this driver's jobs it would have at once."""
-    ballast: bytes = b""
+    padding: bytes = b""
     timings: list[tuple[int, int, float]] = field(default_factory=list)
     """The start, stop and seconds of the maps since the last status. They are hints, and are not said again."""
     notes: list[bytes] = field(default_factory=list)

@@ -17,10 +17,11 @@ from typing import Any, NoReturn, Self, TypeVar, Unpack
 
 from .. import _worker
 from .._core.blocks import chunk_size
-from .._core.job.coordinator import Coordinator, beat_s, refusal
+from .._core.job.coordinator import Coordinator, refusal
 from .._core.job.costs import ItemTimes
 from .._core.job.policy import Policy
 from .._core.messages import Admit, Names
+from .._core.timings import SEEDS_REFUSE_S, beat_s
 from .._cores import use_own_cores
 from .._errors import EnvironmentMismatch, NotSerializable
 from .._fold.initial import empty_result
@@ -50,8 +51,6 @@ from .session import Session
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 Updates = queue.SimpleQueue[Progress | None]
-
-REFUSED_S = 2.0
 
 
 class Cluster:
@@ -98,7 +97,7 @@ class Cluster:
         self._resources.callback(self._loop.call_soon_threadsafe, self._session.close)
         self._resources.callback(_cancel_all, self._jobs)
         try:
-            refused_s = REFUSED_S if min_nodes is None else connect_timeout
+            refused_s = SEEDS_REFUSE_S if min_nodes is None else connect_timeout
             self._await(self._session.links.wait_for_nodes(min_nodes or 1, connect_timeout, refused_s))
         except BaseException:
             self.close()

@@ -16,23 +16,17 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from .._core.job.health import patience_under
 from .._core.messages import Goodbye, Message, NodeId, Status
+from .._core.timings import DIAL_S, HANDSHAKE_S, LEAVE_OUT_S, REDIAL_S, SETTLE_S, patience_under
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
 from .._wire.addresses import join_address
 from .._wire.control import Control
-from .._wire.handshake import HANDSHAKE_S, Connection, Credentials, OtherVersion
+from .._wire.handshake import Connection, Credentials, OtherVersion
 from .._wire.lag import Lag
 from .._wire.pool import in_background
 from .._wire.protocol import AskMembers, Busy, Members, NodeSays, Welcome
 from .dialling import dial_as_driver
 
-DIAL_S = 3.0
-REDIAL_S = 1.0
-SETTLE_S = 0.5
-"""Once there are enough nodes, the others that are listed are awaited until none has answered for this long."""
-GIVE_UP_S = 120.0
-"""A node that cannot be reached for so long is left out of new jobs, and no longer dialled unless it is listed."""
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 Result = TypeVar("Result")
 
@@ -214,7 +208,7 @@ class Links:
             self._forget_nodes_at(address, but=None)
         if is_first and self._is_out_of_reach(address):
             self._report([address])
-        oldest = self._loop.time() - GIVE_UP_S
+        oldest = self._loop.time() - LEAVE_OUT_S
         # If no node answers, it may be the caller that is cut off.
         if lost_at > oldest or not any(link.control and link.heard_at > lost_at + 1 for link in self.by_node.values()):
             return True

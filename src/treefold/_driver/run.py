@@ -13,10 +13,10 @@ from typing import Any
 from .._core.blocks import digest
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
 from .._core.job.kinds import Kind
-from .._core.job.member import PATIENCE_S
 from .._core.job.reduction import Collect
 from .._core.job.standing import Cause
 from .._core.messages import DRIVER, End, Names, NodeId, Status
+from .._core.timings import DIAL_S, PATIENCE_S
 from .._errors import EnvironmentMismatch
 from .._machine import core_versions, is_same_build, processor
 from .._report.model import Progress
@@ -36,7 +36,6 @@ from .links import Link, Links
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
 PROGRESS_S = 0.1
 LAST_WORDS_S = 0.5
-STALE_S = 3.0
 
 
 def mismatches(link: Link, requirements: dict[str, str]) -> str:
@@ -282,7 +281,7 @@ class Run:
             if Cause.SILENT in member.causes and (link := self._links.by_node.get(member.id)):
                 link.silent |= link.heard_at <= max(member.heard_at, now - PATIENCE_S)
                 # The link has a clock of its own, since each job may be shorter than the wait.
-                if now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > STALE_S:
+                if now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > DIAL_S:
                     link.wants_redial.set()
 
 

@@ -12,23 +12,15 @@ from typing import Any
 
 from .._core.job.coordinator import ASSUMED_LINK_RATE
 from .._core.messages import JobId, Names, NodeId, Peer, Ping, Status
+from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, IDLE_PING_S, PEER_UNUSED_S, PING_S
 from .._errors import JobTimeout, NoNodesLeft, NotSerializable
 from .._report.output import OutputPrinter
 from .._ship.caches import clear_listeners
 from .._ship.tables import forget_tables
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
-from .._wire.handshake import HANDSHAKE_S, Credentials
-from .._wire.pool import (
-    DRIVER_UNUSED_S,
-    PEER_UNUSED_S,
-    Cancelled,
-    Pool,
-    Scope,
-    channel_to,
-    in_background,
-    in_background_for,
-)
+from .._wire.handshake import Credentials
+from .._wire.pool import Cancelled, Pool, Scope, channel_to, in_background, in_background_for
 from .._wire.protocol import (
     AskOverview,
     AskStamp,
@@ -51,11 +43,10 @@ from .._wire.streams import answer_requests, new_buffer
 from .collector import check_room_for
 from .dialling import dial_as_driver
 from .job import Job, fail
-from .lane import Lane, most_at_once
+from .job_queue import JobQueue, most_at_once
 from .links import Link, Links
 from .run import Run
 
-PING_S, IDLE_PING_S = 1.0, 20.0  # with no job, it only keeps firewalls from forgetting the connection
 OVERVIEW_S = 2.0
 STAMP_S = 1.0
 MOST_DIALS = 4  # for one request; after that, the node asks again
@@ -67,7 +58,7 @@ class Session:
         self._loop = asyncio.get_running_loop()
         self._loop.set_exception_handler(self._fail_on_bug)
         self.runs: dict[JobId, Run] = {}
-        self._submitted, self._awaited = Lane(), Lane()
+        self._submitted, self._awaited = JobQueue(), JobQueue()
         self._welcome_jobs = 0
         self._early_names: dict[JobId, list[Names]] = {}
         self.link_rate = ASSUMED_LINK_RATE
@@ -90,9 +81,9 @@ class Session:
         clear_listeners.discard(self)
         forget_tables(even_if_wanted=True)
         self._timer.cancel()
-        for lane in (self._submitted, self._awaited):
-            for job in list(lane.waiting):
-                lane.leave(job)
+        for job_queue in (self._submitted, self._awaited):
+            for job in list(job_queue.waiting):
+                job_queue.leave(job)
         for run in list(self.runs.values()):
             run.close()
         self.links.close()
@@ -104,7 +95,7 @@ class Session:
     def start(
         self, job: Job[Any], job_id: JobId, make_run: Callable[[], Run], deadline: float | None, is_submitted: bool
     ) -> None:
-        """A caller that is waiting has a lane of its own, so that it does not queue behind submitted jobs."""
+        """A caller that is waiting has a queue of its own, so that it does not queue behind submitted jobs."""
 
         def begin() -> None:
             if timer:
@@ -134,24 +125,24 @@ class Session:
                 run.named(names)
 
     def _leave(self, job: JobId) -> None:
-        for lane in (self._submitted, self._awaited):
-            lane.leave(job)
+        for job_queue in (self._submitted, self._awaited):
+            job_queue.leave(job)
 
     def end(self, job: JobId) -> None:
         self._leave(job)
         if run := self.runs.get(job):
             run.end()
             if run.job.done() and not run.job.cancelled() and isinstance(error := run.job.exception(), NoNodesLeft):
-                for lane in (self._submitted, self._awaited):  # or each would wait its own minute in turn
-                    lane.fail_waiting(lambda: NoNodesLeft(*error.args))
+                for job_queue in (self._submitted, self._awaited):  # or each would wait its own minute in turn
+                    job_queue.fail_waiting(lambda: NoNodesLeft(*error.args))
         self._advance()
 
     def _advance(self) -> None:
-        for lane in (self._awaited, self._submitted):
-            if lane.waiting:
+        for job_queue in (self._awaited, self._submitted):
+            if job_queue.waiting:
                 links = self.links.by_node.values()
                 workers = sum(link.facts.workers for link in links)
-                lane.advance(most_at_once(len(links), workers, self._welcome_jobs))
+                job_queue.advance(most_at_once(len(links), workers, self._welcome_jobs))
 
     def run_closed(self, run: Run) -> None:
         del self.runs[run.id]

@@ -11,8 +11,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from .._core.blocks import MOST_CHUNK_BYTES, TREES, Place, all_block_sizes, chunks
-from .._core.job.member import MOST_PATIENCE_S, PATIENCE_S
 from .._core.messages import Admit, Peer, Traffic
+from .._core.timings import MOST_PATIENCE_S, PATIENCE_S
 from .._wire.channel import Channel
 from .._wire.chunks import read_chunk, send_chunk
 from .._wire.codec import Encoder

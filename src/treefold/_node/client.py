@@ -8,7 +8,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Executor
 
-from .._core.job.member import MOST_PATIENCE_S
 from .._core.messages import DRIVER, DriverId, Message, Peer, Status
 from .._wire.channel import Channel
 from .._wire.control import Control
@@ -18,8 +17,7 @@ from .arena import Storage
 
 OUTPUT_RATE = 256 << 10  # bytes a second
 OUTPUT_BURST = 1 << 20
-DRIVER_PATIENCE_S = MOST_PATIENCE_S / 4
-MOST_ERRORS, RETRY_S = 100, 0.1
+MOST_ERRORS, FETCH_AGAIN_S = 100, 0.1
 
 
 class _ClientPool(Pool):
@@ -95,7 +93,7 @@ class Client:
                 return
             except OSError as error:
                 errors = errors + 1 if self.control and not isinstance(error, TimeoutError) else 0
-                if scope.cancelled.wait(RETRY_S):
+                if scope.cancelled.wait(FETCH_AGAIN_S):
                     raise Cancelled from None
                 if errors == MOST_ERRORS:
                     raise

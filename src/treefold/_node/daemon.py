@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from .._core.messages import Peer
+from .._core.timings import DRIVER_UNUSED_S, PEER_UNUSED_S
 from .._file_stamps import stamp_at
 from .._machine import installed_versions, processor, raise_descriptor_limit
 from .._wire.addresses import join_address, split_address
@@ -22,7 +23,7 @@ from .._wire.control import Control
 from .._wire.frames import BadFrame
 from .._wire.handshake import Connection, credentials
 from .._wire.lag import Lag
-from .._wire.pool import DRIVER_UNUSED_S, PEER_UNUSED_S, Pool, dial_node, in_background
+from .._wire.pool import Pool, dial_node, in_background
 from .._wire.protocol import (
     AskMembers,
     AskOverview,

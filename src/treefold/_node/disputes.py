@@ -5,13 +5,13 @@ from collections.abc import Callable
 
 from .._core.blocks import MOST_CHUNK_BYTES, TREES, Place, chunks
 from .._core.messages import DRIVER, JobId, Peer, Traffic
+from .._core.timings import DRIVER_PATIENCE_S
 from .._wire.chunks import read_chunk
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope
 from .._wire.protocol import Chunk, PullChunks
 from .._wire.streams import new_buffer
 from .block_store import Block, BlockStore
-from .client import DRIVER_PATIENCE_S
 
 MOST_MISMATCHES = 4
 

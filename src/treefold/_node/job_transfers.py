@@ -12,10 +12,10 @@ from concurrent.futures import Future
 from typing import Protocol, TypeVar
 
 from .._core.blocks import block_sizes, digest
-from .._core.job.member import MOST_PATIENCE_S
 from .._core.joining import padded
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
+from .._core.timings import DRIVER_PATIENCE_S, KEEPALIVE_S, MOST_PATIENCE_S
 from .._core.tree import Span
 from .._values.sides import stored_sides
 from .._values.stripes import Stripes
@@ -23,12 +23,12 @@ from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope
 from .._wire.protocol import Later, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
-from .._wire.streams import KEEPALIVE_S, PASSING_ERRORS, pull_value, send_value
+from .._wire.streams import PASSING_ERRORS, pull_value, send_value
 from .._worker.protocol import Load
 from .arena import Segment, parts_of
 from .block_store import BlockStore
 from .broadcast import Broadcast
-from .client import DRIVER_PATIENCE_S, Client
+from .client import Client
 from .disputes import Disputes
 from .striped_round import StripedRound
 

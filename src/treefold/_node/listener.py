@@ -8,8 +8,9 @@ import threading
 import time
 from collections.abc import Callable
 
+from .._core.timings import HANDSHAKE_S
 from .._wire.channel import Channel
-from .._wire.handshake import HANDSHAKE_S, Connection, Credentials, answer
+from .._wire.handshake import Connection, Credentials, answer
 from .._wire.pool import in_background
 from .._wire.protocol import Hello, Request, Welcome
 

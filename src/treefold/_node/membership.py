@@ -8,14 +8,12 @@ import zlib
 from collections import OrderedDict
 
 from .._core.messages import Peer
+from .._core.timings import EXPIRY_S, HANDSHAKE_S, REGISTER_S
 from .._wire.frames import BadFrame
-from .._wire.handshake import HANDSHAKE_S
 from .._wire.pool import Pool, Scope, in_background
 from .._wire.protocol import Members, Register
 
-REFRESH_S = 2.0
 MOST_REGISTRATIONS_PER_S = 200  # at a seed; the nodes of a larger cluster register less often
-EXPIRY_S = 30.0
 MOST_SEEDS = 8
 _log = logging.getLogger("treefold.node")
 
@@ -74,17 +72,17 @@ class Membership:
                 self._register_with(seed)
             except OSError as error:
                 lost_s = time.monotonic() - reached_at
-                if lost_s > REFRESH_S and not (has_complained or self._scope.cancelled.is_set()):
+                if lost_s > REGISTER_S and not (has_complained or self._scope.cancelled.is_set()):
                     _log.warning("cannot reach %s to join its cluster, and keeps trying: %s", seed, error)
                     has_complained = True
                 if lost_s > EXPIRY_S and seed not in self._lost_seeds:
                     self._forget(seed)
-                pause_s = min(1.3 * pause_s, REFRESH_S)
+                pause_s = min(1.3 * pause_s, REGISTER_S)
             else:
                 if has_complained:
                     _log.warning("has reached %s, and joined its cluster", seed)
                 nodes = len(self._lists[seed].addresses or [])
-                pause_s = min(max(REFRESH_S, nodes / MOST_REGISTRATIONS_PER_S), EXPIRY_S / 4)
+                pause_s = min(max(REGISTER_S, nodes / MOST_REGISTRATIONS_PER_S), EXPIRY_S / 4)
                 reached_at, has_complained = time.monotonic() + pause_s, False
             self._scope.cancelled.wait(pause_s)
 

@@ -14,13 +14,14 @@ from math import inf
 from typing import NamedTuple
 
 from .._core.messages import Flow, JobId, Peer, Round, Traffic
+from .._core.timings import KEEPALIVE_S
 from .._core.tree import Span, children
 from .._values.stripes import Stripes
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Pool, Scope
 from .._wire.protocol import Done, Later, PullStripes, Ready, StripeFrame
-from .._wire.streams import KEEPALIVE_S, new_buffer
+from .._wire.streams import new_buffer
 from .._wire.stripe_frames import (
     Stream,
     chunks_in,

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from typing import Any, TypeVar
 
-IDLE_S = 1.0
+SPARE_THREAD_S = 1.0
 _Result = TypeVar("_Result")
 
 
@@ -32,7 +32,7 @@ class Threads(Executor):
             self._threads += is_short
         if is_short:
             try:
-                self._start(IDLE_S)
+                self._start(SPARE_THREAD_S)
             except RuntimeError:
                 with self._lock:
                     self._threads -= 1

@@ -17,6 +17,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from .._core.timings import HANDSHAKE_S
 from .._errors import AuthenticationFailed
 from .._libc import memfd_create
 from .addresses import split_address
@@ -24,7 +25,6 @@ from .frames import MOST_MESSAGE_BYTES, BadFrame, Cipher, decode
 from .protocol import VERSION, Hello, Welcome
 
 LEAST_KEY_LENGTH = 32
-HANDSHAKE_S = 10.0
 RESEND_US = 20_000
 """A lost packet with none behind it waits for TCP's timer, which is otherwise 200 ms or more."""
 _TCP_RTO_MIN_US = 45

@@ -5,7 +5,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 
-TICK_S = 0.1
+SAMPLE_EVERY_S = 0.1
 SAMPLES = 12
 WATCH_S = 0.2
 LONG_TURN_SHARE = 0.1
@@ -20,7 +20,7 @@ class Lag:
         """The delay that a quarter of the latest ticks have had. One long gap, as after Ctrl-Z, does not count."""
         self._loop = asyncio.get_running_loop()
         self._delays = deque([0.0] * SAMPLES, SAMPLES)
-        self._timer = self._loop.call_later(TICK_S, self._tick)
+        self._timer = self._loop.call_later(SAMPLE_EVERY_S, self._tick)
 
     def close(self) -> None:
         self._timer.cancel()
@@ -40,5 +40,5 @@ class Lag:
 
     def _tick(self) -> None:
         self._delays.append(self._loop.time() - self._timer.when())
-        self.seconds = max(sorted(self._delays)[-SAMPLES // 4], self.seconds * 0.5 ** (TICK_S / HALF_LIFE_S))
-        self._timer = self._loop.call_later(TICK_S, self._tick)
+        self.seconds = max(sorted(self._delays)[-SAMPLES // 4], self.seconds * 0.5 ** (SAMPLE_EVERY_S / HALF_LIFE_S))
+        self._timer = self._loop.call_later(SAMPLE_EVERY_S, self._tick)

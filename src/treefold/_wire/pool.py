@@ -7,15 +7,13 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from .._core.job.health import patience_under
 from .._core.messages import Peer
+from .._core.timings import PEER_UNUSED_S, patience_under
 from .channel import Channel
 from .handshake import Connection, Credentials, dial
 from .lag import Lag
 from .protocol import Welcome
 
-PEER_UNUSED_S, DRIVER_UNUSED_S = 120.0, 10.0
-"""How long an unused connection is kept: between nodes or for a running job, and to a driver that may be idle."""
 MOST_DIALS = 4
 """To one peer at once. Many handshakes together would all time out, and the peer would seem cut off."""
 

@@ -15,7 +15,6 @@ from .pool import Pool, Scope
 from .protocol import Chunk, Done, Later, PullAnswer, PullPage, PullPiece, Request
 
 CHUNK_BYTES = 512 << 10
-KEEPALIVE_S = 0.25
 RESUME_S = 0.02
 MOST_FRUITLESS = 5
 PASSING_ERRORS = (BadFrame, ssl.SSLError, ConnectionResetError, BrokenPipeError)

@@ -13,24 +13,21 @@ from .. import ranges
 from ..messages import Admit, NodeId
 from ..node.pages import MOST_PAGE_FETCHES
 from ..ranges import Ranges
+from ..timings import BLOCKED_S, BUSY_STALL_S, LAPSE_S, PATIENCE_S
 from ..tree import Span
 from .attempts import Attempts
 from .costs import Costs
-from .health import LAPSE_S
 from .layout import balanced_s, one_span_each, spread
-from .member import BLOCKED_S, Member
+from .member import Member
 from .outlook import Outlook, piece_s
 from .policy import Policy
 from .roster import Roster
-from .stalls import BUSY_S
 from .stealing import steal
 
 OVERDUE_TIMES = 4  # the longest task that has finished
 LEAST_OVERDUE_S = 2.0
 BLIND_OVERDUE_S = 10.0  # while no task has finished
-AWAITING_ITEMS_S = 60.0  # the link may be far slower than it is taken for
 MOST_DOUBLINGS = 10
-RETURN_S = 1.5
 ROBBED_S = 1.0
 """It doubles for a node that can start nothing, or several such would pass one item round and round."""
 LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
@@ -108,7 +105,7 @@ class Assignment:
         # To share out a rack's items node by node would make slivers. Until the others run out, waiting costs nothing.
         is_spreading = len(heard) < len(live) and all(member.unstarted for member in heard)
         live = heard
-        is_settled = live and not is_spreading and now >= self._roster.all_silent_at + RETURN_S
+        is_settled = live and not is_spreading and now >= self._roster.all_silent_at + PATIENCE_S
         orphans = ranges.subtract(loose, self._may_be_mapping()) if loose and is_settled else []
         self._roster.has_loose_items = orphans != loose
         if orphans:
@@ -177,7 +174,7 @@ class Assignment:
         if self._rebalance and len(live) > 1 and any(member.unstarted for member in live):
             self._steal(live, supplied, 2 * look_s, now, ahead=is_planning)
         for member in supplied.values():
-            if not (member.status and member.status.awaits_items and member.stalled_s < AWAITING_ITEMS_S):
+            if not (member.status and member.status.awaits_items and member.stalled_s < BLOCKED_S):
                 self._help(member, idle, overdue_s, now)
 
     def _steal(
@@ -205,7 +202,8 @@ class Assignment:
         """Let idle nodes have the items of one that cannot run them. The wait doubles each time, up to a limit."""
         patience_s = min(overdue_s * 2 ** min(self._reliefs[member], MOST_DOUBLINGS), max(overdue_s, BLOCKED_S))
         # Items that wait behind a spinning one would keep the job from being nearly done, and so that from its stop.
-        may_spin = member.unstarted and member.stalled_s >= max(BUSY_S, overdue_s) and any(m.work.items for m in idle)
+        is_overdue = member.stalled_s >= max(BUSY_STALL_S, overdue_s)
+        may_spin = member.unstarted and is_overdue and any(other.work.items for other in idle)
         if not (may_spin or member.is_blocked(patience_s)) or member.offered or not self._roster.is_up_to_date(member):
             return
         free = [other for other in idle if other is not member and other.has_free_slot and not other.is_doubted]

@@ -9,19 +9,16 @@ from itertools import islice
 from math import inf
 
 from .. import ranges
-from ..messages import FailedAttempt, Probe, Rulings, Running, Status, WorkKind
+from ..messages import FailedAttempt, Probe, RetryPlan, Running, Status, WorkKind
 from ..ranges import Ranges
+from ..timings import ABSENCE_S, BLOCKED_S, RETRY_S
 from ..tree import Span
-from .member import BLOCKED_S, Member
+from .member import Member
 from .records import Attempt, NodeRecord, WorkRecord
 from .roster import Roster
 from .stalls import Stalls
 from .standing import Cause
 
-SILENT_S = 10.0
-"""How long a verdict waits for a node that has gone silent."""
-RETRY_S = 1.0
-"""Between tries on ailing nodes, while a better one is awaited."""
 MOST_JUDGED = 64  # items in one decision, since each costs time for every node
 LARGE_PARTIAL_BYTES = 8 << 20
 
@@ -47,7 +44,7 @@ class Attempts:
         self._present: list[Member] = []
         """Nodes that are live, or should soon be."""
         self._available: list[Member] = []
-        """Those of them that are not ailing."""
+        """Those of them that are not failing."""
         self._has_hope = False
         self._witnesses: set[Member] = set()
         """Nodes that have yet to show that they can map an item."""
@@ -105,12 +102,12 @@ class Attempts:
         """An item that leaves splits its node's piece in a dozen, so where those are large it is tried there first."""
         member = attempt.member
         is_large = member.work.partial_bytes >= LARGE_PARTIAL_BYTES
-        return is_large and attempt.is_first and self._retries >= 2 and not (member.is_ailing or attempt.stalled_s)
+        return is_large and attempt.is_first and self._retries >= 2 and not (member.is_failing or attempt.stalled_s)
 
     def _stop(self, member: Member, task: Running, now: float) -> None:
         """Entering it takes the item away, or holds the merge, and the node then kills the task."""
         start = task.item if task.item is not None and task.span[0] <= task.item < task.span[1] else task.span[0]
-        span, probe = (start, start + 1) if task.is_map else task.span, member.rulings.probe
+        span, probe = (start, start + 1) if task.is_map else task.span, member.retry_plan.probe
         work: WorkKind = "probe" if probe and probe.item == task.span else "item" if task.is_map else "merge"
         # It failed when it began to hang, so any item begun since then speaks for its node.
         failure = FailedAttempt(task.task, task.task, span, work, "stalled", f"was stopped after {task.item_s:.0f} s")
@@ -129,10 +126,10 @@ class Attempts:
         self._close_sound_items(now)
         self._judge_nodes(now)
         self._present, self._witnesses = [member for member in members if _is_present(member, now)], set()
-        self._available = [member for member in self._present if not member.is_ailing]
+        self._available = [member for member in self._present if not member.is_failing]
         # A node that has succeeded where others failed is waited for, however long it is silent.
         self._has_hope = bool(self._available) or any(
-            record.has_stood_in and member.cause is Cause.SILENT and not member.is_ailing
+            record.has_stood_in and member.cause is Cause.SILENT and not member.is_failing
             for member, record in self._records.items()
         )
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
@@ -142,7 +139,7 @@ class Attempts:
         for work in list(self._undecided_merges):
             if self._settles_merge(work, now):
                 del self._undecided_merges[work]
-        self._issue_rulings(ranges.subtract(self._done, in_hand), now)
+        self._plan_retries(ranges.subtract(self._done, in_hand), now)
         is_open = any(record.recent or record.proof_of_sickness(m) for m, record in self._records.items() if m.live)
         self._is_due = bool(self._items or self._undecided_merges or is_open)
 
@@ -176,7 +173,7 @@ class Attempts:
     def _is_credible(self, attempt: Attempt, *, has_rival: bool) -> bool:
         """Whether a failure can count against its work. `has_rival`: a node with a clean record has yet to try it."""
         member = attempt.member
-        if member.is_ailing or Cause.SICK in member.causes or (has_rival and self._has_a_past(member)):
+        if member.is_failing or Cause.SICK in member.causes or (has_rival and self._has_a_past(member)):
             return False
         is_blocked = member.status and member.status.quiet_s > BLOCKED_S and not member.mapping
         return attempt.is_confirmed or (member.live and not is_blocked and bool(self._done or not member.is_idle))
@@ -215,8 +212,8 @@ class Attempts:
     def _retry(self, work: WorkRecord, now: float) -> None:
         def rank(member: Member) -> tuple[int, ...]:
             failures = self._records[member].failures if member in self._records else 0
-            standing = (member.is_ailing, work.tries_on(member), member.is_flapping, member.state != "ready")
-            load = (len(member.rulings.retried), not member.has_free_slot, ranges.size(member.unstarted))
+            standing = (member.is_failing, work.tries_on(member), member.is_flapping, member.state != "ready")
+            load = (len(member.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
             return (*standing, not member.work.items, failures, *load)
 
         live, record = [m for m in self._available if m.live], self._records[work.attempts[-1].member]
@@ -228,7 +225,7 @@ class Attempts:
         self._roster.give(record.stand_in, work.span)
 
     def _may_retry_in_vain(self, now: float) -> bool:
-        """An ailing node may recover. With no hope left, one try at a time soon brings the verdict."""
+        """A failing node may recover. With no hope left, one try at a time soon brings the verdict."""
         if is_due := now >= self._retry_at:
             self._retry_at = now + (RETRY_S if self._has_hope else 1e-6)
         return is_due
@@ -242,13 +239,13 @@ class Attempts:
         if any(task.task == last.failure.task for task in member.running):
             return False
         untried = [other for other in (*self._present, *self._roster.set_aside()) if not work.tries_on(other)]
-        credible = [attempt for attempt in failures if not attempt.member.is_ailing]
+        credible = [attempt for attempt in failures if not attempt.member.is_failing]
         witnesses = {attempt.member for attempt in credible if attempt.is_confirmed and attempt.member.work.merges}
         if len(credible) > self._retries and (len(witnesses) > 1 or not untried):
             self.fatal = self.fatal or _typical(credible)
             return False
         deserves_another_try = work.tries_on(member) < 2 and not self._is_cheaper_elsewhere(last, untried)
-        if deserves_another_try or not (untried or member.is_ailing):
+        if deserves_another_try or not (untried or member.is_failing):
             return True
         if self._is_credible(last, has_rival=False) and not last.is_confirmed:
             self._witnesses.add(member)
@@ -269,39 +266,39 @@ class Attempts:
         is_known_to_end = any(other.live and other.work.merges for other in untried)
         return is_known_to_end and self._roster.redo_s(merge.member) < 2 * merge.stalled_s
 
-    def _issue_rulings(self, sound: Ranges, now: float) -> None:
+    def _plan_retries(self, sound: Ranges, now: float) -> None:
         """`sound` are items that have succeeded, and that no node is mapping."""
-        rulings: dict[Member, Rulings] = defaultdict(Rulings)
+        plans: dict[Member, RetryPlan] = defaultdict(RetryPlan)
         for span, work in self._items.items():
             if work.runner:
-                rulings[work.runner].retried.append(span)
-                crashes = sum(a.failure.kind == "crashed" and not a.member.is_ailing for a in work.attempts)
+                plans[work.runner].retried.append(span)
+                crashes = sum(a.failure.kind == "crashed" and not a.member.is_failing for a in work.attempts)
                 if crashes >= max(self._retries, 2):
-                    rulings[work.runner].alone.append(span)
+                    plans[work.runner].alone.append(span)
         for work in self._undecided_merges:
-            rulings[work.attempts[-1].member].held.append(work.span)
+            plans[work.attempts[-1].member].held.append(work.span)
         for member, record in self._records.items():
-            ruling = rulings[member]
-            ruling.acknowledged = record.acknowledged
+            plan = plans[member]
+            plan.acknowledged = record.acknowledged
             # Otherwise a sick node would hand all its items to the others one by one.
-            ruling.only_retried = member.is_ailing and record.is_held
-            if ruling.only_retried and (trial := record.trial(member, now)):
-                ruling.retried.append(trial)
+            plan.only_retried = member.is_failing and record.is_held
+            if plan.only_retried and (trial := record.trial(member, now)):
+                plan.retried.append(trial)
             if member in self._witnesses:
-                probe, serial = member.rulings.probe, record.last_serial
+                probe, serial = member.retry_plan.probe, record.last_serial
                 if probe and probe.after == serial:
-                    ruling.probe = probe
+                    plan.probe = probe
                 elif member.is_idle and sound and not probe:
-                    ruling.probe = Probe(item := (sound[0][0], sound[0][0] + 1), serial)
+                    plan.probe = Probe(item := (sound[0][0], sound[0][0] + 1), serial)
                     sound = ranges.subtract(sound, [item])
         for member in self._roster.members.values():
-            if member.rulings != rulings[member]:
-                member.rulings = rulings[member]
+            if member.retry_plan != plans[member]:
+                member.retry_plan = plans[member]
                 self._roster.touched.add(member.id)
 
 
 def _is_present(member: Member, now: float) -> bool:
-    is_missed = member.cause is Cause.SILENT and not member.was_missing and now - member.quiet_since < SILENT_S
+    is_missed = member.cause is Cause.SILENT and not member.was_missing and now - member.quiet_since < ABSENCE_S
     return member.cause in (None, Cause.WAITING) or is_missed
 
 

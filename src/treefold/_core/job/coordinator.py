@@ -7,11 +7,12 @@ from ..._sizes import format_size
 from .. import ranges
 from ..messages import DRIVER, Admit, Broken, Failure, Names, NodeId, Status, ToNode
 from ..node.ledger import least_bytes, usable_bytes
+from ..timings import NO_NODES_S, PATIENCE_S
 from .assignment import Assignment
 from .attempts import Attempts
 from .health import Health
 from .kinds import Kind, Kinds
-from .member import PATIENCE_S, Member
+from .member import Member
 from .places import place_nodes
 from .policy import Policy
 from .records import Attempt
@@ -24,7 +25,6 @@ from .standing import Cause
 TICK_S = 0.05
 """`decide` is due at least this often."""
 MOST_FRUITLESS_ROUNDS = 2  # after which a connection that is only ever reset counts as cut
-REFUSED_S = 60.0
 ASSUMED_LINK_RATE = 125e6
 
 
@@ -46,11 +46,6 @@ class Reraise:
 
 
 Command = Send | Collect | Fail | Reraise
-
-
-def beat_s(nodes: int) -> float:
-    """How often each node reports."""
-    return min(0.15 + nodes / 2000, 0.5)
 
 
 def refusal(admit: Admit, memories: list[int]) -> errors.InputTooLarge | None:
@@ -210,7 +205,7 @@ class Coordinator:
 
     def waiting_for(self) -> str:
         """Why nothing is happening, or "" if something is."""
-        if any(not member.is_ailing for member in self._roster.live):
+        if any(not member.is_failing for member in self._roster.live):
             return ""
         if any(member.cause is Cause.WAITING for member in self.members.values()):
             return "memory that other jobs are using"
@@ -253,9 +248,9 @@ class Coordinator:
         left = self._roster.live or [member for member in self.members.values() if Cause.GONE not in member.causes]
         if left:
             self._somebody_at = awake_now
-        elif awake_now - self._somebody_at >= REFUSED_S:
+        elif awake_now - self._somebody_at >= NO_NODES_S:
             lost = ", ".join(sorted({member.address for member in self.members.values()})[:10])
-            return errors.NoNodesLeft(f"every node has refused connections for {REFUSED_S:.0f} s: {lost}")
+            return errors.NoNodesLeft(f"every node has refused connections for {NO_NODES_S:.0f} s: {lost}")
         if left and all(member.cause in (Cause.UNFIT, Cause.FAILED) for member in left):
             reasons = "; ".join(f"{member.address}: {member.reason}" for member in left[:3])
             kinds = {member.status.failure.kind for member in left if member.status and member.status.failure}

@@ -4,28 +4,24 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from ..._errors import NoProgress
-from ..messages import DRIVER, STOP_S, NodeId, Status
-from .member import MOST_PATIENCE_S, PATIENCE_S, Member
+from ..messages import DRIVER, NodeId, Status
+from ..timings import (
+    ABSENCE_S,
+    DRIVER_PAUSE_S,
+    ECHO_S,
+    FLAP_S,
+    LAPSE_S,
+    MOST_PATIENCE_S,
+    NO_DATA_S,
+    NO_PROGRESS_S,
+    PATIENCE_S,
+    PROBATION_S,
+    STOP_S,
+    patience_under,
+)
+from .member import Member
 from .roster import Roster
 from .standing import Cause
-
-PAUSE_S = 0.5
-"""A longer gap between events means that the driver itself was paused."""
-LAPSE_S = 1.0
-BALLAST_S = 0.5
-FLAP_S = 10.0
-"""A node flaps if two lapses in its reports are this close."""
-PROBATION_S = 60.0
-NO_DATA_S, NO_PROGRESS_S = 8.0, 120.0
-WAITING_PATIENCE_S = 10.0
-"""A node that has not admitted the job holds nothing up, so it may report seldom."""
-LAG_TIMES = 50
-"""An answer takes a loaded process many turns, and its worst delays are many times its usual ones."""
-
-
-def patience_under(lag_s: float) -> float:
-    """How long a silence can be explained by event loops that run so late."""
-    return min(LAG_TIMES * lag_s, MOST_PATIENCE_S)
 
 
 @dataclass
@@ -36,7 +32,7 @@ class _Record:
     challenged_at: float = float("-inf")
     echoed_at: float = float("-inf")
     has_echoed: bool = False
-    """Ballast, since it last went silent."""
+    """The padding of its orders, since it last went silent."""
     stuck_since: float | None = None
     """When a transfer failed that had no other way to go, if none has moved since."""
     progress: object = None
@@ -62,7 +58,7 @@ class Health:
     def wake(self, now: float) -> None:
         """Call before each event. Nobody is blamed for what the driver slept through."""
         gap_s, self._awake_at = now - self._awake_at, now
-        if gap_s > PAUSE_S:
+        if gap_s > DRIVER_PAUSE_S:
             self.paused_s += gap_s
             self._excused_until = now + PATIENCE_S
             for member in self._roster.members.values():
@@ -83,13 +79,13 @@ class Health:
     def heard(self, member: Member, status: Status, now: float) -> None:
         roster, record = self._roster, self._records[member.id]
         self.lags_s[member.id] = status.lag_s
-        if status.ballast and member.owes_ballast:
-            member.owes_ballast, record.has_echoed, record.echoed_at = False, True, now
+        if status.padding and member.owes_echo:
+            member.owes_echo, record.has_echoed, record.echoed_at = False, True, now
             roster.touched.add(member.id)
         is_back = Cause.SILENT in member.causes and now - member.quiet_since < PATIENCE_S
-        if is_back and not (record.has_echoed or member.owes_ballast):
-            self._send_ballast(member)  # or each new connection would let a node with such a link back in
-        if is_back and not (member.owes_ballast and roster.live):
+        if is_back and not (record.has_echoed or member.owes_echo):
+            self._ask_for_echo(member)  # or each new connection would let a node with such a link back in
+        if is_back and not (member.owes_echo and roster.live):
             for other in member.cut_from:  # its silence explains why they could not reach it
                 roster.members[other].cut_from.discard(member.id)
             member.cut_from.clear()
@@ -110,15 +106,15 @@ class Health:
         return now - first + PATIENCE_S < patience_s
 
     def challenge(self, member: Member, now: float) -> None:
-        """A transfer of its has timed out. Ballast silences it whenever its link loses large packets."""
+        """A transfer of its has timed out. Padded orders silence it if its link loses large packets."""
         record, is_reporting = self._records[member.id], now - member.heard_at < self._lapse_s
         if member.live and is_reporting and now >= self._excused_until:
             record.challenged_at, self._watched[member] = now, None
 
-    def _send_ballast(self, member: Member) -> None:
+    def _ask_for_echo(self, member: Member) -> None:
         # One node is always spared, in case the bad link is the driver's.
-        if any(other is not member and not other.owes_ballast for other in self._roster.live):
-            member.owes_ballast = True
+        if any(other is not member and not other.owes_echo for other in self._roster.live):
+            member.owes_echo = True
             self._roster.touched.add(member.id)
 
     def dead_end(self, member: Member, what: str, progress_at: float, now: float) -> None:
@@ -154,7 +150,7 @@ class Health:
     def _excused_s(self, member: Member) -> float:
         """For how long its silence says nothing against it."""
         by_lag_s = patience_under(self.lags_s[DRIVER] + self.lags_s[member.id])
-        return max(by_lag_s, WAITING_PATIENCE_S) if member.state == "waiting" else by_lag_s
+        return max(by_lag_s, ABSENCE_S) if member.state == "waiting" else by_lag_s
 
     def _stuck_s(self, member: Member, now: float) -> float:
         since = self._records[member.id].stuck_since
@@ -178,7 +174,7 @@ class Health:
                 self._note_lapse(member)
             if now - member.quiet_since > member.patience_s:
                 member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
-                detail = " when it was sent large packets, though small ones had passed" * member.owes_ballast
+                detail = " when it was sent large packets, though small ones had passed" * member.owes_echo
                 self._lose(member, Cause.SILENT, now, detail)
         for member in list(self._watched):
             self._watch(member, is_reducing, now)
@@ -207,8 +203,8 @@ class Health:
         roster, record = self._roster, self._records[member.id]
         is_transferring = member.state != "ready" or is_reducing
         is_challenged = now - record.challenged_at < (PROBATION_S if is_transferring else FLAP_S)
-        if is_challenged and member.live and not member.owes_ballast and now - record.echoed_at > BALLAST_S:
-            self._send_ballast(member)
+        if is_challenged and member.live and not member.owes_echo and now - record.echoed_at > ECHO_S:
+            self._ask_for_echo(member)
         member.is_flapping = member.is_flapping and now - record.lapses[-1] < FLAP_S
         if not (member.is_flapping and is_transferring):
             record.holds_up_since = None

@@ -4,14 +4,13 @@ from collections import Counter
 from typing import NamedTuple
 
 from ..messages import NodeId
+from ..timings import ABSENCE_S
 from .member import Member
 from .roster import Roster
 from .standing import Cause
 
 WAIT_FOR_KINDS_S = 1.0
 """How long a job's start may wait for a node to say whether it has the caller's folder."""
-START_AGAIN_S = 10.0
-"""How long every node of the job's kind must be silent before another kind starts the job again."""
 _FOR_GOOD = {Cause.UNFIT, Cause.FAILED, Cause.GONE}
 
 
@@ -51,7 +50,7 @@ class Kinds:
             self._choose(answering, now)
         elif any(self._of[member.id] == self._chosen for member in answering):
             self._answered_at = now
-        elif now >= self._answered_at + START_AGAIN_S or all(self._of[m.id] != self._chosen for m in members):
+        elif now >= self._answered_at + ABSENCE_S or all(self._of[m.id] != self._chosen for m in members):
             self._choose(answering, now)
         if self._chosen is None:
             return False

@@ -6,20 +6,15 @@ from typing import Literal
 
 from .. import ranges
 from ..form import Form
-from ..messages import Copy, JobId, NodeId, Orders, Peer, Round, Rulings, Running, Status, Work
+from ..messages import Copy, JobId, NodeId, Orders, Peer, RetryPlan, Round, Running, Status, Work
 from ..node_order import OrderKey, order_key
 from ..ranges import Ranges
+from ..timings import ACKNOWLEDGE_S, PATIENCE_S
 from ..tree import Span
 from .costs import Pace
 from .standing import TERMS, Cause
 
-PATIENCE_S = 1.5
-"""How long a node or a transfer may be silent. It doubles after a false alarm."""
-MOST_PATIENCE_S = 30.0
-ACKNOWLEDGE_S = 0.3  # orders may be acknowledged only with the next heartbeat
-BLOCKED_S = 60.0
-"""A node that has been able to start nothing for so long is not waited for."""
-BALLAST = bytes(16 << 10)  # more than a jumbo frame
+PADDING = bytes(16 << 10)  # more than a jumbo frame
 
 Doing = Literal["broadcast", "map", "redo", "reduce", "silent"] | None
 
@@ -40,7 +35,7 @@ class Member:
     is_newcomer: bool = False
     was_missing: bool = False
     """It was silent before the job began, and has been ever since."""
-    is_ailing: bool = False
+    is_failing: bool = False
     """Its attempts keep failing, and it is not yet known whether the fault is its own."""
     is_flapping: bool = False
     lapses: int = 0
@@ -66,13 +61,13 @@ class Member:
     spares: list[Span] = field(default_factory=list)
     """Spans that it was given although another node had them first."""
     sources: tuple[Peer, Peer] | None = None
-    rulings: Rulings = field(default_factory=Rulings)
+    retry_plan: RetryPlan = field(default_factory=RetryPlan)
     round: Round | None = None
     copy: Copy | None = None
     add: Span | None = None
     place: float = 0.0
     nodes: int = 1
-    owes_ballast: bool = False
+    owes_echo: bool = False
     in_force: list[tuple[Orders, float]] = field(default_factory=list)
     """The last orders that it has acknowledged and all since, each with when it was sent."""
 
@@ -127,7 +122,7 @@ class Member:
     @property
     def is_doubted(self) -> bool:
         """It keeps the items that it has, but gets more only if no other node can."""
-        return self.is_ailing or self.is_flapping
+        return self.is_failing or self.is_flapping
 
     @property
     def quiet_since(self) -> float:
@@ -175,8 +170,8 @@ class Member:
     def may_be_mapping(self) -> Ranges:
         """Now or before it next hears from the driver."""
         wanted = ranges.union(self.wanted, *(orders.wanted for orders, _ in self.in_force))
-        rulings = (self.rulings, *(orders.rulings for orders, _ in self.in_force))
-        probes = (each.probe.item for each in rulings if each.probe)
+        plans = (self.retry_plan, *(orders.retry_plan for orders, _ in self.in_force))
+        probes = (each.probe.item for each in plans if each.probe)
         return ranges.union(ranges.subtract(wanted, self.done), self.mapping, probes)
 
     @property
@@ -192,8 +187,8 @@ class Member:
 
     def orders(self, job: JobId, now: float) -> Orders:
         self.serial += 1
-        ballast = BALLAST * self.owes_ballast
-        orders = Orders(job, self.serial, self.wanted, self.offered, self.sources, self.rulings, self.round, ballast)
+        padding = PADDING * self.owes_echo
+        orders = Orders(job, self.serial, self.wanted, self.offered, self.sources, self.retry_plan, self.round, padding)
         orders.place, orders.nodes, orders.order = self.place, self.nodes, self.order
         orders.copy, orders.add = self.copy, self.add
         self.in_force.append((orders, now))
@@ -207,7 +202,7 @@ class Member:
             self.itemless_s += max(self.slots - len(earlier.running), 0) * (status.clock - earlier.clock)
         if not earlier or earlier.state != "ready" or earlier.work.busy_s != status.work.busy_s:
             self.progress_clock, self.steals_from = status.clock, 0.0
-        elif status.is_adding or not self.unfinished:
+        elif status.own_work_s or not self.unfinished:
             self.progress_clock = status.clock
         while self.in_force and self.in_force[0][0].serial < status.serial:
             del self.in_force[0]

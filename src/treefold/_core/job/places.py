@@ -13,7 +13,7 @@ NEWS_SHARE = 0.1
 
 def place_nodes(roster: Roster, user: str) -> None:
     """A user's places begin at the same node in every call, where the model and the workers are warm."""
-    needs_all = roster.needs_more_nodes or (bool(roster.live) and all(member.is_ailing for member in roster.live))
+    needs_all = roster.needs_more_nodes or (bool(roster.live) and all(member.is_failing for member in roster.live))
     roster.needs_more_nodes = False
     if not (roster.changed or needs_all):
         return

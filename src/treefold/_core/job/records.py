@@ -5,14 +5,14 @@ from dataclasses import dataclass, field
 
 from .. import ranges
 from ..messages import FailedAttempt
+from ..timings import FIRST_TRIAL_S, MOST_TRIAL_S, STALL_TRIAL_S
 from ..tree import Span
 from .member import Member
 
 WAVES = 3
-"""Failures one after another that make a node ailing. Those that overlap count once, as they may have one cause."""
+"""A node is failing after so many failures in a row. Those that overlap count once, as they may have one cause."""
 SICK_SHARE = 0.25
 """Of its attempts, for a node that fails only now and then."""
-FIRST_TRIAL_S, STALL_TRIAL_S, MOST_TRIAL_S = 0.5, 5.0, 300.0
 
 
 @dataclass(eq=False)
@@ -87,7 +87,7 @@ class NodeRecord:
         self.streak = _waves(attempt for attempt in self.recent if attempt.is_first or attempt.is_sound)
         # One that came late may be given only retries, and must not have to fail them all before it is doubted.
         has_had_its_turn = not member.work.items and (member.is_idle or _waves(self.recent) >= WAVES)
-        member.is_ailing = self.is_held or (bool(self.recent) and has_had_its_turn)
+        member.is_failing = self.is_held or (bool(self.recent) and has_had_its_turn)
 
     @property
     def is_held(self) -> bool:
@@ -95,14 +95,14 @@ class NodeRecord:
         return self.streak >= WAVES or any(attempt.stalled_s for attempt in self.recent)
 
     def proof_of_sickness(self, member: Member) -> Attempt | None:
-        is_beyond_doubt = member.is_ailing and (self.streak >= WAVES or not member.work.items)
+        is_beyond_doubt = member.is_failing and (self.streak >= WAVES or not member.work.items)
         if is_beyond_doubt and (proof := next((attempt for attempt in self.recent if attempt.is_sound), None)):
             return proof
         is_frequent = len(self.against) >= SICK_SHARE * (len(self.against) + member.work.items)
         return self.against[0] if is_frequent and len({each.spell for each in self.against}) >= WAVES else None
 
     def trial(self, member: Member, now: float) -> Span | None:
-        """An ailing node tries one more of its items after longer and longer pauses, since its trouble may pass."""
+        """A failing node tries one more of its items after longer and longer pauses, since its trouble may pass."""
         if not (self.trial_item and ranges.contains(member.outstanding, self.trial_item)):
             pause_s = min(FIRST_TRIAL_S * 2 ** min(self.streak - WAVES, 10), MOST_TRIAL_S)
             last = self.recent[-1]

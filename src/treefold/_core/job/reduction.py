@@ -6,9 +6,10 @@ from dataclasses import dataclass
 from ..form import Form
 from ..joining import join_pieces
 from ..messages import DRIVER, Admit, Flow, NodeId, Peer, Round
+from ..timings import MOST_PATIENCE_S, PATIENCE_S, PROOF_OF_CUTS_S, STILL_S
 from ..tree import Span, tile
 from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
-from .member import MOST_PATIENCE_S, PATIENCE_S, Member
+from .member import Member
 from .roster import Roster
 from .rounds import buffer_bytes, plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
 from .sending_ahead import SendingAhead
@@ -16,8 +17,6 @@ from .standing import Cause
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
 MOST_RELAYED_ON_TRUST = 96  # flows
-PROOF_OF_CUTS_S = 20.0
-STILL_S = 10.0  # beyond a flow's patience, since nodes that wait for each other keep their connections alive
 
 
 @dataclass(frozen=True)
@@ -47,7 +46,7 @@ class Reduction:
         self.held_items = 0
         """By all members, spare copies included."""
         self.is_tiled = False
-        self._shunned: set[NodeId] = set()
+        self._passed_over: set[NodeId] = set()
         self._merge_patience_s = BLIND_OVERDUE_S
         self._round_broken_at: float | None = None
         # On a large cluster a round opens thousands of connections at once. Heartbeats find a dead node sooner.
@@ -83,12 +82,12 @@ class Reduction:
     def plan(self, live: list[Member], now: float, *, changed: bool) -> Collect | None:
         """`changed`: the live nodes, or their pieces, are not those of the last call."""
         broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
-        merges_move = self.is_tiled and bool(self.why_whole) and self._shun_the_stuck(live, now)
+        merges_move = self.is_tiled and bool(self.why_whole) and self._pass_over_the_stuck(live, now)
         if changed or broken or merges_move:
             return self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
         return None
 
-    def _shun_the_stuck(self, live: list[Member], now: float) -> bool:
+    def _pass_over_the_stuck(self, live: list[Member], now: float) -> bool:
         """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
         overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * max(member.longest_task_s for member in live))
         stuck = {
@@ -105,7 +104,7 @@ class Reduction:
         if not (stuck and others):
             return False
         # Once all have been passed over, those that were so earlier get another turn.
-        self._shunned = self._shunned | stuck if others - self._shunned else stuck
+        self._passed_over = self._passed_over | stuck if others - self._passed_over else stuck
         self._merge_patience_s = min(2 * self._merge_patience_s, MOST_PATIENCE_S)  # the op may be merely slow
         return True
 
@@ -156,13 +155,13 @@ class Reduction:
             cut = node != DRIVER and (node in self._members[source].cut_from or node in isolated or source in isolated)
             return Peer(source, self._members[source].address, cut)
 
-        able = (member.id for member in live if member.state == "ready" and member.id not in self._shunned)
+        able = (member.id for member in live if member.state == "ready" and member.id not in self._passed_over)
         stand_in = next(able, None) if self.why_whole else None
         new_part = functools.partial(Round, self.rounds + 1, chunk_bytes, period, skip, self._flow_patience_s)
         if joined:
             parts = plan_gathering(holders, new_part, reach)
         else:
-            stand_ins = dict.fromkeys(self._shunned, stand_in) if stand_in else {}
+            stand_ins = dict.fromkeys(self._passed_over, stand_in) if stand_in else {}
             parts = plan_round(self._count, holders, new_part, reach, stand_ins, pieces)
         relayed = sum(flow.peer.via_driver for part in parts.values() for flow in part.inbound)
         if relayed > MOST_RELAYED_ON_TRUST and self._flow_patience_s < PROOF_OF_CUTS_S:

@@ -3,11 +3,10 @@
 from .. import ranges
 from ..messages import NodeId
 from ..ranges import Ranges
+from ..timings import BLOCKED_S, RECALL_S
 from ..tree import Span
-from .member import BLOCKED_S, Member
+from .member import Member
 from .standing import TERMS, Cause
-
-RECALL_S = 10.0
 
 
 class Roster:
@@ -84,7 +83,7 @@ class Roster:
     def recall(self, members: list[Member], now: float) -> None:
         """Their troubles may have passed, so they start with a clean record."""
         for member in members:
-            member.is_ailing, member.recalls = False, member.recalls + 1
+            member.is_failing, member.recalls = False, member.recalls + 1
             for cause in [cause for cause in member.causes if TERMS[cause].recallable]:
                 self.clear(member, cause, now)
 
@@ -93,14 +92,14 @@ class Roster:
         if not self.live and sum(member.cause is Cause.SILENT for member in self.members.values()) > 1:
             self.all_silent_at = now
         aside = None
-        if any(not (member.is_ailing or member.is_blocked(BLOCKED_S)) for member in self.live):
+        if any(not (member.is_failing or member.is_blocked(BLOCKED_S)) for member in self.live):
             self._working_at = now
-        elif all(member.is_ailing for member in self.live):
-            aside = [member for member in self.set_aside() if not member.is_ailing]
+        elif all(member.is_failing for member in self.live):
+            aside = [member for member in self.set_aside() if not member.is_failing]
             if not aside and (not self.live or now - self._working_at > RECALL_S):
                 aside = self.set_aside()
         elif now - self._working_at > RECALL_S:
-            aside = self.set_aside() + [member for member in self.live if member.is_ailing]
+            aside = self.set_aside() + [member for member in self.live if member.is_failing]
         if aside:
             self._working_at = now
             self.recall(aside, now)

@@ -5,15 +5,13 @@ from typing import NamedTuple
 
 from .. import ranges
 from ..messages import Running
+from ..timings import BUSY_STALL_S, IDLE_STALL_S
 from ..tree import Span, length
 from .member import Member
 from .roster import Roster
 from .standing import Cause
 
 TIMES_LONGEST = 10
-IDLE_S = 30.0
-"""The least allowance of a task that uses no processor time and does no I/O, once some item has finished."""
-BUSY_S = 600.0
 NEARLY_DONE = 0.99
 """Until this share of the items is done, a busy task is left alone."""
 FEWEST_DONE = 9  # fewer say too little of how long an item may take
@@ -41,23 +39,23 @@ class Stalls:
         if now < self._look_at:
             return []
         self._look_at, roster = now + LOOK_S, self._roster
-        long = [(member, task) for member in roster.live for task in member.running if task.item_s >= IDLE_S]
-        slow_nodes = [member for member in roster.live if _own_work_s(member) >= IDLE_S]
+        long = [(member, task) for member in roster.live for task in member.running if task.item_s >= IDLE_STALL_S]
+        slow_nodes = [member for member in roster.live if _own_work_s(member) >= IDLE_STALL_S]
         if not (long or slow_nodes):
             return []
         works = [member.work for member in roster.members.values()]
         longest_item_s = max(work.longest_item_s for work in works)
         longest_task_s = max(work.longest_task_s for work in works)
         for member in slow_nodes:
-            self._judge_own_work(member, max(TIMES_LONGEST * longest_task_s, IDLE_S), now)
+            self._judge_own_work(member, max(TIMES_LONGEST * longest_task_s, IDLE_STALL_S), now)
         done = ranges.size(roster.done())
         stalled = []
         for member, task in long:
             stops = self._stops[task.span if task.item is None else task.item]
             times = _times([stop for stop in stops if stop.at <= now - task.item_s], member, task)
             usual_s = TIMES_LONGEST * (longest_item_s if task.is_map else longest_task_s)
-            idle_s = max(usual_s, IDLE_S if longest_item_s else BUSY_S) * times
-            busy_s = max(usual_s, BUSY_S) * times
+            idle_s = max(usual_s, IDLE_STALL_S if longest_item_s else BUSY_STALL_S) * times
+            busy_s = max(usual_s, BUSY_STALL_S) * times
             held_up = length(task.span) - 1 if task.is_map else 0  # the rest of its task cannot be done before it
             is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and done + held_up >= self._nearly_all)
             if is_over and not task.stopping_s and (member, task.task) not in self._stopped:
@@ -72,8 +70,8 @@ class Stalls:
         if waited_s < max(allowance_s * 2**member.recalls, roster.redo_s(member)):
             return
         if not roster.can_spare(member):
-            roster.recall([other for other in roster.set_aside() if _own_work_s(other) < IDLE_S], now)
-        if any(not other.is_doubted and _own_work_s(other) < IDLE_S for other in roster.live):
+            roster.recall([other for other in roster.set_aside() if _own_work_s(other) < IDLE_STALL_S], now)
+        if any(not other.is_doubted and _own_work_s(other) < IDLE_STALL_S for other in roster.live):
             roster.mark(member, Cause.STALLED, now, f"{waited_s:.0f} s")
         else:
             roster.needs_more_nodes = True

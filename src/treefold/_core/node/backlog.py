@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from operator import itemgetter
 
 from .. import ranges
-from ..messages import FailedAttempt, Orders, Rulings
+from ..messages import FailedAttempt, Orders, RetryPlan
 from ..ranges import Ranges
 from ..tree import Span, children, first_span, length
 
@@ -15,7 +15,7 @@ class Backlog:
     def __init__(self, count: int) -> None:
         self._count = count
         self.wanted: Ranges = []
-        self.rulings = Rulings()
+        self.retry_plan = RetryPlan()
         self.unstarted: Ranges = []
         self.queue: Ranges = []
         """What may start now, in order."""
@@ -27,10 +27,10 @@ class Backlog:
         self._interrupted: set[Span] = set()
 
     def obey(self, orders: Orders) -> None:
-        self.changes += bool(ranges.subtract(self.wanted, orders.wanted) or orders.offered or orders.rulings.held)
-        self.wanted, self._offered, self.rulings = orders.wanted, orders.offered, orders.rulings
+        self.changes += bool(ranges.subtract(self.wanted, orders.wanted) or orders.offered or orders.retry_plan.held)
+        self.wanted, self._offered, self.retry_plan = orders.wanted, orders.offered, orders.retry_plan
         self._order = orders.order
-        self.failed = [attempt for attempt in self.failed if attempt.serial > self.rulings.acknowledged]
+        self.failed = [attempt for attempt in self.failed if attempt.serial > self.retry_plan.acknowledged]
 
     def interrupted(self, span: Span | None, failure: FailedAttempt | None) -> None:
         """A map of `span` is never done in one go again, which narrows the cause to one item or one merge."""
@@ -44,8 +44,8 @@ class Backlog:
         parked = (attempt.span for attempt in self.failed if attempt.work != "merge")
         self.unstarted = ranges.subtract(self.wanted, ranges.union(begun, parked))
         free = ranges.subtract(self.unstarted, self._offered)
-        retried = ranges.intersect(ranges.union(self.rulings.retried), free)
-        self.queue = retried + ([] if self.rulings.only_retried else self._in_order(ranges.subtract(free, retried)))
+        retried = ranges.intersect(ranges.union(self.retry_plan.retried), free)
+        self.queue = retried + ([] if self.retry_plan.only_retried else self._in_order(ranges.subtract(free, retried)))
         if probe and not (self.queue or self.failed):
             self.queue = [probe]
         if len(self.failed) >= MOST_UNACKNOWLEDGED:
@@ -53,7 +53,7 @@ class Backlog:
 
     def next_span(self, most_items: int) -> Span:
         start, stop = self.queue[0]
-        span = first_span(start, stop, self._count, 1 if (start, start + 1) in self.rulings.retried else most_items)
+        span = first_span(start, stop, self._count, 1 if (start, start + 1) in self.retry_plan.retried else most_items)
         while any(span[0] <= start and stop <= span[1] for start, stop in self._interrupted):
             span = children(span)[0]
         return span
@@ -64,7 +64,7 @@ class Backlog:
         self.queue = ranges.subtract(self.queue[:1], [span]) + self.queue[1:]
 
     def holds_back(self, merge: Span) -> bool:
-        return merge in self.rulings.held or any(attempt.span == merge for attempt in self.failed)
+        return merge in self.retry_plan.held or any(attempt.span == merge for attempt in self.failed)
 
     def _in_order(self, items: Ranges) -> Ranges:
         """A span that the order names twice goes at its first place."""

@@ -229,10 +229,10 @@ class Folding:
     def is_unwanted(self, task: Task) -> bool:
         step, backlog = self.running[task.id], self.backlog
         if step.is_probe:
-            return not backlog.rulings.probe or backlog.rulings.probe.item != step.span
+            return not backlog.retry_plan.probe or backlog.retry_plan.probe.item != step.span
         if step.kind == "map":
             return not ranges.contains(backlog.wanted, step.span)
-        return step.span in backlog.rulings.held or not (
+        return step.span in backlog.retry_plan.held or not (
             step.for_round or ranges.intersect([step.span], backlog.wanted)
         )
 
@@ -272,7 +272,7 @@ class Folding:
         for partial in waiting:
             self._settle(partial.span, (partial,))
         under_way = [step.span for step in (*self.running.values(), *self._merges) if not step.for_round]
-        probe = self.backlog.rulings.probe
+        probe = self.backlog.retry_plan.probe
         is_due = probe and probe.after >= self.work.last_mapped and probe.item not in under_way
         self._probe = probe.item if probe and is_due else None
         self.backlog.refill(ranges.union(self.pieces, self._unpaired, under_way), self._probe)
@@ -353,7 +353,7 @@ class Folding:
 
     def _may_start(self, span: Span) -> bool:
         in_workers = [step.span for step in self.running.values() if step.kind != "add"]
-        return not in_workers or not any(item == span or item in in_workers for item in self.backlog.rulings.alone)
+        return not in_workers or not any(item == span or item in in_workers for item in self.backlog.retry_plan.alone)
 
     def _in_flight_bytes(self) -> int:
         """The running tasks' results, and what can be merged now, but no partial that waits for its sibling."""

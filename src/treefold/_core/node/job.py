@@ -5,7 +5,8 @@ from typing import Literal
 
 from .. import ranges
 from ..blocks import DIGEST_BYTES, BlockKey
-from ..messages import STOP_S, Admit, Broken, DriverId, Failure, JobId, Names, Orders, Running, Status, Traffic
+from ..messages import Admit, Broken, DriverId, Failure, JobId, Names, Orders, Running, Status, Traffic
+from ..timings import STOP_S
 from ..tree import Span, length
 from .backlog import MOST_UNACKNOWLEDGED
 from .folding import Folding
@@ -31,7 +32,7 @@ class NodeJob:
     pinned: int = 0
     """How many of `keys` it has pinned."""
     orders: Orders | None = None
-    ballast: bytes = b""
+    padding: bytes = b""
     """It goes back once, or a slow link would be filled with it."""
     failure: Failure | None = None
     broken: list[Broken] = field(default_factory=list)
@@ -139,7 +140,7 @@ class NodeJob:
             bool(folding.backlog.unstarted),
             self.broken[-1:],
             folding.backlog.changes,
-            self.ballast,
+            self.padding,
             self.state == "waiting" and self.orders and self.orders.serial,
             self.state == "ready" and not folding.running,
         )
@@ -173,12 +174,11 @@ class NodeJob:
             traffic=self.traffic,
             work=folding.work,
             awaits_items=folding.awaits_items(),
-            is_adding=bool(adds_s),
             own_work_s=max([spilling_s, *adds_s]),
             timings=folding.timings,
             cores=cores,
             since=self.asked_at,
             notes=list(self.notes),
             most_jobs=most_jobs,
-            ballast=self.ballast,
+            padding=self.padding,
         )

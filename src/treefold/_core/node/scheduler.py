@@ -22,6 +22,7 @@ from ..messages import (
     Status,
     ToNode,
 )
+from ..timings import ABSENCE_S, FORGET_S, RECONNECT_S, WAITING_BEAT_S
 from .admission import Admission
 from .budget import MemoryBudget
 from .commands import AddBlocks, Close, Command, FetchBlocks, ForgetDriver, Log, Open, Report, Task, ValueId, WorkerId
@@ -32,12 +33,8 @@ from .ledger import WORKER_BYTES, Ledger, usable_bytes
 from .shares import CoreShares
 from .workers import WorkerTable
 
-RECONNECT_S = 2.0  # a connection may have been closed by corruption, and not by the driver's death
 LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
-SILENT_S = 10.0
 COUNT_WAITING_S = 0.02  # idle slots are sampled, since a count at each event would slow short tasks
-WAITING_BEAT_S = 3.0  # every node hears of every job, so those that it does not run must cost it little
-FORGET_S = 86400.0
 JOBS_AT_EASE = 32  # with many more, a node's time goes on switching between them
 _RECENT_JOBS = 16
 
@@ -232,7 +229,7 @@ class Scheduler:
         self._dispatch.place_results(now)
         if lost := {driver for driver, at in self._lost_at.items() if at <= now}:
             self.workers.end_all(lambda worker: worker.driver in lost)
-        silent = [j for j in self.jobs.values() if j.driver in lost or now - self._heard_at[j.driver] > SILENT_S]
+        silent = [j for j in self.jobs.values() if j.driver in lost or now - self._heard_at[j.driver] > ABSENCE_S]
         needs_room = self._admission.admit_in_turn(
             list(self.jobs.values()), silent, lambda job: self._admit(job, now), now
         )
@@ -314,7 +311,7 @@ class Scheduler:
             if job.admitted:
                 self._pin(job)
         elif not job.orders or message.serial > job.orders.serial:
-            job.orders, job.ballast = message, message.ballast
+            job.orders, job.padding = message, message.padding
             if job.admitted:
                 self._obey(job)
 
@@ -384,7 +381,7 @@ class Scheduler:
             for_tasks = self.usable - self.ledger.pinned_bytes
             cores = min(shares.tasks(job), job.most_workers or inf, max(for_tasks // job.task_bytes, 1))
             self._commands.append(Report(job.driver, self._status(job, cores, now)))
-            job.ballast, job.folding.timings = b"", []
+            job.padding, job.folding.timings = b"", []
             job.reported, job.reported_at = job.news(), now
 
     def _status(self, job: NodeJob, cores: float, now: float) -> Status:

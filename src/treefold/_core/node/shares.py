@@ -9,13 +9,13 @@ from collections import Counter
 from .job import NodeJob
 
 USERS_A_NODE = 2  # with one, a node would be idle during each broadcast and round
-IDLE_S = 1.0  # a job that has had no work here for so long leaves room for another
+NO_WORK_S = 1.0  # a job that has had no work here for so long leaves room for another
 
 
 def in_share(jobs: list[NodeJob], now: float) -> set[NodeJob]:
     """Those of the queued jobs that this node is to take on. A node with too few users takes the nearest others."""
     most_place = USERS_A_NODE / max(len({job.user for job in jobs}), 1)
-    users = {job.user for job in jobs if job.admitted and now - job.busy_at < IDLE_S}
+    users = {job.user for job in jobs if job.admitted and now - job.busy_at < NO_WORK_S}
     chosen = set()
     for job in sorted((job for job in jobs if job.is_queued), key=lambda job: job.place):
         if job.place < most_place or len(users - {job.user}) < USERS_A_NODE:

@@ -18,7 +18,7 @@ def most_at_once(nodes: int, workers: int, welcome: int) -> int:
     return max(ALWAYS_AT_ONCE, min(useful, welcome))
 
 
-class Lane:
+class JobQueue:
     def __init__(self) -> None:
         self.waiting: OrderedDict[JobId, tuple[Job[Any], Callable[[], None]]] = OrderedDict()
         """Each with the function that starts it."""

@@ -1,0 +1,122 @@
+"""How long processes wait for each other, in seconds. `docs/failures.md` states most of these to users.
+
+What only one process sees, such as how often it polls or what a step is taken to cost, stays beside its code.
+"""
+
+# Signs of life
+
+
+def beat_s(nodes: int) -> float:
+    """How often each node reports on a job that it has admitted."""
+    return min(0.15 + nodes / 2000, SLOWEST_BEAT_S)
+
+
+SLOWEST_BEAT_S = 0.5
+WAITING_BEAT_S = 3.0
+"""For a job that a node has not admitted. Every node hears of every job, so those must cost it little."""
+PING_S = 1.0
+"""How often a driver that has jobs tells the nodes so."""
+IDLE_PING_S = 20.0
+"""With no job, a ping only keeps firewalls from forgetting the connection."""
+KEEPALIVE_S = 0.25
+"""How often a sender that has nothing to send yet says so."""
+ACKNOWLEDGE_S = 0.3
+"""Orders may be acknowledged only with the next heartbeat."""
+
+# Silence
+
+DRIVER_PAUSE_S = 0.5
+"""A longer gap between a driver's events means that it was paused itself."""
+LAPSE_S = 1.0
+"""A longer gap in a node's reports is noted."""
+PATIENCE_S = 1.5
+"""How long a node or a transfer may be silent. It doubles after a false alarm."""
+ABSENCE_S = 10.0
+"""After so long a silence, verdicts no longer wait for a node, nor nodes for a driver."""
+MOST_PATIENCE_S = 30.0
+DRIVER_PATIENCE_S = MOST_PATIENCE_S / 4
+"""For a transfer from the driver, which may be serving many nodes."""
+LAG_TIMES = 50
+"""An answer takes a loaded process many turns of its loop, and its worst delays are many times its usual ones."""
+
+
+def patience_under(lag_s: float) -> float:
+    """How long a silence can be explained by event loops that run so late."""
+    return min(LAG_TIMES * lag_s, MOST_PATIENCE_S)
+
+
+# Verdicts on nodes
+
+ECHO_S = 0.5
+"""Between the large packets that test a node's link."""
+FLAP_S = 10.0
+"""A node flaps if two lapses in its reports are this close."""
+PROBATION_S = 60.0
+"""How long a node that flapped or kept restarting has to be steady."""
+NO_DATA_S = 8.0
+"""The least time for which a node's transfers have to fail before it is set aside."""
+STILL_S = 10.0
+"""How long a round may stand still beyond its flows' patience. Nodes that wait for each other keep flows alive."""
+PROOF_OF_CUTS_S = 20.0
+"""The patience with which many flows have to have failed before they are all passed through the driver."""
+BLOCKED_S = 60.0
+"""A node that has been able to start nothing for so long is not waited for."""
+RECALL_S = 10.0
+"""Nodes that were set aside get work again once the others have been kept from working for so long."""
+NO_NODES_S = 60.0
+"""A job fails once every node has refused connections for so long."""
+NO_PROGRESS_S = 120.0
+"""A job fails once the transfers of its last nodes have failed for so long."""
+
+# Verdicts on tasks
+
+RETRY_S = 1.0
+"""Between tries on failing nodes, while a better one is awaited."""
+FIRST_TRIAL_S, STALL_TRIAL_S, MOST_TRIAL_S = 0.5, 5.0, 300.0
+"""A failing node's pause before it tries one more item: at first, after a stall, and at most."""
+STOP_S = 10.0
+"""A worker that outlives its kill by this long is given up for lost."""
+IDLE_STALL_S = 30.0
+"""The least allowance of a task that uses no processor time and does no I/O, once some item has finished."""
+BUSY_STALL_S = 600.0
+"""That of any other task."""
+
+# Connections
+
+DIAL_S = 2 * PATIENCE_S
+"""For a node's kernel to accept. A connection that has been silent for as long is replaced."""
+HANDSHAKE_S = 10.0
+REDIAL_S = 1.0
+RECONNECT_S = 2.0
+"""A driver's connection may have been closed by a fault in the network, and not by its death."""
+SEEDS_REFUSE_S = 2.0
+"""How long a new driver keeps dialling addresses that all fail, unless it was told to wait for nodes."""
+SETTLE_S = 0.5
+"""Once it has enough nodes, a new driver awaits the other listed ones until none has answered for this long."""
+DRIVER_UNUSED_S = 10.0
+"""How long an unused bulk connection is kept to a driver that may be idle."""
+PEER_UNUSED_S = 120.0
+"""The same between nodes, or for a running job."""
+
+# Membership
+
+REGISTER_S = 2.0
+EXPIRY_S = 30.0
+"""A node that has not registered for so long is no longer listed."""
+LEAVE_OUT_S = 120.0
+"""A node that a driver cannot reach for so long is left out of new jobs, and no longer dialled unless it is listed."""
+FORGET_S = 86400.0
+"""A node keeps the jobs of a silent driver for so long."""
+
+# One late or lost sign of life raises no alarm.
+assert 2 * SLOWEST_BEAT_S <= LAPSE_S < PATIENCE_S and ACKNOWLEDGE_S < LAPSE_S
+assert 4 * KEEPALIVE_S < PATIENCE_S and 3 * max(WAITING_BEAT_S, PING_S) < ABSENCE_S
+assert 4 * REGISTER_S < EXPIRY_S < LEAVE_OUT_S
+# A driver notices its own pause before it could blame a node for it.
+assert DRIVER_PAUSE_S < LAPSE_S
+# A broken connection is mended before anybody gives up on the other end.
+assert REDIAL_S < RECONNECT_S and DIAL_S + REDIAL_S < ABSENCE_S < NO_NODES_S and DIAL_S < HANDSHAKE_S
+# A cheaper remedy comes before a dearer one, and every remedy before the job's failure.
+assert ECHO_S + PATIENCE_S < NO_DATA_S <= STILL_S and 2 * (STILL_S + MOST_PATIENCE_S) < NO_PROGRESS_S
+assert PATIENCE_S < PROOF_OF_CUTS_S <= MOST_PATIENCE_S and 2 * PATIENCE_S < FLAP_S < PROBATION_S
+assert STOP_S < IDLE_STALL_S < BUSY_STALL_S and RECALL_S < BLOCKED_S < BUSY_STALL_S
