@@ -49,6 +49,7 @@ class Health:
         self._losses: dict[str, list[float]] = defaultdict(list)
         self._watched: dict[Member, None] = {}  # those with a state that time alone can change
         self._awake_at, self._excused_until = now, now
+        self._look_at = now
         self.paused_s = 0.0
         self.lags_s: dict[NodeId, float] = defaultdict(float)
         self.error: NoProgress | None = None
@@ -91,6 +92,7 @@ class Health:
             member.cut_from.clear()
             record.stuck_since = None
             roster.clear(member, Cause.SILENT, now)
+            self._look_at = now
         if (progress := (status.traffic.model_received, status.work.items, status.state)) != record.progress:
             record.progress, record.stuck_since = progress, None
         is_unstoppable = any(task.stopping_s >= STOP_S for task in status.running)
@@ -149,8 +151,7 @@ class Health:
 
     def _excused_s(self, member: Member) -> float:
         """For how long its silence says nothing against it."""
-        by_lag_s = patience_under(self.lags_s[DRIVER] + self.lags_s[member.id])
-        return max(by_lag_s, ABSENCE_S) if member.state == "waiting" else by_lag_s
+        return patience_under(self.lags_s[DRIVER] + self.lags_s[member.id])
 
     def _stuck_s(self, member: Member, now: float) -> float:
         since = self._records[member.id].stuck_since
@@ -163,21 +164,30 @@ class Health:
     # Decisions
 
     def check(self, now: float, *, is_reducing: bool) -> None:
-        members = self._roster.members.values()
-        quiet = [member for member in members if now - member.quiet_since > self._lapse_s and member.answers]
-        overdue = sum(member.state != "waiting" for member in quiet)
+        if now >= self._look_at:
+            self._find_the_silent(now)
+        for member in list(self._watched):
+            self._watch(member, is_reducing, now)
+
+    def _find_the_silent(self, now: float) -> None:
+        """A look costs time for every node, so the next is put off until one of them could be overdue."""
+        due_at = {
+            member: member.quiet_since + (ABSENCE_S if member.state == "waiting" else self._lapse_s)
+            for member in self._roster.members.values()
+            if member.answers
+        }
+        self._look_at = min([now + self._lapse_s, *due_at.values()])
+        quiet = [member for member, at in due_at.items() if now > at]
         for member in quiet:
             if now - member.quiet_since <= self._excused_s(member):
                 continue
             # A lapse that most nodes share is the driver's, or its link's.
-            if member.status and 2 * overdue <= len(self._roster.live) + (not member.live):
+            if member.status and 2 * len(quiet) <= len(self._roster.live) + (not member.live):
                 self._note_lapse(member)
             if now - member.quiet_since > member.patience_s:
                 member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
                 detail = " when it was sent large packets, though small ones had passed" * member.owes_echo
                 self._lose(member, Cause.SILENT, now, detail)
-        for member in list(self._watched):
-            self._watch(member, is_reducing, now)
 
     def _note_lapse(self, member: Member) -> None:
         lapses = self._records[member.id].lapses
