@@ -17,6 +17,9 @@ A prototype that shared one pool, drained the accept queue and paced decisions e
 | 874b21c | 762 | 1,599 | over 1,000 | 585 | 31 |
 | One pool, no thread for an idle connection, patience by lag | 144 | 407 | 611 silences, 30 slow links, no cuts | 10 | 10.9 |
 | Also `Busy`, and with other changes: nodes admit a share, and a round has one stream for each peer | 23 | 74 | 6 slow links | 0 | 3.7 |
+| Also no note on a shared link (the original script) | 27 | 93 | none | 0 | 5.4 |
+
+The last run had 98% of the workers busy. Its slowest calls had 16 items and spent their time in the map, on about one core where their share was three.
 
 ## Patience by lag
 
@@ -38,6 +41,11 @@ A link that other jobs share is still avoided as a relay if it is slow, but the 
 
 A thread that has answered a request waits 0.2 s for the next, and then leaves the connection to one `epoll` thread, which also accepts. That is not the event loop, because starting a thread waits for the GIL.
 Bulk connections to a caller close after 10 s of disuse, and a caller with no job pings every 20 s and not every second. Between nodes they stay for two minutes, since a round opens thousands at once, but not once the last caller has gone.
+
+## A caller's cost for each node
+
+At 300 machines, a look for silent nodes in every decision was 14 of 93 samples of the caller's deciding. The next look is now put off until some node could be overdue, which on a healthy cluster is about once a second.
+asyncio allocates 256 KiB for each read, which glibc maps and unmaps: a small message took 22 µs to send and read, and 3 into a kept buffer.
 
 ## The greeting that collapsed
 

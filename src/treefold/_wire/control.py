@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any, cast, get_args
 
 import msgspec
+import numpy as np
 
 from .._core.messages import Message
 from .frames import BadFrame, MessageReader, decode
@@ -15,6 +16,7 @@ from .handshake import Connection
 from .protocol import Undeliverable
 
 BACKLOG_BYTES = 1 << 20
+READ_BYTES = 64 << 10
 
 
 class _Opening(msgspec.Struct, array_like=True):
@@ -27,7 +29,7 @@ class _Opening(msgspec.Struct, array_like=True):
 _OPENING = msgspec.msgpack.Decoder(_Opening)
 
 
-class Control(asyncio.Protocol):
+class Control(asyncio.BufferedProtocol):
     def __init__(
         self,
         connection: Connection,
@@ -46,6 +48,7 @@ class Control(asyncio.Protocol):
         self._connection, self._decoder = connection, decoder
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._reader = MessageReader(connection.receiving)
+        self._buffer = np.empty(READ_BYTES, np.uint8).data
         self._aborted = False
         self._sending = threading.RLock()
 
@@ -91,9 +94,13 @@ class Control(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._on_open()
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        """Otherwise asyncio maps and unmaps 256 KiB for each read, which costs six times the read itself."""
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
         try:
-            messages = [self._decode(message) for message in self._reader.feed(data)]
+            messages = [self._decode(message) for message in self._reader.feed(bytes(self._buffer[:nbytes]))]
         except BadFrame:
             self.abort()
             return
