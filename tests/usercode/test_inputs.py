@@ -259,6 +259,8 @@ def test_a_model_edited_between_calls_is_seen(cluster):
         lambda: np.arange(5000, dtype=np.int16),
         lambda: np.arange(60.0).reshape(6, 10).T,
         lambda: pd.Series([3, 1], index=[1, 0]),
+        lambda: pd.DataFrame({"x": range(5), "weight": 1.5}).iterrows(),
+        lambda: pd.DataFrame({"x": range(5), "weight": 1.5}).to_records(),
     ],
 )
 def test_any_iterable_serves_as_items(remotely, make):

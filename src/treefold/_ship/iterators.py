@@ -28,6 +28,8 @@ from treefold._fold.ownership import ONE_HOLDER, holds_only_private_parts
 from treefold._ship.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._ship.code import Shipment
 from treefold._ship.common import NEAR_OBJECTS, SharedParts, objects_in
+from treefold._ship.libraries import TABLE
+from treefold._ship.packages import top_of
 from treefold._ship.snapshot import Snapshot, digest_of
 from treefold._ship.variables import changes, take_marks
 from treefold._values.arrays import Array, array_over, bases_of, memory_order
@@ -114,6 +116,9 @@ def _runs_no_code(iterator: Any) -> bool:
         )
         source = iterator.gi_frame.f_locals.get(".0")  # an iterator, or from Python 3.15 on the iterable itself
         return only_packs and (type(source) in _STORED or _runs_no_code(source))
+    if type(iterator) is types.GeneratorType and iterator.gi_frame:
+        library = TABLE.get(top_of(str(iterator.gi_frame.f_globals.get("__name__"))))
+        return bool(library and iterator.gi_code.co_qualname in library.readers)
     return type(iterator) in _READERS
 
 

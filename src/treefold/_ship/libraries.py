@@ -32,6 +32,8 @@ class Library(NamedTuple):
     """The same for a class and its subclasses."""
     after_job: Callable[[Any], None] | None = None
     """It makes the library let go of a job's files and memory."""
+    readers: Collection[str] = ()
+    """Its generators that change nothing and never refill what they have yielded, so their items need no copies."""
     file_of: Callable[[Any], str] | None = None
     """The file behind one of its objects that cannot be pickled, where no attribute gives that."""
 
@@ -251,7 +253,9 @@ TABLE = {
     "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),
     "mpmath": Library(lambda mpmath: mpmath.mp.prec, lambda mpmath, bits: setattr(mpmath.mp, "prec", bits)),
     "torch": Library(_get_torch, _set_torch, base_reducers={"Tensor": _reduce_tensor}),
-    "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value)),
+    "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value))._replace(
+        readers=("DataFrame.iterrows",)
+    ),
     "sklearn": Library(lambda sklearn: sklearn.get_config(), lambda sklearn, config: sklearn.set_config(**config)),
     "xarray": Library(
         lambda xr: dict(xr.get_options()),
