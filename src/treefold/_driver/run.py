@@ -34,7 +34,7 @@ from .job import Job, fail
 from .links import Link, Links
 
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
-PROGRESS_S = 0.1
+PROGRESS_S, PROGRESS_S_PER_NODE = 0.1, 1e-3
 LAST_WORDS_S = 0.5
 
 
@@ -252,9 +252,12 @@ class Run:
                 self.fail(error)
         if self._updates:
             phase = reporting.phase(self.coordinator)
-            if phase != self._last_update[0] or now - self._last_update[1] >= PROGRESS_S:
+            if phase != self._last_update[0] or now - self._last_update[1] >= self._progress_s():
                 self._last_update = (phase, now)
                 self._updates.put(reporting.progress(self.coordinator, self.tally, now))
+
+    def _progress_s(self) -> float:
+        return max(PROGRESS_S, PROGRESS_S_PER_NODE * len(self.coordinator.members))
 
     def _command(self, now: float) -> None:
         self.coordinator.reduction.collected(*self._collector.prefix(), now)
