@@ -7,6 +7,7 @@ from .. import ranges
 from .budget import MemoryBudget
 from .commands import Command, Place, Prepare, Run, Stop
 from .job import NodeJob
+from .shares import CREDIT, RecentUse
 from .sizing import TASK_S, TURN_S
 from .steps import Step
 from .workers import Worker, WorkerTable
@@ -20,6 +21,7 @@ RESULT_WAIT_S = 2.0  # the tasks whose memory it waits for may be long ones
 class Dispatch:
     def __init__(self, cores: int, workers: WorkerTable, budget: MemoryBudget, commands: list[Command]) -> None:
         self._cores, self._workers, self._budget, self._commands = cores, workers, budget, commands
+        self.recent = RecentUse()
 
     def place_results(self, now: float) -> None:
         """A result that is larger than foreseen waits for other tasks to give back memory, before it goes to disk."""
@@ -72,7 +74,14 @@ class Dispatch:
         paused = [worker for worker in self._workers.idle() if worker.user not in wanting]
         task_s, is_first = TASK_S if len(candidates) == 1 else TURN_S, True
         while candidates and free > 0:
-            job = min(candidates, key=lambda job: (of_user[job.user] * job.nodes, of_job[job], job.served_at))
+            job = min(
+                candidates,
+                key=lambda job: (
+                    (of_user[job.user] + CREDIT * self.recent.cores.get(job.user, 0)) * job.nodes,
+                    of_job[job],
+                    job.served_at,
+                ),
+            )
             step = job.folding.next_map(task_s)
             fits = free - self._kept_cores(job, paused, of_user, now) >= job.cores
             if step and fits and self._start(job, step, silent, now):

@@ -5,16 +5,20 @@ the nodes, from 0 to 1. With n users, a node takes on those whose place is below
 """
 
 from collections import Counter
+from math import exp
 
 from .job import NodeJob
 
 USERS_A_NODE = 2  # with one, a node would be idle during each broadcast and round
+MEAN_USERS = 2
+CREDIT = 1
+MEMORY_S = 5.0
 NO_WORK_S = 1.0  # a job that has had no work here for so long leaves room for another
 
 
 def in_share(jobs: list[NodeJob], now: float) -> set[NodeJob]:
     """Those of the queued jobs that this node is to take on. A node with too few users takes the nearest others."""
-    most_place = USERS_A_NODE / max(len({job.user for job in jobs}), 1)
+    most_place = MEAN_USERS / max(len({job.user for job in jobs}), 1)
     users = {job.user for job in jobs if job.admitted and now - job.busy_at < NO_WORK_S}
     chosen = set()
     for job in sorted((job for job in jobs if job.is_queued), key=lambda job: job.place):
@@ -38,3 +42,16 @@ class CoreShares:
         others = sum(weight for user, weight in self._weights.items() if user != job.user)
         siblings = self._jobs_of[job.user] + (job not in self._wanting)
         return self._cores // job.cores / (1 + others * job.nodes) / siblings
+
+
+class RecentUse:
+    """How many cores each user has lately had here, on average."""
+
+    def __init__(self) -> None:
+        self.cores: dict[str, float] = {}
+        self._at = 0.0
+
+    def update(self, held: Counter[str], now: float) -> None:
+        kept, self._at = exp((self._at - now) / MEMORY_S), now
+        averages = ((user, kept * self.cores.get(user, 0) + (1 - kept) * held[user]) for user in {*self.cores, *held})
+        self.cores = {user: cores for user, cores in averages if cores > 0.01 or held[user]}
