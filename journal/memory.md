@@ -53,3 +53,24 @@ too gave 3,606 MB and took 10% longer, so we did not.
 - One sealed message with invalid UTF-8 stopped a whole node: msgspec raises `UnicodeDecodeError` for it, not `DecodeError`.
 - After 1,000 jobs a node had 69 descriptors, against 33 after 10. A reference cycle kept departed drivers' files open
   until a full collection. Running a node with the collector off showed it to be the only kind of cycle.
+
+## Only memory limits the maps
+
+The bound of three partials a worker was kept by a count, and the count stopped the maps. Behind each slow shot, finished neighbours wait
+for their sibling. On a node of 32 workers with memory to spare, heavy-tailed shots with dense 66 MB partials took 183 s where a central queue takes 78.7.
+
+| Option | Result |
+|---|---|
+| No limit at all (a prototype) | 80 s. Simulated on 30 nodes: 484 s for 738, and a peak of 56 GB for 38 on clustered costs. |
+| Maps wait only while possible merges would free more than one partial a worker | An `op` that works in place peaked at 2,153 MB on 4 workers, against the bound of 1,758 for even items. |
+| Maps and further merges wait while results and operands in flight exceed two partials a worker | Within every bound for even items, and **80.0 s** (one run, on a busy machine). Chosen. |
+
+So what waits for a sibling is not counted, and what could be merged is. The second part is needed because an `fn` with no math outruns the adds.
+An operand counts as at most one map's result. Otherwise one large merge of a growing list would stop every map, and the first values that ride along for the trial of `op` would raise the limit fivefold.
+
+When a map finds no memory and no merge is under way, partials that have waited for as long as writing them would take go to disk, oldest first. Other tasks go on meanwhile, unless they need those.
+
+That showed an old fault. A node of 1,500 MB held 2,142, with 1,275 in its ledger. Giving back a range of a disk file waits for the disk, and four such calls took
+all the threads that also give back memory. Disks now have a thread of their own. A piece in a striped round is no longer spilled either, since the round's view kept its memory.
+
+The pool of freed ranges was scanned at each allocation and each decision, so a gather of 10,000 results slowed every later job on the node. It is now kept sorted, with a running total.

@@ -37,3 +37,42 @@ copying looked idle, and was ended for its memory.
 At 10 Gbit/s with 400 MB partials we first measured 3.9 times the floor, and broadcasts that got slower with each run. The virtual machine's memory had
 never been touched, and the host faulted it in. With it touched beforehand the same commit gave 1.67. A fresh 400 MB segment still costs 0.4 s, a pooled
 one 0.03 to 0.08 s, so the pool is kept for 30 s.
+
+## The background copy is gone
+
+It was timed on 8 cores of their own with an `fn` that uses the processor, alternately, three runs each:
+
+| Leaves | With it | Without |
+|---|---|---|
+| Dense, 40 MB | 1.93 to 2.22 s | 1.86 to 2.21 s |
+| Dense, 1 MB | 1.50 to 1.62 s | 1.51 to 1.60 s |
+| Windows of 4 MB | 1.60 to 1.90 s | 1.79 to 1.82 s |
+
+The copy takes the core that the next item would use. It gained only where `fn` sleeps, and never applied to 400 MB, so it was removed.
+
+## What a task costs
+
+On two-core machines, shots of 42 ms took 10% longer than their math. Tasks of four such shots made the node's process take 6% of a core, and the worker waited 5% of its time for it.
+Processor time beside 42 s of math, for two workers and 400 kB Windows, from one run each on a busy machine:
+
+| | The node's process | The workers |
+|---|---|---|
+| Tasks of 0.25 s, and a tick every 50 ms | 2.4% | 3.5% |
+| Tasks of up to 2 s while each worker has 16 such left | 1.8% | 2.9% |
+| Also no ticks but for the heartbeat and the memory, while one job keeps all cores busy | 1.5% | 2.9% |
+
+A worker then waits for its node under 0.1% of the time. What is left in the worker is for each leaf, and in the node it is mostly waking up with cold caches.
+
+**Giving a worker its next task beforehand** was not built. With 32 workers and shots of 1.2 s, 5.4 ms pass between two items, of which the worker waits 2.3 ms for its node, in two round trips.
+A queued task would save one of them: 0.04% of a 3 s shot. It would also be a second kind of task that is begun but not running, which steals, stops and crashes must all know. Where the node has no core
+of its own, the wait is the node's work on that worker's core, and would only move.
+
+**A tiny job** of 16 items made 19 tasks, since a span could hold at most half a worker's share. With a whole share it makes 13, and the node's loop takes 8.3 to 10.1 ms for 9.8 to 11.9.
+
+## Starting workers during the broadcast
+
+A first call forked its workers and imported their libraries after the model had come. Now free cores do both meanwhile, for inputs of 16 MB or more.
+With scipy.signal and pandas on six workers and a 1 GB model over loopback, a first call took 1.77, 2.37 and 1.84 s, and alternately without it 2.01, 2.54 and 1.96. It can save at most the broadcast's time.
+
+Only libraries that loading the job would import are imported early, under the caller's variables and settings, and able to ask for the user's modules. An import inside a function may never run, so it is left alone.
+A worker whose early import fails is replaced, and its successor reports the error in the usual way.

@@ -52,11 +52,13 @@ class Node:
         self.scheduler.task_done(run.task, run.worker, Form(8, b"sum", 8), seconds, self.now)
         self.decide()
 
-    def settle(self, waves=3):
+    def settle(self, waves=3, alive=()):
         """Let all that runs end, a few times over. Gives the maps that then run, by job."""
         self.decide()
         for _ in range(waves):
             self.now += 1
+            for user in alive:
+                self.scheduler.heard(user, Ping([user]), self.now)
             for run in list(self.runs):
                 self.finish(run)
         return Counter(run.task.job for run in self.runs if run.task.kind == "map")
@@ -108,6 +110,17 @@ def test_a_user_with_fewer_nodes_gets_more_of_each():
     node.submit("narrow", "narrow", nodes=10)
     assert node.settle() == {"wide": 2, "narrow": 6}
     assert node.statuses["wide"].work.for_other_jobs_s > 0 == node.statuses["wide"].work.for_memory_s
+
+
+def test_on_a_crowded_node_a_newcomer_has_a_head_start_that_ends():
+    node = Node(12)
+    for user in "abc":
+        node.submit(user, user)
+    for _ in range(8):
+        node.settle(waves=1, alive="abc")
+    node.submit("new", "new")
+    assert node.settle(waves=1, alive=[*"abc", "new"])["new"] > 4
+    assert node.settle(waves=5, alive=[*"abc", "new"]) == dict.fromkeys([*"abc", "new"], 3)
 
 
 def test_a_job_whose_tasks_take_the_whole_node_takes_turns_with_a_full_wave_of_another():

@@ -7,7 +7,7 @@ from .. import ranges
 from .budget import MemoryBudget
 from .commands import Command, Place, Prepare, Run, Stop
 from .job import NodeJob
-from .shares import CREDIT, RecentUse
+from .shares import RecentUse
 from .sizing import TASK_S, TURN_S
 from .steps import Step
 from .workers import Worker, WorkerTable
@@ -72,12 +72,13 @@ class Dispatch:
         candidates = [job for job in ready if job.folding.backlog.queue]
         wanting = {job.user for job in candidates}
         paused = [worker for worker in self._workers.idle() if worker.user not in wanting]
+        handicaps = self.recent.handicaps(wanting)
         task_s, is_first = TASK_S if len(candidates) == 1 else TURN_S, True
         while candidates and free > 0:
             job = min(
                 candidates,
                 key=lambda job: (
-                    (of_user[job.user] + CREDIT * self.recent.cores.get(job.user, 0)) * job.nodes,
+                    (of_user[job.user] + handicaps[job.user]) * job.nodes,
                     of_job[job],
                     job.served_at,
                 ),

@@ -10,15 +10,14 @@ from math import exp
 from .job import NodeJob
 
 USERS_A_NODE = 2  # with one, a node would be idle during each broadcast and round
-MEAN_USERS = 2
-CREDIT = 1
-MEMORY_S = 5.0
+HEAD_START_CORES = 3
+RECENT_S = 5.0
 NO_WORK_S = 1.0  # a job that has had no work here for so long leaves room for another
 
 
 def in_share(jobs: list[NodeJob], now: float) -> set[NodeJob]:
     """Those of the queued jobs that this node is to take on. A node with too few users takes the nearest others."""
-    most_place = MEAN_USERS / max(len({job.user for job in jobs}), 1)
+    most_place = USERS_A_NODE / max(len({job.user for job in jobs}), 1)
     users = {job.user for job in jobs if job.admitted and now - job.busy_at < NO_WORK_S}
     chosen = set()
     for job in sorted((job for job in jobs if job.is_queued), key=lambda job: job.place):
@@ -45,13 +44,19 @@ class CoreShares:
 
 
 class RecentUse:
-    """How many cores each user has lately had here, on average."""
+    """Hashes crowd some nodes. There a user who has just come gets a head start, so that short calls end soon."""
 
     def __init__(self) -> None:
-        self.cores: dict[str, float] = {}
+        self._cores: dict[str, float] = {}
+        """What each user has lately had here, on average."""
         self._at = 0.0
 
     def update(self, held: Counter[str], now: float) -> None:
-        kept, self._at = exp((self._at - now) / MEMORY_S), now
-        averages = ((user, kept * self.cores.get(user, 0) + (1 - kept) * held[user]) for user in {*self.cores, *held})
-        self.cores = {user: cores for user, cores in averages if cores > 0.01 or held[user]}
+        kept, self._at = exp((self._at - now) / RECENT_S), now
+        averages = ((user, kept * self._cores.get(user, 0) + (1 - kept) * held[user]) for user in {*self._cores, *held})
+        self._cores = {user: cores for user, cores in averages if cores > 0.01 or held[user]}
+
+    def handicaps(self, users: set[str]) -> dict[str, float]:
+        """These cores count as each user's. All who have been here for a while have the same number."""
+        cores = HEAD_START_CORES if len(users) > USERS_A_NODE else 0
+        return {user: cores * min(self._cores.get(user, 0), 1) for user in users}

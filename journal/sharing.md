@@ -1,0 +1,79 @@
+# Forty users on one cluster
+
+## Problem
+
+Every job went to every node, so a node's load grew with the number of users. With 40 main jobs, a simulated node of 32 cores and 128 GB
+was 9% busy: models took 76 GB, and every shot forked a new worker. On a real node at a twentieth of the bytes, twenty jobs whose shots
+take 40 s in all finished one job in 80 s. With 40 callers on 16 real nodes, a call of 0.5 s took 46, and overloaded nodes were taken for cut links.
+
+## Which nodes take a job
+
+Every node hears of every job, so no master is needed. A driver tells each node its *place* in an order that is rotated by a hash of the user.
+With n users a node admits places below 2/n, and others only while it has fewer than two busy users.
+
+A prototype of 29 lines did this by job. With 40 callers on 24 simulated nodes, one seed, and an ideal of 40 s:
+
+| | Most jobs on a node | Copies of the model a call | Partials a call | Median call | Last call |
+|---|---|---|---|---|---|
+| Every node | 40 | 24 | 39 | 49 s | 49 s |
+| The prototype | 12 | 10 | 11 | 39 s | 53 s |
+| By user, with moves priced in seconds | 13 | 12.5 | 24 | 34 s | 47 s |
+
+Another prototype let drivers choose the least loaded nodes. When callers start together their views are stale, and the fullest node again had 40 jobs.
+
+A user counts as busy on a node only while it has work there. The prototype counted admitted jobs, so two that were waiting for their
+last items kept a node idle. A node with one or two users admits on the first message, so a lone job pays no round trip.
+
+## Crowded nodes
+
+Hashes are uneven. With 40 callers on 16 real nodes of 8 workers, some nodes had two users and some nine. A short call has only one or two nodes, so
+the slowest 1% took 3.3 and 5.4 times what an equal share would give, in two runs. The same load in the simulator, as multiples of an equal share, over three seeds:
+
+| Option | Slowest 1% | Worst call but a user's first | Partials a call |
+|---|---|---|---|
+| Places below 2/n | 3.9 to 5.9 | 3.8 to 4.8 | 3.0 to 4.1 |
+| Below 4/n | 4.2 to 5.6 | 4.0 to 4.2 | 6.3 to 6.7 |
+| 2/n, and a user's mean cores of the last 5 s count as held | 2.9 to 3.8 | 1.9 to 2.1 | 3.4 to 3.8 |
+| The same, counted three times | 2.6 to 3.3 | 1.6 to 2.4 | 3.4 to 3.7 |
+| The same with 4/n | 2.8 to 3.1 | 1.5 to 1.9 | 5.5 to 5.8 |
+| 2/n, three times, but at most one mean core, and only with over two users (two seeds). Chosen. | 2.6 to 3.3 | 2.0 to 2.2 | 3.4 to 3.5 |
+
+We expected more nodes to help, and they did not: neighbouring nodes have the same crowd. What helps is a head start for whoever has just come, which long jobs repay in the pauses between short calls.
+Without the cap, a newcomer would take every core of a wave of long items. The uncapped variants are in the commit "Try more nodes for each user, and credit for users who have lately had few cores".
+
+Letting a node with less than the mean weight take further users gave 3.9 on real nodes, so it was dropped. Ranks in place of hashes would be even, but every caller that connects would move all others off their warm workers; that was not built.
+
+The slowest calls are now the first ones, when all 40 callers start in the same instant: each node fetches up to nine new models at once, and nobody has a head start.
+
+## How many jobs fit
+
+A job used to be promised its inputs and one step. That is what it needs to finish, and not what it needs to run at full speed.
+
+| Rule | Why |
+|---|---|
+| Once the cores have enough work, a further job must fit with all running shots and every job's waiting partials | More jobs then add no throughput. While cores are idle the old test stands, or a hundred one-item jobs would run a few at a time. |
+| Until a job has made a partial, it is assumed to need twice its inputs | Callers that start together are all admitted before any size is known. The main job's waiting partials are about one model. |
+| That test counts only if two earlier jobs run | Our first version let a stream of later small jobs keep a 45 GB model out of a 100 GB node for ever. |
+| Jobs that need under 1/32 of the memory together always get in | Two large jobs that turned out not to fit together had blocked a job of a few MB for their whole run. |
+
+With these the simulated node runs at most 19 of the 40 main jobs at once. With 512 uneven shots each it is 96.6% busy from the first submit to the last result,
+and 16 partials go to disk. What is lost is two waits of 30 s, in which 19 models share the link and none has arrived. Fetching them in turn would mend that, and was not built.
+With 12 nodes and jobs of only 4 s of the cluster each, the nodes are 97% busy in the middle, and 78% over all: the last jobs spread late, since each further node needs 2 GB first.
+
+The cache was a quarter of the memory, so two users with tables of 15% each sent them again at every turn. It is now a quarter for each connected caller.
+All free memory would be simpler, but an inversion on a laptop would then fill the machine with old models.
+
+## Who gets a core
+
+| Rule | What it mends |
+|---|---|
+| Cores go to users, each weighted by one over their number of nodes, and then to their jobs | Sixteen submits took sixteen shares. A job that began alone keeps every node, but only one core or so on each. |
+| A job that cannot start stops the others only if it was first in line | A job with whole-node threads let a one-thread job start one item for each of its own, and half the node was idle. Now they take turns by full waves. |
+| A user's idle workers keep their cores for 2% of the other job's item | An inversion lost all its cores to 20 s shots in each pause of 50 ms, and ran 7 times slower. |
+| A worker that waits for a silent caller's answer is ended if another job has items | One Ctrl-Z held the cores of a shared cluster. |
+
+## A caller whose connection is reset
+
+A node took a reset for the caller's death after 2 s, so four seconds of a firewall's resets threw away everything mapped. Keeping the partials for a day, as
+for silence, would fill disks with the work of every killed script. The job now stops mapping after 2 s, and is kept for as long as it had run:
+the wait is never worth more than the work that it could save.
