@@ -44,7 +44,6 @@ def parse_arguments() -> argparse.Namespace:
     option = parser.add_argument
     option("--nodes", type=positive, help="wait for this many nodes")
     option("--mbit", type=positive, help="the links' rate, for the wire floor")
-    option("--core-share", type=float, default=1, help="what `benchmarks.core_share` gives on the machines (1)")
     option("--model", choices=KINDS, default="smooth", help="(smooth)")
     option("--model-mb", type=positive, default=2000, help="(2000)")
     option("--image-mb", type=positive, default=400, help="(400)")
@@ -61,8 +60,6 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--cluster needs --nodes and --mbit")
     if args.image_mb > args.model_mb:
         parser.error("a shot reads up to an image's worth of the model, so --image-mb cannot exceed --model-mb")
-    if not 0 < args.core_share <= 1:
-        parser.error("--core-share must be above 0 and at most 1")
     if not 0 <= args.seconds < math.inf:
         parser.error("--seconds must be zero or more")
     if args.reports and not args.reports.is_dir():
@@ -112,7 +109,7 @@ def run(cluster: treefold.Cluster, args: argparse.Namespace, survey: Survey, mod
     row["driver_received_mb"] = report.driver_partial_bytes_received / MB
     row["driver_relayed_mb"] = report.driver_bytes_relayed / MB
     row["workers"] = sum(node.workers for node in report.nodes)
-    row["ideal_s"] = survey.ideal_seconds(row["workers"]) / args.core_share
+    row["ideal_s"] = survey.ideal_seconds(row["workers"])
     row["busy"] = sum(node.busy_s for node in report.nodes) / row["workers"] / report.phases_s["map"]
     row["overhead_s"] = wall - row["ideal_s"]
     row["times_floor"] = row["overhead_s"] / floor_seconds(model.nbytes, image.nbytes, args.mbit)
@@ -123,19 +120,7 @@ def run(cluster: treefold.Cluster, args: argparse.Namespace, survey: Survey, mod
     for address, outcome, note in row["notes"][:10]:
         print(f"{address} {outcome}: {note}")
     print(overhead_line(row["overhead_s"], row["times_floor"]), flush=True)
-    options = (
-        "nodes",
-        "mbit",
-        "model",
-        "model_mb",
-        "image_mb",
-        "shots",
-        "seconds",
-        "even",
-        "dense",
-        "seed",
-        "core_share",
-    )
+    options = ("nodes", "mbit", "model", "model_mb", "image_mb", "shots", "seconds", "even", "dense", "seed")
     save(args.save, {**{key: getattr(args, key) for key in options}, **row})
 
 
