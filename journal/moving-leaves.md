@@ -89,6 +89,17 @@ Turning the worker's mapping private would have spared ending it, and the wait a
 The first array of the right size is often a temporary. So the allocator notes large allocations, and the segment goes to the one of the same size and rank as the last result. If three
 waves of leaves in a row miss, as torch's do, the node goes back to pairs.
 
+Measured on an idle 32-core EPYC virtual machine, with 32 workers, 16 items each and under a second of math an item. These are ms of the library's processor time an item,
+in three alternating runs (two for the release's dense leaves, where one run was cut off). The share is computed for 2.4 s of math, and was not run at that length.
+
+| Leaves | 874b21c: worker, node | Now: worker, node | Share | Peak GB |
+|---|---|---|---|---|
+| Dense | 52-55, 44 | 7-9, 48-52 | 3.8% to 2.2-2.4% | 55 to 25-29 |
+| Windows of 16 MB | 5.4-5.8, 4.8-6.2 | 4.8-5.6, 4.9-5.3 | 0.4-0.5% to 0.40-0.45% | 5-7 to 6-7 |
+| A box in zeros | 5.0-5.3, 3.7-4.3 | 9.4-9.6, 5.1-5.3 | 0.4% to 0.6% | 28 to 5 |
+
+The aims of 2% and 0.3% are missed. What is left of a dense leaf is the node's add, at four times one read of it. Zeros pay for looking at every present page twice.
+
 We expected the node's add to gain from prefetching, at 14-16 GB/s where a core reads 23. In a bare loop with 8 and 32 operands, tiles of 4,096 elements with no prefetch were the fastest
 (19 GB/s), and tiles of 64 to 1,024 with or without it gave 8 to 17. It was left alone.
 
