@@ -69,6 +69,8 @@ So what waits for a sibling is not counted, and what could be merged is. The sec
 An operand counts as at most one map's result. Otherwise one large merge of a growing list would stop every map, and the first values that ride along for the trial of `op` would raise the limit fivefold.
 
 When a map finds no memory and no merge is under way, partials that have waited for as long as writing them would take go to disk, oldest first. Other tasks go on meanwhile, unless they need those.
+On 16 workers with 3.5 GB and heavy-tailed shots, that took 41.8 s with 1.4 GB on disk, and idling workers instead took 45.8. With 20 GB it took 39.0 and peaked at 4.8 GB; the queue takes 37.9 (one run each).
+With even shots the peak was 2.7 GB, against 3.8 under the count, though leaves that are made in their place have a part in that.
 
 That showed an old fault. A node of 1,500 MB held 2,142, with 1,275 in its ledger. Giving back a range of a disk file waits for the disk, and four such calls took
 all the threads that also give back memory. Disks now have a thread of their own. A piece in a striped round is no longer spilled either, since the round's view kept its memory.
