@@ -52,7 +52,9 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
     node.add_argument("--listen", default="127.0.0.1:7420", metavar="HOST:PORT", help="default: %(default)s")
     node.add_argument("--join", default="", metavar="HOST:PORT,...", help="nodes whose cluster this one joins")
     node.add_argument("--advertise", metavar="HOST[:PORT]", help="the address at which others reach this node")
-    node.add_argument("--rack", default="", metavar="NAME", help="the same for all nodes that share an uplink")
+    node.add_argument(
+        "--rack", default="", metavar="NAME", help="the same for all nodes that share an uplink; default: Slurm's"
+    )
     node.add_argument("--supervised", action="store_true", help=argparse.SUPPRESS)
     _add_size_options(node)
     node.set_defaults(run=_node)
@@ -115,6 +117,7 @@ def _node(args: argparse.Namespace) -> int:
     os.environ.update(supervised.SINGLE_THREADED)
     key = supervised.read_key(0) if args.supervised else find_key()
     from treefold._core.node.ledger import usable_bytes
+    from treefold._launch.slurm import own_rack
     from treefold._node.daemon import run_node
 
     use_own_cores()  # numpy may have loaded OpenMP
@@ -132,7 +135,7 @@ def _node(args: argparse.Namespace) -> int:
         workers=args.workers or available_cores(),
         memory=memory,
         advertise=args.advertise,
-        rack=args.rack,
+        rack=args.rack or own_rack(),
         on_ready=supervised.announce,
         stop_fd=0 if args.supervised else None,
     )

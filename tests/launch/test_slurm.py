@@ -5,6 +5,7 @@ from sites import TREEFOLD, output, start_slurm, wait_until
 from users import PIPES, by_host, command_lines, finish, first_report, treefold_runs_on, write_script
 
 from treefold._launch.resources import available_cores
+from treefold._launch.slurm import own_rack
 
 MIB = 2**20
 MACHINES = [1, 2, 3]
@@ -14,6 +15,21 @@ MACHINES = [1, 2, 3]
 def site(testbed, tmp_path):
     bed = testbed(4)
     return bed, start_slurm(bed, [1, 1, 2], tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("address", "pattern", "rack"),
+    [
+        ("spine.leaf7.cn12", "switch.switch.node", "spine.leaf7"),
+        ("leaf7.cn12.example.org", "switch.node", "leaf7"),
+        ("cn12.example.org", "node", ""),
+        ("", "", ""),
+    ],
+)
+def test_a_nodes_rack_is_its_path_of_switches(monkeypatch, address, pattern, rack):
+    monkeypatch.setenv("SLURM_TOPOLOGY_ADDR", address)
+    monkeypatch.setenv("SLURM_TOPOLOGY_ADDR_PATTERN", pattern)
+    assert own_rack() == rack
 
 
 def lose_machine(bed, slurm, host):

@@ -40,6 +40,12 @@ def in_allocation() -> bool:
     return "SLURM_JOB_NODELIST" in os.environ
 
 
+def own_rack() -> str:
+    """The switches above this machine, from the top one down, as slurmd tells each task. "" if it knows of none."""
+    names, kinds = (os.environ.get(f"SLURM_TOPOLOGY_ADDR{suffix}", "").split(".") for suffix in ("", "_PATTERN"))
+    return ".".join(names[: len(kinds) - 1])
+
+
 def slurm_launches(python: str, workers: int | None, memory_bytes: int | None) -> list[Launch]:
     """Each node reads its own share of the allocation, so machines may differ in size."""
     srun = ["env", *(f"--unset={name}" for name in _UNWANTED_VARIABLES), *_SRUN]
