@@ -25,9 +25,12 @@ from .frames import MOST_MESSAGE_BYTES, BadFrame, Cipher, decode
 from .protocol import VERSION, Hello, Welcome
 
 LEAST_KEY_LENGTH = 32
-RESEND_US = 20_000
-"""A lost packet with none behind it waits for TCP's timer, which is otherwise 200 ms or more."""
-_TCP_RTO_MIN_US = 45
+RESEND_US = (20_000, 10_000)
+"""A lost packet with none behind it waits for TCP's timer, which is otherwise 200 ms or more.
+
+A kernel that ticks 100 times a second takes only the first of these.
+"""
+_TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 45, 46
 _PREFIX = struct.Struct("!II")
 Greeting = TypeVar("Greeting", Hello, Welcome)
 
@@ -115,7 +118,9 @@ def _tune(plain: socket.socket) -> socket.socket:
     plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     plain.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     with contextlib.suppress(OSError):  # before Linux 6.15
-        plain.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, RESEND_US)
+        for microseconds in RESEND_US:
+            for option in (_TCP_RTO_MIN_US, _TCP_DELACK_MAX_US):
+                plain.setsockopt(socket.IPPROTO_TCP, option, microseconds)
     return plain
 
 
