@@ -6,7 +6,7 @@ import treefold._core
 
 CORE = Path(treefold._core.__file__).parent
 PURE = {"bisect", "collections", "dataclasses", "enum", "functools", "heapq", "itertools", "math", "msgspec"}
-PURE |= {"blake3", "numpy", "operator", "statistics", "typing"}
+PURE |= {"blake3", "numpy", "operator", "re", "statistics", "typing"}
 OURS = ("treefold._core", "treefold._errors", "treefold._sizes")
 
 

@@ -1,14 +1,13 @@
 """One job's inputs on one node: pulls the chunks that it lacks, and serves those that it has.
 
-A lane is a thread and a connection that pull from one source. Each tree has one, and more while the link is so fast
-that one thread could not decrypt, decode and hash it all.
+A lane is a thread and a connection that pull from one source. Each tree has one, and more while decrypting,
+decoding and hashing keep a thread busy. Both trees get as many, since TCP shares a link by connections.
 """
 
 import os
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
-from dataclasses import dataclass
 
 from .._core.blocks import MOST_CHUNK_BYTES, TREES, Place, all_block_sizes, chunks
 from .._core.messages import Admit, Peer, Traffic
@@ -23,21 +22,26 @@ from .._wire.window import RequestWindow
 from .block_store import Block, BlockStore, units
 from .lacking import Lacking
 
-LEAST_ASKED = 6  # chunks, or two of the largest
+LEAST_ASKED = 6  # chunks, or three of the largest
 STARVED_S = 0.1
 """A source says "later" after this long. The chunk is then free for another job, whose source may have it."""
-LANE_RATE = 400e6  # bytes a second, which keep a thread about a quarter busy
-LANE_BYTES = 8 << 20  # it takes this much to measure a rate, and to repay a new connection
+BUSY_SHARE = 0.4  # of a lane's time, on the processor
+LANE_BYTES = 8 << 20  # it takes this much to measure that share, and to repay a new connection
 MOST_LANES = 3  # to a tree
 
 
-@dataclass
-class _Lanes:
-    """Those from one source in one tree, and what they have brought since the rate was last judged."""
+class _Meter:
+    """Tells the thread that made it, once in every LANE_BYTES, if it has been busy."""
 
-    count: int = 1
-    since: float = 0.0
-    nbytes: int = 0
+    def __init__(self) -> None:
+        self._nbytes, self._since = 0, (time.monotonic(), time.thread_time())
+
+    def is_busy(self, nbytes: int) -> bool:
+        self._nbytes += nbytes
+        if self._nbytes < LANE_BYTES:
+            return False
+        (wall_s, processor_s), self._nbytes, self._since = self._since, 0, (time.monotonic(), time.thread_time())
+        return self._since[1] - processor_s > BUSY_SHARE * (self._since[0] - wall_s)
 
 
 class Broadcast:
@@ -62,7 +66,8 @@ class Broadcast:
         self._unverified: dict[Block, int] = {}
         self._lacking = [Lacking(self.blocks, each) for each in traffic.trees]
         self._sources: list[Peer | None] = [None, None]
-        self._lanes: dict[tuple[int, Peer], _Lanes] = {}
+        self._lanes: Counter[tuple[int, Peer]] = Counter()
+        self._lanes_wanted = 1
         self._most_lanes = min(max(len(os.sched_getaffinity(0)) // 2, 1), MOST_LANES)
         self._has_children = [False, False]
         self._encoder = Encoder()
@@ -165,8 +170,8 @@ class Broadcast:
             self._on_ready()
         for tree in TREES:
             source = self._sources[tree]
-            if source and self._lacking[tree] and (tree, source) not in self._lanes:
-                self._lanes[tree, source] = _Lanes()
+            while source and self._lacking[tree] and self._lanes[tree, source] < self._lanes_wanted:
+                self._lanes[tree, source] += 1
                 self._traffic.trees[tree].done = False
                 self._start(self._pull, tree, source)
         self._store.changed.notify_all()
@@ -195,10 +200,8 @@ class Broadcast:
         with self._store.changed:
             if self._is_wanted(tree, source):
                 return True
-            lanes = self._lanes[tree, source]
-            lanes.count -= 1
-            if not lanes.count:
-                del self._lanes[tree, source]
+            self._lanes[tree, source] -= 1
+            if not self._lanes[tree, source]:
                 self._traffic.trees[tree].done = not self._lacking[tree]
             return False
 
@@ -206,8 +209,8 @@ class Broadcast:
         return bool(self._lacking[tree]) and self._sources[tree] == source and not self._scope.cancelled.is_set()
 
     def _exchange(self, channel: Channel, tree: int, source: Peer, asked: deque[Place]) -> None:
-        window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trips())
-        asked_bytes, is_starved = 0, True
+        window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 3 * MOST_CHUNK_BYTES), channel.round_trips())
+        meter, asked_bytes, is_starved = _Meter(), 0, True
         while asked or self._is_wanted(tree, source):
             # A starved source gets one request at a time, since each holds its chunks for STARVED_S.
             if not asked or (not is_starved and 3 * asked_bytes <= 2 * window.nbytes):
@@ -226,8 +229,9 @@ class Broadcast:
             elif isinstance(reply := channel.receive(), Chunk):
                 nbytes = self._read(channel, reply, tree, asked)
                 asked_bytes, is_starved = asked_bytes - nbytes, False
-                window.arrived(nbytes, time.monotonic())
-                self._add_lane_if_fast(tree, source, nbytes)
+                window.arrived(nbytes, channel.body_bytes, time.monotonic())
+                if meter.is_busy(nbytes):
+                    self._add_lanes(tree)
                 if not reply.waited:
                     continue
             elif isinstance(reply, Later):
@@ -238,7 +242,7 @@ class Broadcast:
                     time.sleep(0.001)  # lets another job claim them
             else:
                 raise BadFrame(f"{type(reply).__name__} came in place of a chunk")
-            self._traffic.trees[tree].starved_s += (time.monotonic() - began) / self._lanes[tree, source].count
+            self._traffic.trees[tree].starved_s += (time.monotonic() - began) / self._lanes[tree, source]
 
     def _read(self, channel: Channel, reply: Chunk, tree: int, asked: deque[Place]) -> int:
         number, start, stop = asked[0]
@@ -253,18 +257,13 @@ class Broadcast:
         self._store.arrived(block, start, stop, segment)
         return stop - start
 
-    def _add_lane_if_fast(self, tree: int, source: Peer, nbytes: int) -> None:
-        """Jobs share the link's rate, so however many there are, few have more than one lane."""
+    def _add_lanes(self, tree: int) -> None:
+        """Jobs share the link and the cores, so however many there are, few have a lane that is busy enough."""
         with self._store.changed:
-            lanes, now = self._lanes[tree, source], time.monotonic()
-            lanes.nbytes += nbytes
-            if lanes.since and lanes.nbytes < lanes.count * LANE_BYTES:
-                return
-            is_fast = lanes.nbytes > lanes.count * LANE_RATE * (now - lanes.since)
-            lanes.since, lanes.nbytes = now, 0
-            if is_fast and lanes.count < self._most_lanes and len(self._lacking[tree]) * nbytes > LANE_BYTES:
-                lanes.count += 1
-                self._start(self._pull, tree, source)
+            is_worth_it = len(self._lacking[tree]) * self._chunk_bytes > 2 * LANE_BYTES
+            if is_worth_it and self._lanes_wanted < self._most_lanes:
+                self._lanes_wanted += 1
+                self._advance()
 
     def _release(self, tree: int, asked: deque[Place]) -> None:
         with self._store.changed:

@@ -39,6 +39,8 @@ class Relays:
     def _find_slow_links(self, live: list[Member]) -> None:
         for node in sorted(self._watch.culprits(lambda node: self._members[node].rack)):
             member = self._members[node]
+            if member.status and 0 < member.status.cores < member.slots:  # other jobs use its link too
+                continue
             if member.role != "slow" and sum(other.role == "slow" for other in live) < max(len(live) // 4, 1):
                 member.role, member.crawl_rate, self.outdated = "slow", self._watch.crawl_rate(node), True
 

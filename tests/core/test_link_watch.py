@@ -1,0 +1,52 @@
+"""Whom the watch blames, for flows of known rates."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from treefold._core.job.link_watch import LinkWatch
+from treefold._core.messages import DRIVER, Traffic, TreeTraffic
+
+RATE = 50_000_000
+NODES = [f"n{k}" for k in range(12)]
+SOURCES = {node: (DRIVER, DRIVER) for node in NODES} | {
+    "n1": ("n0", DRIVER),
+    "n2": ("n0", DRIVER),
+    "n4": ("n3", DRIVER),
+}
+
+
+def watch(rates, racks=(), ratio=1):
+    """`rates` has those flows whose decoded and encoded rates are not the usual, as shares of it."""
+    links = LinkWatch(32 << 10)
+    for second in range(1, 6):
+        for node in NODES:
+            shares = [rates.get((node, tree), (1, 1)) for tree in (0, 1)]
+            trees = [TreeTraffic(int(a * ratio * RATE * second), on_wire=int(b * RATE * second)) for a, b in shares]
+            links.observe(node, SimpleNamespace(clock=second, traffic=Traffic(trees)), SOURCES[node])
+        culprits = links.culprits(lambda node: node in racks)
+    return culprits, links.link_rate
+
+
+SLOW = (0.1, 0.1)
+
+
+@pytest.mark.parametrize(
+    ("rates", "racks", "culprits"),
+    [
+        pytest.param({("n5", 0): SLOW, ("n5", 1): SLOW}, (), {"n5"}, id="a slow receiver"),
+        pytest.param({("n1", 0): SLOW, ("n2", 0): SLOW}, (), {"n0"}, id="a slow source"),
+        pytest.param({("n4", 0): SLOW}, (), {"n3"}, id="a slow source of one"),
+        pytest.param({("n4", 0): SLOW}, ("n4",), set(), id="a full uplink"),
+        pytest.param({("n1", 0): SLOW}, (), set(), id="a full uplink that nobody has named"),
+        pytest.param({("n5", 0): (0.1, 1), ("n5", 1): (0.1, 1)}, (), set(), id="a part that shrinks less"),
+        pytest.param({("n5", 0): (1, 0.1), ("n5", 1): (1, 0.1)}, (), set(), id="a part that shrinks more"),
+    ],
+)
+def test_only_a_slow_link_is_blamed(rates, racks, culprits):
+    assert watch(rates, racks)[0] == culprits
+
+
+@pytest.mark.parametrize(("ratio", "link_rate"), [(1, 2 * RATE), (3, 2 * RATE), (200, 0)])
+def test_compression_does_not_pass_for_a_fast_link(ratio, link_rate):
+    assert watch({}, ratio=ratio)[1] == link_rate

@@ -1,0 +1,168 @@
+"""Nodes' broadcasts in one process, joined by real connections to each other and to a driver that a test plays."""
+
+import contextlib
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from benchmarks.models import make_model
+from treefold._core.blocks import TREES, UNIT_BYTES, block_sizes, chunk_size, chunks, digest
+from treefold._core.messages import Admit, Peer, Traffic, TreeTraffic
+from treefold._node import broadcast, relayed
+from treefold._node.block_store import BlockStore
+from treefold._node.broadcast import Broadcast
+from treefold._node.lacking import Lacking
+from treefold._wire.channel import Channel
+from treefold._wire.chunks import send_chunk
+from treefold._wire.codec import Encoder
+from treefold._wire.frames import BadFrame, Cipher
+from treefold._wire.handshake import Connection
+from treefold._wire.pool import Pool, Scope, in_background
+from treefold._wire.protocol import PullChunks
+from treefold._wire.streams import answer_requests
+from treefold._wire.window import RequestWindow, RoundTrips
+
+KIB, MIB = 1 << 10, 1 << 20
+MODEL = make_model("smooth", 3 * MIB, 0).data.cast("B")[: 3 * MIB + 5]
+BLOCKS = [MODEL[start : start + 512 * KIB] for start in range(0, len(MODEL), 512 * KIB)]
+KEYS = [(digest(block), len(block)) for block in BLOCKS]
+
+
+def serve_as_driver(channel, request):
+    for number, start, stop in request.chunks:
+        send_chunk(channel, BLOCKS[number][start:stop], Encoder().encode(BLOCKS[number][start:stop]))
+
+
+class Site:
+    def __init__(self, stack):
+        self._stack, self._servers = stack, {}
+        self._chores = stack.enter_context(ThreadPoolExecutor(2))
+
+    def store(self):
+        return BlockStore(1 << 30, self._chores)
+
+    def job(self, source, store=None, chunk_bytes=64 * KIB):
+        """Starts a job that pulls both trees from `source`, which answers requests."""
+        store, scope, pool = store or self.store(), Scope(), Pool(lambda *_: self._connect(source))
+        traffic, ready = Traffic(), threading.Event()
+        admit = Admit("job", 1, [len(MODEL)], 0, 0, 0, b"", chunk_bytes=chunk_bytes)
+        events = {"on_ready": ready.set, "on_disputed": lambda *_: None, "on_unreachable": lambda _: None}
+        job = Broadcast(admit, store, pool, scope, traffic, start=in_background, **events)
+        job.traffic, job.ready = traffic, ready
+        for undo in (pool.close, job.close, scope.cancel):
+            self._stack.callback(undo)
+        job.add(store.get(KEYS))
+        job.pull_from((Peer("source"), Peer("source")))
+        return job
+
+    def _connect(self, source):
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            ends = socket.create_connection(server.getsockname()), server.accept()[0]
+        near, far = (Channel(Connection(end, Cipher(bytes(32)), Cipher(bytes(32)))) for end in ends)
+        in_background(answer_requests, far, source)
+        return near
+
+
+@pytest.fixture
+def site():
+    with contextlib.ExitStack() as stack:
+        yield Site(stack)
+
+
+def finish(*jobs):
+    """The bytes that they received together: decoded, and on the wire."""
+    for job in jobs:
+        assert job.ready.wait(60)
+        assert b"".join(block.segment.view for block in job.blocks) == MODEL
+    trees = [tree for job in jobs for tree in job.traffic.trees]
+    return sum(tree.received for tree in trees), sum(tree.on_wire for tree in trees)
+
+
+@pytest.mark.parametrize("kept_bytes", [0, relayed.MOST_BYTES])
+def test_children_get_encoded_chunks_whether_or_not_the_relay_has_kept_them(site, monkeypatch, kept_bytes):
+    monkeypatch.setattr(relayed, "MOST_BYTES", kept_bytes)
+    relay = site.job(serve_as_driver)
+    for job in (relay, *(site.job(relay.serve) for _ in range(3))):
+        decoded, on_wire = finish(job)
+        assert decoded == len(MODEL) and on_wire < 0.45 * len(MODEL)
+
+
+def test_jobs_with_chunks_of_different_sizes_fetch_each_byte_once(site):
+    store, gate = site.store(), threading.Event()
+
+    def held_back(channel, request):
+        gate.wait()
+        serve_as_driver(channel, request)
+
+    jobs = [site.job(held_back, store, chunk_bytes) for chunk_bytes in (32 * KIB, 256 * KIB, 64 * KIB)]
+    gate.set()
+    assert finish(*jobs)[0] == len(MODEL)
+
+
+def test_a_job_whose_source_has_nothing_leaves_the_chunks_to_another(site):
+    store, never = site.store(), threading.Event()
+    starved = site.job(site.job(lambda *_: never.wait()).serve, store)
+    assert finish(starved, site.job(serve_as_driver, store))[0] == len(MODEL)
+    never.set()
+
+
+def test_several_lanes_fetch_each_byte_once(site, monkeypatch):
+    monkeypatch.setattr(broadcast, "LANE_BYTES", 64 * KIB)
+    monkeypatch.setattr(broadcast, "BUSY_SHARE", -1)
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: range(64))
+    job = site.job(serve_as_driver, chunk_bytes=32 * KIB)
+    assert finish(job)[0] == len(MODEL)
+    assert job._lanes_wanted == broadcast.MOST_LANES
+
+
+@pytest.mark.parametrize("damage", [lambda data: data[:-1], lambda data: bytes(len(data)), lambda data: b"\x04"])
+def test_a_malformed_chunk_is_refused_and_asked_for_again(site, damage):
+    left = [3]
+
+    def source(channel, request):
+        for number, start, stop in request.chunks:
+            encoded = Encoder().encode(plain := BLOCKS[number][start:stop])
+            if encoded and left[0] > 0:
+                encoded, left[0] = memoryview(damage(encoded)), left[0] - 1
+            send_chunk(channel, plain, encoded)
+
+    assert finish(site.job(source))[0] == len(MODEL)
+    assert left[0] <= 0
+
+
+@pytest.mark.parametrize("place", [(-1, 0, 1), (len(BLOCKS), 0, 1), (0, 5, 5), (0, -8, 8), (0, 0, 1 << 60)])
+def test_a_request_for_no_chunk_of_the_job_is_refused(site, place):
+    with pytest.raises(BadFrame):
+        site.job(serve_as_driver).serve(None, PullChunks("job", [place]))
+
+
+def test_what_a_child_asks_for_goes_first_and_what_is_released_comes_back(site):
+    traffic, blocks = TreeTraffic(), site.store().get(KEYS)
+    lacking = Lacking(blocks, traffic)
+    for place in (places := [place for number in range(3) for place in chunks(number, 512 * KIB, 0, 128 * KIB)]):
+        lacking.add(place)
+    lacking.hurry(places[4])
+    assert lacking.claim(256 * KIB) == [places[4], places[0]]
+    lacking.release(places[0])
+    assert lacking.claim(MIB) == [*places[:4], places[5]]
+    assert (lacking.claim(MIB), traffic.borrowed) == ([], 0)
+
+
+@pytest.mark.parametrize("nbytes", [1, UNIT_BYTES, UNIT_BYTES + 1, 777_777, 40 * MIB + 3, 20 << 30])
+@pytest.mark.parametrize(("nodes", "link_rate"), [(1, 1e6), (300, 62e6), (3, 1e10)])
+def test_chunks_tile_a_block(nbytes, nodes, link_rate):
+    for size in set(block_sizes(nbytes)):
+        places = [place for tree in TREES for place in chunks(0, size, tree, chunk_size(nbytes, nodes, link_rate))]
+        assert [0, *(stop for _, _, stop in places)] == [*(start for _, start, _ in places), size]
+        assert all(start % UNIT_BYTES == 0 and 0 < stop - start <= 2 * MIB for _, start, stop in places)
+
+
+@pytest.mark.parametrize(("rate", "round_trip_s"), [(1e6, 1e-4), (1e9, 1e-4), (1e7, 0.04), (1e9, 0.04)])
+def test_the_window_covers_a_round_trip_and_little_more(rate, round_trip_s):
+    window = RequestWindow(192 * KIB, RoundTrips(round_trip_s, round_trip_s))
+    for now in np.arange(0, 0.5, 32 * KIB / rate):
+        window.arrived(32 * KIB, 32 * KIB, now)
+    assert rate * round_trip_s <= window.nbytes <= 256 * KIB + max(rate, 63e6) * 2 * round_trip_s + rate * 0.01
