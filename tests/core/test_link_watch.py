@@ -9,7 +9,7 @@ from treefold._core.messages import DRIVER, Traffic, TreeTraffic
 
 RATE = 50_000_000
 NODES = [f"n{k}" for k in range(12)]
-SOURCES = {node: (DRIVER, DRIVER) for node in NODES} | {
+SOURCES = dict.fromkeys(NODES, (DRIVER, DRIVER)) | {
     "n1": ("n0", DRIVER),
     "n2": ("n0", DRIVER),
     "n4": ("n3", DRIVER),

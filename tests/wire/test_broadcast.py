@@ -3,7 +3,6 @@
 import contextlib
 import socket
 import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -11,10 +10,12 @@ import pytest
 from benchmarks.models import make_model
 from treefold._core.blocks import TREES, UNIT_BYTES, block_sizes, chunk_size, chunks, digest
 from treefold._core.messages import Admit, Peer, Traffic, TreeTraffic
+from treefold._driver.chunking import choose_chunk_bytes
 from treefold._node import broadcast, relayed
 from treefold._node.block_store import BlockStore
 from treefold._node.broadcast import Broadcast
 from treefold._node.lacking import Lacking
+from treefold._node.threads import Threads
 from treefold._wire.channel import Channel
 from treefold._wire.chunks import send_chunk
 from treefold._wire.codec import Encoder
@@ -39,7 +40,7 @@ def serve_as_driver(channel, request):
 class Site:
     def __init__(self, stack):
         self._stack, self._servers = stack, {}
-        self._chores = stack.enter_context(ThreadPoolExecutor(2))
+        self._chores = Threads(2, "chores")
 
     def store(self):
         return BlockStore(1 << 30, self._chores)
@@ -158,6 +159,11 @@ def test_chunks_tile_a_block(nbytes, nodes, link_rate):
         places = [place for tree in TREES for place in chunks(0, size, tree, chunk_size(nbytes, nodes, link_rate))]
         assert [0, *(stop for _, _, stop in places)] == [*(start for _, start, _ in places), size]
         assert all(start % UNIT_BYTES == 0 and 0 < stop - start <= 2 * MIB for _, start, stop in places)
+
+
+def test_a_model_that_shrinks_gets_larger_chunks():
+    noise = make_model("noise", MIB, 0).data.cast("B")[: 512 * KIB]
+    assert [choose_chunk_bytes([block] * 200, 300, 62e6) for block in (noise, BLOCKS[0])] == [64 * KIB, 256 * KIB]
 
 
 @pytest.mark.parametrize(("rate", "round_trip_s"), [(1e6, 1e-4), (1e9, 1e-4), (1e7, 0.04), (1e9, 0.04)])

@@ -12,7 +12,7 @@ UNIT_BYTES = 32 << 10
 """Chunks begin at multiples of this, so jobs whose chunks differ in size can share the fetch of a block."""
 MOST_CHUNK_BYTES = 2 << 20
 CHUNKS_PER_HOP = 128  # a chunk takes two turns on the link at each hop, so filling the trees adds 2 parts in this many
-LEAST_CHUNK_S = 0.0015  # on the link; a chunk costs a relay about 0.3 ms, whatever its size
+LEAST_CHUNK_S = 0.002  # on the link; a chunk costs a relay about 0.3 ms, whatever its size
 
 BlockKey = tuple[bytes, int]
 """A block's BLAKE3 digest and its size."""

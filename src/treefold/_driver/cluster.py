@@ -16,7 +16,6 @@ from concurrent.futures import InvalidStateError, wait
 from typing import Any, NoReturn, Self, TypeVar, Unpack
 
 from .. import _worker
-from .._core.blocks import chunk_size
 from .._core.job.coordinator import Coordinator, refusal
 from .._core.job.costs import ItemTimes
 from .._core.job.policy import Policy
@@ -40,6 +39,7 @@ from .._ship.job import Options, PackedJob, warn
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
 from .._wire.pool import in_background
+from .chunking import choose_chunk_bytes
 from .job import Job
 from .known_costs import KnownCosts, checked_costs, kind_of_call
 from .links import Link
@@ -306,7 +306,7 @@ def _admit(packed: PackedJob, threads: int, links: list[Link], link_rate: float)
         environment=packed.environment,
         threads=threads,
         beat_s=beat_s(len(links)),
-        chunk_bytes=chunk_size(sum(packed.buffer_sizes), len(links), link_rate),
+        chunk_bytes=choose_chunk_bytes(packed.blocks, len(links), link_rate),
         log_levels=logging_levels(),
         variables=packed.variables,
     )

@@ -42,6 +42,10 @@ class Encoder:
         return room[:nbytes] if nbytes else None
 
 
+def expected_ratio(sample: memoryview) -> float:
+    return max(len(sample) / max(plan_packing(sample)[1], 1), 1.0)
+
+
 def decode(payload: memoryview, out: memoryview) -> None:
     """If it raises, `out` holds rubbish."""
     if not unpack(payload, out):
