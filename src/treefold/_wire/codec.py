@@ -9,13 +9,14 @@ LEAST_BYTES = 16 << 10
 MOST_SHARE = 0.9  # of a chunk's size; a smaller gain is not worth the processor's time
 PLAN_CHUNKS = 16  # making a plan takes about as long as packing 1 MB
 WORSE = 1.25
+_Plan = tuple[int, int, int, int, int]
 
 
 class Encoder:
     """For a series of chunks that are mostly alike. Threads may share it, since any plan is right for any chunk."""
 
     def __init__(self) -> None:
-        self._plan: tuple[int, int, int, int, int] | None = None
+        self._plan: _Plan | None = None
         self._share = 1.0
         """What the plan made of its first chunk."""
         self._chunks_left = 0
@@ -25,21 +26,22 @@ class Encoder:
         if len(chunk) < LEAST_BYTES:
             return None
         self._chunks_left -= 1
-        if is_new := self._chunks_left < 0:
-            self._chunks_left = PLAN_CHUNKS - 1
-            guess, estimate = plan_packing(chunk)
-            self._plan = guess if estimate < MOST_SHARE * len(chunk) else None
-        if (plan := self._plan) is None:
-            return None
-        room = np.empty(int(MOST_SHARE * len(chunk)), np.uint8).data
-        nbytes = pack(chunk, plan, room)
-        share = nbytes / len(chunk) or 1.0
-        if is_new:
-            self._share, self._plan = share, plan if nbytes else None
-        elif not nbytes or share > WORSE * self._share:  # it is probably of another array
-            self._chunks_left = 0
-            return self.encode(chunk)
-        return room[:nbytes] if nbytes else None
+        if self._chunks_left >= 0:
+            if (plan := self._plan) is None:
+                return None
+            encoded = _pack(chunk, plan)
+            if encoded and len(encoded) <= WORSE * self._share * len(chunk):  # or it is probably of another array
+                return encoded
+        plan, estimate = plan_packing(chunk)
+        encoded = _pack(chunk, plan) if estimate < MOST_SHARE * len(chunk) else None
+        self._plan, self._share = plan if encoded else None, len(encoded or chunk) / len(chunk)
+        self._chunks_left = PLAN_CHUNKS - 1  # last, so that no other thread follows a plan that is not yet made
+        return encoded
+
+
+def _pack(chunk: memoryview, plan: _Plan) -> memoryview | None:
+    room = np.empty(int(MOST_SHARE * len(chunk)), np.uint8).data
+    return room[: pack(chunk, plan, room)] or None
 
 
 def expected_ratio(sample: memoryview) -> float:
