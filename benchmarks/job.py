@@ -4,25 +4,29 @@ from __future__ import annotations
 
 import functools
 import hashlib
+import math
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
 
+from benchmarks import models
+
 MB = 10**6
 SLICES = 16  # items read this many different slices, which together cover the model
-TOLERANCE = 1e-5  # relative, on every element; one dropped item is off by about 1 / items
+TOLERANCE = 1e-5  # of the terms' sizes, on every element; one dropped item is off by about 1 / items
 CLUSTERS = 32  # runs of neighbouring items with like costs, in a skewed job
 
 
-def make_model(size_bytes: int, seed: int) -> np.ndarray:
-    """Random float32 in [1, 2). Made with integer operations alone, so the same on every machine."""
-    count = size_bytes // 4
-    bits = np.random.PCG64(seed).random_raw((count + 1) // 2).view(np.uint32)[:count]
-    bits >>= 9
-    bits |= 0x3F800000
-    return bits.view(np.float32)
+def make_model(kind: str, size_bytes: int, seed: int) -> np.ndarray:
+    return models.make_model(kind, size_bytes, seed).ravel()[: size_bytes // 4]
+
+
+@functools.cache
+def _scales(length: int) -> np.ndarray:
+    """Of any sign and size, so that partials are noise whatever the model. They repeat too seldom for a codec."""
+    return models.make_model("noise", 1, 0).ravel()[: math.gcd(length, 125_000)] * np.float32(2**32)
 
 
 def model_slice(model: np.ndarray, length: int, i: int) -> np.ndarray:
@@ -65,6 +69,7 @@ class Job:
     seconds: float  # an item's mean sleep
     skewed: bool
     log: str  # each map call appends its start and end times here
+    kind: str = "noise"  # of model
 
     def cost(self, i: int) -> float:
         return self.seconds * (float(_skewed_costs(self.items)[i]) if self.skewed else 1)
@@ -75,7 +80,7 @@ class Job:
     def map(self, model: np.ndarray, i: int) -> np.ndarray:
         start = time.monotonic()
         time.sleep(self.cost(i))
-        partial = self._slice(model, i) * weight(i)
+        partial = self._partial(model, i)
         with open(self.log, "a") as log:
             log.write(f"{start} {time.monotonic()}\n")
         return partial
@@ -93,23 +98,30 @@ class Job:
 
     def is_close(self, model: np.ndarray, result: np.ndarray) -> bool:
         """Whether every element agrees with the sum in float64."""
-        exact = np.zeros(self.result_bytes // 4)
+        exact, sizes = np.zeros((2, self.result_bytes // 4))
         for first in range(SLICES):
             scale = sum(float(weight(i)) for i in range(first, self.items, SLICES))
-            exact += np.multiply(self._slice(model, first), scale, dtype=np.float64)
+            exact += (terms := self._partial(model, first) * np.float64(scale / float(weight(first))))
+            sizes += np.abs(terms)
         alike = result.dtype == np.float32 and result.shape == exact.shape
-        return alike and bool(np.all(np.abs(result - exact) <= TOLERANCE * exact))
+        return alike and bool(np.all(np.abs(result - exact) <= TOLERANCE * sizes))
 
     def has_tree_bits(self, model: np.ndarray, result: np.ndarray) -> bool:
         """Whether every 1009th element has the bits of treefold's documented tree."""
 
+        scales = np.resize(_scales(len(result)), len(result))[::1009]
+
         def tree(start: int, count: int) -> np.ndarray:
             if count == 1:
-                return self._slice(model, start)[::1009] * weight(start)
+                return self._slice(model, start)[::1009] * (scales * weight(start))
             left = 1 << (count - 1).bit_length() - 1
             return tree(start, left) + tree(start + left, count - left)
 
         return np.array_equal(tree(0, self.items), result[::1009])
+
+    def _partial(self, model: np.ndarray, i: int) -> np.ndarray:
+        scales = _scales(self.result_bytes // 4)
+        return (self._slice(model, i).reshape(-1, len(scales)) * (scales * weight(i))).ravel()
 
     def _slice(self, model: np.ndarray, i: int) -> np.ndarray:
         return model_slice(model, self.result_bytes // 4, i)

@@ -19,6 +19,7 @@ from benchmarks.faults import FAULTS, SICK, faulty_runs
 from benchmarks.figures import floor_seconds, overhead_line, positive, report_lines, save, spread
 from benchmarks.job import MB, Job
 from benchmarks.measure import Bench, Row
+from benchmarks.models import KINDS
 from benchmarks.sick_job import SickJob
 from benchmarks.systems import Setup, fresh_site, on_treefold, require_installed
 from testbed import Unavailable
@@ -26,7 +27,18 @@ from testbed.cluster import BedCluster
 
 PEERS = {name: importlib.import_module(f"benchmarks.systems.on_{name}") for name in ("mpi", "dask", "ray", "spark")}
 BASELINE_RUNS = 3  # before faults, to compare with
-SAVED_OPTIONS = ("mbit", "model_mb", "result_mb", "items", "seconds", "skewed", "model")
+SAVED_OPTIONS = (
+    "mbit",
+    "model_mb",
+    "result_mb",
+    "items",
+    "seconds",
+    "skewed",
+    "model",
+    "kind",
+    "rack_size",
+    "tell_racks",
+)
 
 
 def layout(text: str) -> tuple[int, int]:
@@ -45,6 +57,9 @@ def parse_arguments() -> argparse.Namespace:
     option("--seconds", type=float, default=0.25, help="an item's mean sleep (0.25)")
     option("--runs", type=positive, default=3, help="timed runs; with --fault, runs with a fault (3)")
     option("--model", choices=["new", "unchanged", "edited"], default="new", help="from run to run; an edit is 1%%")
+    option("--kind", choices=KINDS, default="noise", help="of model; the result is always noise (noise)")
+    option("--rack-size", type=positive, default=0, help="put the nodes in racks, with uplinks 4 to 1")
+    option("--tell-racks", action="store_true", help="start treefold's nodes with --rack")
     option("--skewed", action="store_true", help="clustered, heavy-tailed item costs")
     option("--user-op", action="store_true", help="give treefold an op that it cannot stripe")
     option("--fault", choices=[*FAULTS, "sick"], help="hit a different node in each run; sick: in each way in turn")
@@ -85,10 +100,10 @@ def parse_arguments() -> argparse.Namespace:
 @contextlib.contextmanager
 def fresh_setup(args: argparse.Namespace, variant: str) -> Iterator[Setup]:
     nodes, workers = args.layout
-    with fresh_site(nodes + 1, args.mbit) as site:
+    with fresh_site(nodes + 1, args.mbit, args.rack_size) as site:
         sizes = args.model_mb * MB, args.result_mb * MB
         kind = SickJob if args.fault in ("sick", *SICK) else Job
-        job = kind(*sizes, args.items, args.seconds, args.skewed, log=str(site.scratch / "maps"))
+        job = kind(*sizes, args.items, args.seconds, args.skewed, log=str(site.scratch / "maps"), kind=args.kind)
         yield Setup(site, variant, nodes, workers, job)
 
 
@@ -157,7 +172,7 @@ def run_faults(name: str, bench: Bench, nodes: BedCluster, args: argparse.Namesp
 
 def run_treefold(args: argparse.Namespace) -> list[Row]:
     with fresh_setup(args, "user-op" if args.user_op else "add") as setup:
-        nodes = on_treefold.start_nodes(setup, args.memory)
+        nodes = on_treefold.start_nodes(setup, args.memory, args.tell_racks)
         bench, name = Bench(setup, nodes.driver), f"treefold:{setup.variant}"
         rows = record(name, bench, args, healthy_runs(bench, args, BASELINE_RUNS if args.fault else args.runs))
         if args.user_op:

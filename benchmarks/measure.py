@@ -21,12 +21,12 @@ Row = dict[str, Any]
 
 def _prepare_model(job: Job, change: Change, seed: int) -> None:
     if change == "new":
-        kept()["model"] = make_model(job.model_bytes, seed)
+        kept()["model"] = make_model(job.kind, job.model_bytes, seed)
     elif change == "edited":
         model = kept()["model"]
         length = len(model) // 100
         start = seed * 2654435761 % (len(model) - length)
-        model[start : start + length] = make_model(4 * length, seed)
+        model[start : start + length] = make_model(job.kind, 4 * length, seed)
 
 
 def _time_job(job: Job) -> float:

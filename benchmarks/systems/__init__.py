@@ -51,8 +51,10 @@ class Site:
 
 
 @contextlib.contextmanager
-def fresh_site(hosts: int, mbit: int | None = None) -> Iterator[Site]:
-    with tempfile.TemporaryDirectory() as scratch, Testbed(hosts, mbit) as bed:
+def fresh_site(hosts: int, mbit: int | None = None, rack_size: int = 0) -> Iterator[Site]:
+    """Racks have uplinks 4 to 1."""
+    uplink_mbit = mbit * rack_size // 4 if mbit else None
+    with tempfile.TemporaryDirectory() as scratch, Testbed(hosts, mbit, rack_size, uplink_mbit) as bed:
         try:
             yield Site(bed, Path(scratch), {"TMPDIR": scratch, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"})
         except Exception as error:

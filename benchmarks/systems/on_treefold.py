@@ -15,13 +15,15 @@ from testbed.cluster import BedCluster
 from testbed.driver import kept
 
 
-def start_nodes(setup: Setup, memory: str | None) -> BedCluster:
+def start_nodes(setup: Setup, memory: str | None, tell_racks: bool = False) -> BedCluster:
     """Start the nodes, by default with room for a few models but within a share of this machine's memory."""
     job, site = setup.job, setup.site
     ample = 4 * job.model_bytes + (3 * setup.workers + 16) * job.result_bytes + setup.workers * 200 * MB
     share = int(0.75 * psutil.virtual_memory().total / setup.nodes)
     memory = memory or f"{min(ample, share) // MB}MB"
-    nodes = BedCluster(site.bed, site.scratch, workers=setup.workers, memory=memory, env=site.env)
+    nodes = BedCluster(
+        site.bed, site.scratch, workers=setup.workers, memory=memory, env=site.env, tell_racks=tell_racks
+    )
     nodes.run(connect, unproved_add if setup.variant == "user-op" else operator.add)
     return nodes
 
