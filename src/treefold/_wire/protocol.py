@@ -8,7 +8,7 @@ from .._core.blocks import Place
 from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.tree import Span
 
-VERSION = 4
+VERSION = 5
 
 
 class Hello(Message):
