@@ -1,5 +1,7 @@
 # One partial a node, or busy cores
 
+These were the first rules. [Busy cores](busy-cores.md) has those that replaced them.
+
 ## Problem
 
 A node can combine only whole subtrees. One subtree a node gives 98% busy cores for 1.2 million items on 300 nodes, but 51%

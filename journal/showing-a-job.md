@@ -14,3 +14,8 @@ seen together. So the timeline's rows shrink to 2 px, and labels go first to nod
 repeats each row at full size with its figures. A made-up job of 300 nodes is 318 kB, and in Chromium its three lost
 nodes and the redone work stand out on one screen. Two troubled nodes within seven rows of each other share one label;
 the table names both.
+
+**Why workers were idle.** Advice on the largest part alone told the user of a node that was 45% idle to add nodes, and guessed the cause of idleness from
+byte counts. Nodes now count the seconds that their slots wait for memory, for items and for other jobs, and the driver those with no items left, before the inputs
+came, and while a node was silent. The rest is "starting and between tasks". Any part but the math gets the advice once it takes a fifth of the time.
+A worker's wait for a place for its result, and the node's own adds, had counted as busy: two-core machines showed 99% busy while 10% was lost.
