@@ -19,7 +19,7 @@ from .attempts import Attempts
 from .costs import Costs
 from .layout import balanced_s, one_span_each, spread
 from .member import Member
-from .outlook import Outlook, piece_s
+from .outlook import PIECE_S, Outlook, piece_s
 from .policy import Policy
 from .roster import Roster
 from .stealing import steal
@@ -55,7 +55,7 @@ class _Offer(NamedTuple):
 
 class Assignment:
     def __init__(self, admit: Admit, roster: Roster, attempts: Attempts, policy: Policy, link_rate: float) -> None:
-        self._count = admit.count
+        self._count, self._beat_s = admit.count, admit.beat_s
         self._has_small_model = sum(admit.buffer_sizes) < SMALL_MODEL_BYTES
         self._page_bytes, self._page_items = admit.page_bytes, admit.page_items
         self._roster, self._attempts, self._rebalance = roster, attempts, policy.rebalance
@@ -64,7 +64,7 @@ class Assignment:
         self.link_rate = link_rate
         self._laid_out = self._has_spares = self._has_planned = False
         self._cost_left = self._costs.of((0, admit.count))
-        self._plan_at_cost = (1 - FIRST_PLAN_SHARE) * self._cost_left
+        self._plan_at_cost = -inf
         self._next_look_at = float("-inf")
         self._reliefs: Counter[Member] = Counter()
         self._offers: list[_Offer] = []
@@ -94,9 +94,7 @@ class Assignment:
             return
         if not self._laid_out:
             self._laid_out = True
-            slots = {member.id: member.cores for member in sorted(live, key=attrgetter("order_key"))}
-            for node, span in one_span_each(self._costs, slots).items():
-                self._give(self._roster.members[node], span)
+            self._lay_out(live)
             return
         kept = ranges.union(*(member.wanted for member in live), *(member.pieces for member in live))
         loose = ranges.subtract([(0, self._count)], ranges.union(kept, self._attempts.items))
@@ -113,6 +111,17 @@ class Assignment:
             proven = [member for member in trusted if member.work.items or not member.is_newcomer] or trusted
             admitted = [member for member in proven if member.state != "asked"] or proven
             self._give_spares(orphans, self._worth_using(admitted, orphans) or admitted, now)
+
+    def _lay_out(self, live: list[Member]) -> None:
+        """Short items are best moved as nodes run out. Planning for them would cut long spans for no gain."""
+        costs = self._costs
+        if costs.has_long_items(sum(member.slots for member in live)):
+            self._plan_at_cost = (1 - FIRST_PLAN_SHARE) * self._cost_left
+        elif self._rebalance:
+            costs = Costs(self._count)
+        slots = {member.id: member.cores for member in sorted(live, key=attrgetter("order_key"))}
+        for node, span in one_span_each(costs, slots).items():
+            self._give(self._roster.members[node], span)
 
     def _is_yet_to_answer(self, member: Member, now: float) -> bool:
         """Or it has turned the job away, and has yet to confirm that it will not map the items that it was given."""
@@ -159,7 +168,7 @@ class Assignment:
         self.drop_finished_elsewhere(live, now)
         ready = [member for member in live if member.state == "ready"]
         idle = [member for member in ready if not member.unstarted]
-        is_planning = self._costs.is_known and self._cost_left <= self._plan_at_cost and not self._offers
+        is_planning = self._cost_left <= self._plan_at_cost and not self._offers
         if not (idle or (is_planning and ready)):
             return
         longest_s = max(member.longest_task_s for member in ready)
@@ -189,7 +198,8 @@ class Assignment:
             is_last = self._cost_left < self._costs.of((0, self._count)) / 4
             self._has_planned, self._plan_at_cost = True, -inf if is_last else self._cost_left / 2
         price_s = piece_s(live, self.link_rate)
-        for move in steal(self._costs, loads, price_s, lead_s=inf if ahead else lead_s, slack_s=slack_s):
+        doubt_s = min(lead_s, self._beat_s)  # a large cluster's reports are older, and its moves slower
+        for move in steal(self._costs, loads, price_s, lead_s=inf if ahead else lead_s, slack_s=max(slack_s, doubt_s)):
             victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
             is_free = (victim.id in supplied or victim.state != "ready") and not self._is_coming(victim, move.span)
             if is_free and self._is_new_to(thief, move.span):
@@ -290,11 +300,11 @@ class Assignment:
     def _spread(self, items: Ranges, takers: list[Member], now: float) -> list[tuple[Member, Span]]:
         members = self._roster.members
         loads, unit_s = self._outlook.loads(takers, now), self._outlook.usual_unit_s(takers)
-        price_s = piece_s(list(members.values()), self.link_rate)
+        price_s = PIECE_S + max(member.work.partial_bytes for member in members.values()) / self.link_rate
         if not any(member.work.items for member in members.values()):
             # Neither the items' time nor a piece's is known, so a further piece has to save half of a node's share.
             price_s = self._costs.total(items) * unit_s / sum(load.slots for load in loads) / 2
             for load in loads if all(taker.state != "ready" for taker in takers) else ():
                 load.free_in_s = 0.0
-        shares = spread(items, self._costs, loads, unit_s, price_s)
+        shares = spread(items, self._costs, loads, unit_s, price_s, LATER_PLAN_SLACK * self._rebalance)
         return [(members[node], span) for node, spans in shares.items() for span in spans]

@@ -14,6 +14,7 @@ MOST_TIMED_ITEMS = 1 << 22
 COMPLETE_SHARE = 0.99
 LEAST_SPREAD = 0.1  # of the mean; costs that vary less are taken for even
 LEAST_SHARE = 1e-3  # of the mean; an item that is said to cost nothing still takes some time
+LONG_SHARE = 0.01
 LEAD_TIMES = 2  # a long item starts once its node has only so many times its cost left to do, for each worker
 
 
@@ -34,6 +35,13 @@ class Costs:
 
     def of(self, span: Span) -> float:
         return self._sums[span[1]] - self._sums[span[0]]
+
+    def has_long_items(self, slots: int) -> bool:
+        """Whether much of the work is in items so long that one which began last would delay the job."""
+        if self._each is None:
+            return False
+        total = self._sums[self.count]
+        return bool(self._each.sum(where=self._each > LONG_SHARE * total / slots) > LONG_SHARE * total)
 
     def roughly(self, span: Span) -> float:
         """In items of the mean cost. It ignores noise, so that each call sends a node the items that it has cached."""

@@ -102,15 +102,20 @@ def one_span_each(costs: Costs, slots: dict[NodeId, float]) -> dict[NodeId, Span
     return dict(zip(nodes, sorted(spans, key=costs.roughly, reverse=True), strict=False))
 
 
-def spread(orphans: Ranges, costs: Costs, loads: list[Load], unit_s: float, piece_s: float) -> dict[NodeId, list[Span]]:
+def spread(
+    orphans: Ranges, costs: Costs, loads: list[Load], unit_s: float, piece_s: float, slack: float = 0.0
+) -> dict[NodeId, list[Span]]:
     """Share out items that nobody has, in spans so long that shorter ones would cost the round more than they save.
 
     `unit_s` is what they are thought to take, where their costs are not known, and `piece_s` the price of a piece.
+    Up to the share `slack` of the time that is left may stay uneven, for later moves that know more.
     """
     even_s = balanced_s(loads, costs.total(orphans) * unit_s)
     best_s, best = inf, dict[NodeId, list[Span]]()
     slack_s = 2 * costs.total(orphans) * unit_s / min(load.slots for load in loads)
-    least_slack_s = min(max(costs.total(orphans) / ranges.size(orphans) * unit_s, piece_s / 16), slack_s)
+    least_slack_s = min(
+        max(costs.total(orphans) / ranges.size(orphans) * unit_s, piece_s / 16, slack * even_s), slack_s
+    )
     while slack_s >= least_slack_s:
         slack_s /= 3
         finish_s, shares = _deal(orphans, costs, loads, unit_s, even_s + slack_s, piece_s)

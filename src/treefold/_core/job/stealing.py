@@ -60,7 +60,7 @@ def steal(costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.
         span = _cut(costs, victim, thief, unit_s, in_time_s + thief.doubt_s, max(excess, MOST_SHARE * victim.cost))
         work_s = costs.of(span) * unit_s
         gain_s = victim.finish_s() - max(thief.finish_s(length(span), work_s), even_s)
-        gain_s -= max(LEAST_GAIN_S, victim.doubt_s, thief.doubt_s)
+        gain_s -= max(LEAST_GAIN_S, slack_s, victim.doubt_s, thief.doubt_s)
         if gain_s <= 0 or not _pays(costs, span, victim, thief, excess, record, gain_s / piece_s):
             continue
         moves.append(Move(span, victim.node, thief.node, unit_s))
