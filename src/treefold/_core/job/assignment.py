@@ -55,12 +55,12 @@ class _Offer(NamedTuple):
 
 class Assignment:
     def __init__(self, admit: Admit, roster: Roster, attempts: Attempts, policy: Policy, link_rate: float) -> None:
-        self._count, self._beat_s = admit.count, admit.beat_s
+        self._count = admit.count
         self._has_small_model = sum(admit.buffer_sizes) < SMALL_MODEL_BYTES
         self._page_bytes, self._page_items = admit.page_bytes, admit.page_items
         self._roster, self._attempts, self._rebalance = roster, attempts, policy.rebalance
         self._costs = Costs(admit.count, policy.costs)
-        self._outlook = Outlook(admit, self._costs)
+        self._admit, self._outlook = admit, Outlook(admit, self._costs)
         self.link_rate = link_rate
         self._laid_out = self._has_spares = self._has_planned = False
         self._cost_left = self._costs.of((0, admit.count))
@@ -189,7 +189,11 @@ class Assignment:
     def _steal(
         self, live: list[Member], supplied: dict[NodeId, Member], lead_s: float, now: float, *, ahead: bool
     ) -> None:
-        loads, useful = self._outlook.loads(live, now), {member.id for member in self._worth_using(live, [])}
+        costs = self._costs.padded(sum(member.slots for member in live)) if ahead else self._costs
+        loads, useful = (
+            Outlook(self._admit, costs).loads(live, now),
+            {member.id for member in self._worth_using(live, [])},
+        )
         useful -= {offer.taker.id for offer in self._offers}
         for load in loads:
             load.can_take &= load.node in useful
@@ -198,8 +202,8 @@ class Assignment:
             is_last = self._cost_left < self._costs.of((0, self._count)) / 4
             self._has_planned, self._plan_at_cost = True, -inf if is_last else self._cost_left / 2
         price_s = piece_s(live, self.link_rate)
-        doubt_s = min(lead_s, self._beat_s)  # a large cluster's reports are older, and its moves slower
-        for move in steal(self._costs, loads, price_s, lead_s=inf if ahead else lead_s, slack_s=max(slack_s, doubt_s)):
+        doubt_s = min(lead_s, self._admit.beat_s)  # a large cluster's reports are older, and its moves slower
+        for move in steal(costs, loads, price_s, lead_s=inf if ahead else lead_s, slack_s=max(slack_s, doubt_s)):
             victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
             is_free = (victim.id in supplied or victim.state != "ready") and not self._is_coming(victim, move.span)
             if is_free and self._is_new_to(thief, move.span):

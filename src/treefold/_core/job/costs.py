@@ -23,11 +23,14 @@ class Costs:
 
     def __init__(self, count: int, hint: NDArray[np.float64] | None = None) -> None:
         self.count = count
-        self._each = None
+        self._each: NDArray[np.float64] | None = None
         self._sums: Sequence[float] = range(count + 1)
         if hint is not None and hint.any() and (scaled := hint / hint.max()).std() > LEAST_SPREAD * scaled.mean():
-            self._each = np.maximum(scaled, LEAST_SHARE * scaled.mean())
-            self._sums = cast("Sequence[float]", np.append(0.0, self._each.cumsum()).data)  # quicker than the array
+            self._set(np.maximum(scaled, LEAST_SHARE * scaled.mean()))
+
+    def _set(self, each: NDArray[np.float64]) -> None:
+        self._each = each
+        self._sums = cast("Sequence[float]", np.append(0.0, self._each.cumsum()).data)  # quicker than the array
 
     @property
     def is_known(self) -> bool:
@@ -42,6 +45,14 @@ class Costs:
             return False
         total = self._sums[self.count]
         return bool(self._each.sum(where=self._each > LONG_SHARE * total / slots) > LONG_SHARE * total)
+
+    def padded(self, slots: int) -> "Costs":
+        """For planning. A node that is full of long items ends raggedly, so it must keep room for short ones."""
+        padded = Costs(self.count)
+        if self._each is not None:
+            share = self._each * slots / self._sums[self.count]  # of a worker's time
+            padded._set(self._each * (1 + np.minimum(LEAD_TIMES * share, 1)))
+        return padded
 
     def roughly(self, span: Span) -> float:
         """In items of the mean cost. It ignores noise, so that each call sends a node the items that it has cached."""
