@@ -10,9 +10,8 @@ from simulator.world import World
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.form import Form
 from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan
-from treefold._core.node.commands import EndWorker, Log, Report, Run, Stop
+from treefold._core.node.commands import EndWorker, Log, Report, Run
 from treefold._core.node.scheduler import Scheduler
-from treefold._core.node.sizing import TURN_S
 from treefold._core.timings import ABSENCE_S, RECONNECT_S
 
 GB = 10**9
@@ -171,17 +170,6 @@ def test_a_job_finishes_when_only_busy_nodes_that_had_not_taken_it_on_survive():
     world.run_jobs()
     assert 0 < len(hosts) < 8
     assert ends[0] == "job0"
-
-
-def test_a_job_that_was_tiny_last_time_is_one_task_which_is_stopped_if_it_is_not_now():
-    node = Scheduler(8, GB)
-    node.heard("user", Admit("job", 8, [], 0, 0, 0, b"", last_call_s=0.001), 0)
-    node.heard("user", Orders("job", 1, [(0, 8)], [], None, RetryPlan(), None), 0)
-    node.decide(0)
-    node.inputs_ready("job", 0)
-    (run,) = (command for command in node.decide(0) if isinstance(command, Run))
-    assert run.task.span == (0, 8)
-    assert Stop(run.task, run.worker) in node.decide(TURN_S)
 
 
 def test_items_begin_in_the_drivers_order():

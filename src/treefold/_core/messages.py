@@ -48,8 +48,6 @@ class Admit(Message):
     log_levels: dict[str, int] = field(default_factory=dict)
     chunk_bytes: int = UNIT_BYTES
     """How much of the inputs a node asks for at a time."""
-    last_call_s: float = 0.0
-    """What all the items took together in the last call like this one, if that is known. It is only a hint."""
     user: str = ""
     """A node shares its cores equally among users. If it is empty, the driver is one of its own."""
     variables: bytes = b""

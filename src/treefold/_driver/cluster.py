@@ -233,8 +233,7 @@ class Cluster:
         admit = _admit(packed, options.threads, links, self._session.link_rate)
         admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
         tally.item_times = ItemTimes(packed.count)
-        kind = kind_of_call(fn, items, packed.count)
-        known, admit.last_call_s = self._known_costs.recall(kind, tally.item_times, workers)
+        known = self._known_costs.recall(kind_of_call(fn, items, packed.count), tally.item_times, workers)
         if policy.costs is None and policy.rebalance:  # without moves, a wrong guess could not be made good
             policy = dataclasses.replace(policy, costs=known)
         packed.detach(self._copies)

@@ -66,12 +66,11 @@ class KnownCosts:
         self._times: OrderedDict[Hashable, list[ItemTimes]] = OrderedDict()
         """Of the last job of each kind that is known to have finished, and of the last to begin."""
 
-    def recall(self, kind: Hashable, new: ItemTimes, workers: int) -> tuple[NDArray[np.float64] | None, float]:
-        """The items' seconds in the last such job, and their sum. The job that now begins will fill in `new`."""
+    def recall(self, kind: Hashable, new: ItemTimes, workers: int) -> NDArray[np.float64] | None:
+        """The items' seconds in the last such job. The job that now begins will fill in `new`."""
         with self._lock:
             last = [times for times in self._times.pop(kind, ()) if times.is_complete][-1:]
             self._times[kind] = [*last, new]
             if len(self._times) > MOST_KEPT:
                 self._times.popitem(last=False)
-        total_s = last[0].total_s if last else 0.0
-        return last[0].filled() if last and total_s >= LEAST_MAP_S * workers else None, total_s
+        return last[0].filled() if last and last[0].total_s >= LEAST_MAP_S * workers else None

@@ -59,10 +59,6 @@ class Sizing:
     def most_items(self, task_s: float, unstarted: int) -> int:
         if self.output_bytes((0, 1)):
             return 1
-        if not self.item_s and 0 < (last_s := self._admit.last_call_s) < TURN_S:
-            # A tiny job's time goes on its tasks. If it is not tiny this time, they are stopped after a turn.
-            items = self._admit.count * max(sqrt(NODE_S / last_s), 1 / self._slots)
-            return floor_power_of_two(min(items, self._admit.page_items or inf))
         items = self._items_in(task_s, unstarted)
         if self.leaf_bytes:
             if self.leaf_bytes > COSTLY_RATE * self.item_s:
