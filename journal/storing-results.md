@@ -68,6 +68,8 @@ A queued task would save one of them: 0.04% of a 3 s shot. It would also be a se
 of its own, the wait is the node's work on that worker's core, and would only move.
 
 **A tiny job** of 16 items made 19 tasks, since a span could hold at most half a worker's share. With a whole share it makes 13, and the node's loop takes 8.3 to 10.1 ms for 9.8 to 11.9.
+Making it one task when the last such call was tiny gained nothing (the commit "Try one task for a job that was tiny the last time"). The check of `fn` has a worker map its first item alone,
+and every item alone if there are as many workers as items, so the rest is handed back at once. What could still be saved is the merges, of which each is a round trip to a worker.
 
 ## Starting workers during the broadcast
 
