@@ -29,7 +29,8 @@ def holders(layout: str, pieces: int, nodes: int, seed: int) -> list[int]:
         each = 1 << max(pieces // nodes - 1, 0)
         return [(item // each + 3 * (item % each == each - 1)) % nodes for item in range(each * nodes)]
     dealt = [item % nodes for item in range(pieces)]
-    random.Random(seed).shuffle(dealt)
+    if pieces > nodes:
+        random.Random(seed).shuffle(dealt)
     return dealt
 
 
@@ -83,11 +84,14 @@ def main() -> None:
     parser.add_argument("--mb", type=positive, default=8)
     parser.add_argument("--mbit", type=positive, help="default: loopback")
     parser.add_argument("--loss", type=float, default=0, help="per cent of all packets")
+    parser.add_argument("--caller-ms", type=float, help="the round trip between the driver and the nodes")
     parser.add_argument("--runs", type=positive, default=5)
     args = parser.parse_args()
     if args.mbit:
         with Testbed(args.nodes + 1, args.mbit) as bed, tempfile.TemporaryDirectory() as logs:
             nodes = BedCluster(bed, Path(logs), memory="16GB")
+            if args.caller_ms:
+                bed.delay([0], nodes.hosts, args.caller_ms)
             if args.loss:
                 bed.lose(None, None, args.loss / 100)
             rows = nodes.run(time_rounds, args)

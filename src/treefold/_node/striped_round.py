@@ -23,9 +23,9 @@ from .._wire.pool import Cancelled, Pool, Scope
 from .._wire.protocol import Done, Later, PullStripes, Ready, StripeFrame
 from .._wire.streams import new_buffer
 from .._wire.stripe_frames import (
+    FrameEncoder,
     Stream,
     chunks_in,
-    leave_out_zeros,
     padded,
     pull_stripes,
     read_body,
@@ -50,6 +50,7 @@ class _Outbox:
     def __init__(self, stream: Stream, unsent: list[deque[int]], lock: threading.Lock, most_bytes: float) -> None:
         self.stream, self.unsent, self.most_bytes = stream, unsent, most_bytes
         self.changed = threading.Condition(lock)
+        self.encoder = FrameEncoder()
         self.turn = threading.Lock()
         self.channel: Channel | None = None
         self.recent: deque[_Sent] = deque()
@@ -175,9 +176,10 @@ class StripedRound:
 
     def _keep(self, outbox: _Outbox, frame: StripeFrame, body: memoryview, is_view: bool) -> memoryview:
         """Gives what travels for `body`."""
-        travels = leave_out_zeros(frame, body)
-        outbox.recent.append(_Sent(frame, None if is_view and travels is body else travels, len(travels)))
-        outbox.recent_bytes += len(travels)
+        travels = outbox.encoder.encode(body) or body
+        frame.encoded = travels is not body
+        outbox.recent.append(_Sent(frame, None if is_view and not frame.encoded else travels, len(body)))
+        outbox.recent_bytes += len(body)
         while outbox.recent_bytes > outbox.most_bytes and len(outbox.recent) > 1:
             outbox.recent_bytes -= outbox.recent.popleft().nbytes
             outbox.forgotten += 1

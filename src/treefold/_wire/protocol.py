@@ -177,8 +177,7 @@ class StripeFrame(Message):
     """How many chunks the result has."""
     offsets: list[int] = field(default_factory=list)
     """Where in the result each begins."""
-    kept: bytes = b""
-    """If zeros are left out of the body, a bit for each block that is not."""
+    encoded: bool = False
     flags: int = 0
     """The floating-point flags that the round's merges are known to have raised."""
 
