@@ -151,10 +151,9 @@ class StripedRound:
             raise BadFrame("chunks were lost that cannot be sent again")
         for sent in list(outbox.recent)[request.first - outbox.forgotten :]:
             self._send(channel, *self._again(outbox, sent), request.paced)
-        wait_s = KEEPALIVE_S
         while any(outbox.unsent):
             with self._lock:
-                outbox.changed.wait_for(lambda: outbox.channel is not channel or self._ready(outbox), wait_s)
+                outbox.changed.wait_for(lambda: outbox.channel is not channel or self._ready(outbox), KEEPALIVE_S)
             self._scope.check()
             if outbox.channel is not channel:
                 raise Cancelled
@@ -162,7 +161,6 @@ class StripedRound:
             most_bytes = min(inf if request.paced else self._rate() * FRAME_S, outbox.most_bytes / 4, MOST_FRAME_BYTES)
             with self._making:
                 frame, body, is_view = self._make_frame(outbox, int(most_bytes))
-            wait_s = 0.003 if frame.chunks else KEEPALIVE_S
             if frame.chunks:
                 self._send(channel, frame, self._keep(outbox, frame, body, is_view), request.paced)
             else:
