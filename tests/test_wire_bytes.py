@@ -33,10 +33,11 @@ def sum_rows(cluster, model, partial_bytes=PARTIAL):
     rows = partial_bytes // 4
 
     def fold(i):
-        return model.reshape(-1, rows).sum(axis=0, dtype=np.uint32) + np.uint32(i)
+        return np.roll(model.reshape(-1, rows).sum(axis=0, dtype=np.uint32), i)  # so that sums are noise too
 
     total = cluster.map_reduce(fold, operator.add, range(ITEMS), rebalance=False)
-    assert np.array_equal(total, fold(0) * ITEMS + sum(range(ITEMS)))
+    first = fold(0)
+    assert np.array_equal(total, sum(np.roll(first, i) for i in range(ITEMS)))
 
 
 class Meter:

@@ -25,6 +25,7 @@ from .._wire.streams import new_buffer
 from .._wire.stripe_frames import (
     FrameEncoder,
     Stream,
+    body_bytes,
     chunks_in,
     padded,
     pull_stripes,
@@ -171,7 +172,7 @@ class StripedRound:
         if paced and body:
             channel.send(Ready(len(body)))
             channel.receive()
-        self._traffic.partials_sent += len(body)
+        self._traffic.partials_sent += body_bytes(frame)
         channel.send(frame, body)
 
     def _keep(self, outbox: _Outbox, frame: StripeFrame, body: memoryview, is_view: bool) -> memoryview:
@@ -288,7 +289,7 @@ class StripedRound:
     def _receive(self, inbox: _Inbox, request: PullStripes) -> None:
         def read(channel: Channel, frame: StripeFrame) -> None:
             body, users = read_body(channel, frame), set[_Outbox]()
-            self._traffic.partials_received += channel.body_bytes
+            self._traffic.partials_received += len(body)
             with self._lock:
                 self._moved_bytes += len(body)
                 self._flags |= frame.flags

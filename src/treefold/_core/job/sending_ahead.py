@@ -7,8 +7,11 @@ are added only if their sum is to go further, since the round merges them in pas
 from collections import defaultdict
 from typing import NamedTuple
 
-from ..messages import Copy, NodeId, Peer
-from ..tree import Span, children, parent, tile
+from .. import ranges
+from ..form import Form
+from ..messages import Copy, Peer
+from ..ranges import Ranges
+from ..tree import Span, children, length, parent, tile
 from .layout import spans_of
 from .member import Member
 from .roster import Roster
@@ -31,6 +34,12 @@ class _Part(NamedTuple):
     """Empty unless it is finished, and all its pieces have this one."""
 
 
+class _Known(NamedTuple):
+    pieces: dict[Span, Form]
+    wanted: Ranges
+    parts: list[_Part]
+
+
 class _Transfer(NamedTuple):
     span: Span
     source: Member
@@ -43,6 +52,9 @@ class SendingAhead:
     def __init__(self, count: int, roster: Roster) -> None:
         self._count, self._roster = count, roster
         self._sent_to: dict[Span, Member] = {}
+        self._gone: dict[Member, set[Span]] = defaultdict(set)
+        """Pieces that another node has, or is getting, a copy of."""
+        self._known: dict[Member, _Known] = {}
         self._transfers: list[_Transfer] = []
         self._failed: set[tuple[Member, Member]] = set()
         self._next_look_at = float("-inf")
@@ -64,18 +76,20 @@ class SendingAhead:
         self._next_look_at = now + LOOK_S_PER_NODE * len(live)
         dense_bytes = max(member.work.dense_bytes for member in live)
         if dense_bytes > LEAST_TRANSFER_S * link_rate and any(member.pieces for member in live):
-            self._begin_transfers(self._parts(live, dense_bytes), dense_bytes)
+            self._begin_transfers(live, dense_bytes)
 
     def _goes_on(self, transfer: _Transfer) -> bool:
         span, source, target, broken_serial = transfer
         if span in target.pieces:
+            self._gone[target].discard(span)
             self._sent_to[span] = target
         elif target.broken_serial > broken_serial or not (source.live and target.live) or self._is_lost(transfer):
             self._failed.add((source, target))
+            self._gone[source].discard(span)
         else:
             if span in source.pieces and not target.copy:
                 source.add, target.copy = None, Copy(span, Peer(source.id, source.address), source.pieces[span])
-                self._roster.touched |= {source.id, target.id}
+                self._note_change(transfer)
             return True
         self._end(transfer)
         return False
@@ -86,50 +100,57 @@ class SendingAhead:
 
     def _end(self, transfer: _Transfer) -> None:
         transfer.source.add = transfer.target.copy = None
-        self._roster.touched |= {transfer.source.id, transfer.target.id}
+        self._note_change(transfer)
 
-    def _parts(self, live: list[Member], dense_bytes: int) -> dict[Span, _Part]:
-        held = self.holders(live)
-        parts = [
-            _Part(span, member, weight(member.pieces[span]), member.pieces[span].signature)
-            for span, member in held.items()
-        ]
-        for member in live:
-            its_weight = min(member.work.partial_bytes / dense_bytes, 1.0)
-            spans = (span for items in member.unfinished for span in spans_of(items, self._count))
-            parts += (_Part(span, member, its_weight, b"") for span in spans)
-        coming = {transfer.span: transfer.target for transfer in self._transfers}
+    def _note_change(self, transfer: _Transfer) -> None:
+        for member in (transfer.source, transfer.target):
+            self._roster.touched.add(member.id)
+            self._known.pop(member, None)
+
+    def _parts_of(self, member: Member, dense_bytes: int) -> list[_Part]:
+        """They are worked out only when they may have changed, since a look at all nodes has to be cheap."""
+        known = self._known.get(member)
+        if known and known.pieces is member.pieces and known.wanted is member.wanted:
+            return known.parts
+        pieces = ((span, form) for span, form in member.pieces.items() if span not in self._gone[member])
+        parts = [_Part(span, member, weight(form), form.signature) for span, form in pieces]
+        coming = [transfer.span for transfer in self._transfers if transfer.target is member]
+        unfinished = (span for items in member.unfinished for span in spans_of(items, self._count))
+        usual_weight = min(member.work.partial_bytes / dense_bytes, 1.0)
+        parts += (_Part(span, member, usual_weight, b"") for span in (*unfinished, *coming))
         stack: list[_Part] = []
         for part in sorted(parts, key=lambda part: (part.span[0], -part.span[1])):
             if stack and part.span[0] < stack[-1].span[1]:
                 continue
-            while True:
-                if part.span in coming:
-                    part = _Part(part.span, coming[part.span], part.weight, b"")
-                if not (stack and stack[-1].holder is part.holder):
-                    break
-                if (above := parent(part.span, self._count)) is None or children(above)[0] != stack[-1].span:
-                    break
+            while stack and stack[-1].span == self._sibling(part.span):
                 left = stack.pop()
                 signature = part.signature if part.signature == left.signature else b""
-                part = _Part(above, part.holder, min(left.weight + part.weight, 1.0), signature)
+                part = _Part((left.span[0], part.span[1]), member, min(left.weight + part.weight, 1.0), signature)
             stack.append(part)
-        return {part.span: part for part in stack}
+        if member.work.partial_bytes:
+            self._known[member] = _Known(member.pieces, member.wanted, stack)
+        return stack
 
-    def _begin_transfers(self, parts: dict[Span, _Part], dense_bytes: int) -> None:
-        loads: dict[NodeId, float] = defaultdict(float)
-        for part in parts.values():
-            # A round keeps a chain of merges on one node, so only its lowest operand costs a transfer.
+    def _load(self, own: list[_Part], parts: dict[Span, _Part]) -> float:
+        """A round keeps a chain of merges on one node, so only its lowest operand costs a transfer."""
+
+        def is_above_own(part: _Part) -> bool:
             other = self._sibling(part.span)
-            below = children(other) if other and other not in parts and other[1] - other[0] > 1 else ()
-            if not any(child in parts and parts[child].holder is part.holder for child in below):
-                loads[part.holder.id] += part.weight
+            below = children(other) if other and other not in parts and length(other) > 1 else ()
+            return any(child in parts and parts[child].holder is part.holder for child in below)
+
+        return sum(part.weight for part in own if not is_above_own(part))
+
+    def _begin_transfers(self, live: list[Member], dense_bytes: int) -> None:
+        each = {member: self._parts_of(member, dense_bytes) for member in live}
+        if not (crowded := [m for m, own in each.items() if sum(part.weight for part in own) > MOST_LOAD]):
+            return
+        parts = {part.span: part for own in each.values() for part in own}
+        loads = {member: load for member in crowded if (load := self._load(each[member], parts)) > MOST_LOAD}
         sending = {transfer.source for transfer in self._transfers}
         receiving = {transfer.target for transfer in self._transfers}
         taken: set[Span] = set()
-        for part in sorted(parts.values(), key=lambda part: -loads[part.holder.id]):
-            if loads[part.holder.id] <= MOST_LOAD:
-                continue
+        for part in (part for member in sorted(loads, key=loads.__getitem__, reverse=True) for part in each[member]):
             if not (other := self._sibling(part.span)) or other not in parts or other in taken:
                 continue
             sent, to = self._direction(part, parts[other], parts)
@@ -158,9 +179,9 @@ class SendingAhead:
 
     def _begin(self, span: Span, source: Member, target: Member) -> None:
         self._transfers.append(transfer := _Transfer(span, source, target, target.broken_serial))
-        if span not in source.pieces:
-            source.add = span
-            self._roster.touched.add(source.id)
+        self._gone[source] |= {span, *(each for each in source.pieces if ranges.contains([span], each))}
+        source.add = None if span in source.pieces else span
+        self._note_change(transfer)
         if not self._goes_on(transfer):
             self._transfers.pop()
 
