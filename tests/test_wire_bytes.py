@@ -33,11 +33,10 @@ def sum_rows(cluster, model, partial_bytes=PARTIAL):
     rows = partial_bytes // 4
 
     def fold(i):
-        return np.roll(model.reshape(-1, rows).sum(axis=0, dtype=np.uint32), i)  # so that sums are noise too
+        return model.reshape(-1, rows).sum(axis=0, dtype=np.uint32) + np.uint32(i)
 
     total = cluster.map_reduce(fold, operator.add, range(ITEMS), rebalance=False)
-    first = fold(0)
-    assert np.array_equal(total, sum(np.roll(first, i) for i in range(ITEMS)))
+    assert np.array_equal(total, fold(0) * ITEMS + sum(range(ITEMS)))
 
 
 class Meter:

@@ -13,8 +13,7 @@ import numpy as np
 import treefold
 
 MB = 10**6
-PATTERN = 300_007
-"""A prime, so that a chunk in the wrong place changes the result, and longer than a frame, so that none compresses."""
+PATTERN = 1009  # a prime, so that a chunk in the wrong place changes the result
 
 
 def wait_until(condition):
@@ -79,7 +78,7 @@ class TracedJob:
                 trace.note_work("held", item)
                 wait_until(lambda: trace.has("gate"))
             time.sleep(self.item_s)
-            partial = np.resize(self._pattern(zlib.crc32(model), item), self.partial_bytes // 4)
+            partial = np.resize(_pattern(zlib.crc32(model), item), self.partial_bytes // 4)
             trace.note_work("finished", item)
             return partial
 
@@ -98,7 +97,7 @@ class TracedJob:
 
         def value(items):
             if len(items) == 1:
-                return self._pattern(checksum, items[0])
+                return _pattern(checksum, items[0])
             half = 1 << (len(items) - 1).bit_length() - 1
             return op(value(items[:half]), value(items[half:]))
 
@@ -113,8 +112,9 @@ class TracedJob:
     def _model(self):
         return np.random.default_rng(self.model_bytes).integers(256, size=self.model_bytes, dtype=np.uint8)
 
-    def _pattern(self, checksum, item):
-        return np.random.default_rng([checksum, item]).standard_normal(min(PATTERN, self.partial_bytes), np.float32)
+
+def _pattern(checksum, item):
+    return np.random.default_rng([checksum, item]).standard_normal(PATTERN, np.float32)
 
 
 def _digest(array):

@@ -53,13 +53,12 @@ class Breaking(Channel):
     def send(self, message, body=None):
         if isinstance(message, StripeFrame) and next(self.breaks):
             raise ConnectionResetError
-        self.sizes.append(len(body or b""))
         super().send(message, body)
 
 
 class Network:
     def __init__(self, stack, breaks):
-        self.rounds, self.sizes, self._breaks = {}, [], breaks
+        self.rounds, self._breaks = {}, breaks
         self._listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         self._ports = queue.SimpleQueue()
         self._ports.put(self._listener.getsockname())
@@ -71,7 +70,7 @@ class Network:
         self._ports.put(address)
         there, back = os.urandom(32), os.urandom(32)
         served = Breaking(Connection(far, Cipher(back), Cipher(there)))
-        served.breaks, served.sizes = self._breaks, self.sizes
+        served.breaks = self._breaks
         in_background(answer_requests, served, self.rounds[peer.id].serve)
         return Channel(Connection(near, Cipher(there), Cipher(back)))
 
@@ -83,13 +82,13 @@ def stored(value):
 
 
 def run_round(fn, count, nodes, period, buffer_bytes, breaks):
-    """The sum, and the bytes of all frames."""
+    """The sum, and each node's traffic."""
     holders = {(item, item + 1): f"node{random.Random(item).randrange(nodes)}" for item in range(count)}
     pieces = {span: stored(value) for span in holders if (value := fn(span[0])) is not None}
     forms = {span: form for span, (form, _) in pieces.items()}
     new_part = functools.partial(Round, 1, CHUNK_BYTES, period, 0, 30.0, buffer_bytes=buffer_bytes)
     parts = plan_round(count, holders, new_part, lambda _, source: Peer(source), {}, forms)
-    outcome, to_start, scope = queue.SimpleQueue(), [], Scope()
+    outcome, to_start, scope, traffic = queue.SimpleQueue(), [], Scope(), {node: Traffic() for node in parts}
     stripes = {span: Stripes(piece, parts[DRIVER].chunk_bytes) for span, (_, piece) in pieces.items()}
     with contextlib.ExitStack() as stack:
         network = Network(stack, breaks)
@@ -98,7 +97,7 @@ def run_round(fn, count, nodes, period, buffer_bytes, breaks):
             parts[node].participant = node
             callbacks = lambda _, error: outcome.put(error), lambda *work: to_start.append(work)
             network.rounds[node] = StripedRound(
-                "job", parts[node], stripes.get, network.pool, scope, Traffic(), *callbacks
+                "job", parts[node], stripes.get, network.pool, scope, traffic[node], *callbacks
             )
         for work in to_start:
             in_background(*work)
@@ -107,7 +106,7 @@ def run_round(fn, count, nodes, period, buffer_bytes, breaks):
         collector.collect(Collect(parts[DRIVER], next(iter(forms.values())), {}, [], 1), b"")
         root = outcome.get(timeout=60)
     assert isinstance(root, memoryview), root
-    return np.asarray(decode(root, Originals())), sum(network.sizes)
+    return np.asarray(decode(root, Originals())), traffic
 
 
 def assert_right(total, fn, count):
@@ -129,5 +128,5 @@ def test_lost_frames_are_sent_again_while_other_streams_wait_for_them(fn):
 
 
 def test_the_zeros_beside_a_window_do_not_travel():
-    _, nbytes = run_round(window, 1, 1, 4, 64 << 20, itertools.repeat(False))
-    assert nbytes < 1.25 * 300 * 400 * 4
+    _, traffic = run_round(window, 1, 1, 4, 64 << 20, itertools.repeat(False))
+    assert sum(each.partials_sent for each in traffic.values()) < 1.25 * 300 * 400 * 4

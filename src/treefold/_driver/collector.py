@@ -21,7 +21,7 @@ from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope, in_background, in_background_for
 from .._wire.protocol import PullPiece, PullStripes, StripeFrame
 from .._wire.streams import pull_value
-from .._wire.stripe_frames import Stream, body_bytes, chunks_in, pull_stripes, read_body, streams_of
+from .._wire.stripe_frames import Stream, chunks_in, pull_stripes, read_body, streams_of
 from .pacer import QUEUE_BYTES, Pacer
 
 UNPACED_STREAMS = 8
@@ -180,7 +180,7 @@ class Collector:
                 if chunk and number not in self._have:  # the caller may have the result by now
                     root[offset : offset + len(chunk)] = chunk
         with self._lock:
-            self.received_bytes += body_bytes(frame)
+            self.received_bytes += channel.body_bytes
             self._chunk_count, self._flags = frame.total, self._flags | frame.flags
             self._have.update(number for _, number, _ in frame.chunks)
             while self._prefix[1] in self._have:

@@ -23,10 +23,9 @@ from .._wire.pool import Cancelled, Pool, Scope
 from .._wire.protocol import Done, Later, PullStripes, Ready, StripeFrame
 from .._wire.streams import new_buffer
 from .._wire.stripe_frames import (
-    FrameEncoder,
     Stream,
-    body_bytes,
     chunks_in,
+    leave_out_zeros,
     padded,
     pull_stripes,
     read_body,
@@ -51,7 +50,6 @@ class _Outbox:
     def __init__(self, stream: Stream, unsent: list[deque[int]], lock: threading.Lock, most_bytes: float) -> None:
         self.stream, self.unsent, self.most_bytes = stream, unsent, most_bytes
         self.changed = threading.Condition(lock)
-        self.encoder = FrameEncoder()
         self.turn = threading.Lock()
         self.channel: Channel | None = None
         self.recent: deque[_Sent] = deque()
@@ -172,15 +170,14 @@ class StripedRound:
         if paced and body:
             channel.send(Ready(len(body)))
             channel.receive()
-        self._traffic.partials_sent += body_bytes(frame)
+        self._traffic.partials_sent += len(body)
         channel.send(frame, body)
 
     def _keep(self, outbox: _Outbox, frame: StripeFrame, body: memoryview, is_view: bool) -> memoryview:
         """Gives what travels for `body`."""
-        travels = outbox.encoder.encode(body) or body
-        frame.encoded = travels is not body
-        outbox.recent.append(_Sent(frame, None if is_view and not frame.encoded else travels, len(body)))
-        outbox.recent_bytes += len(body)
+        travels = leave_out_zeros(frame, body)
+        outbox.recent.append(_Sent(frame, None if is_view and travels is body else travels, len(travels)))
+        outbox.recent_bytes += len(travels)
         while outbox.recent_bytes > outbox.most_bytes and len(outbox.recent) > 1:
             outbox.recent_bytes -= outbox.recent.popleft().nbytes
             outbox.forgotten += 1
@@ -289,7 +286,7 @@ class StripedRound:
     def _receive(self, inbox: _Inbox, request: PullStripes) -> None:
         def read(channel: Channel, frame: StripeFrame) -> None:
             body, users = read_body(channel, frame), set[_Outbox]()
-            self._traffic.partials_received += len(body)
+            self._traffic.partials_received += channel.body_bytes
             with self._lock:
                 self._moved_bytes += len(body)
                 self._flags |= frame.flags

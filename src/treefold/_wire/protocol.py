@@ -177,7 +177,8 @@ class StripeFrame(Message):
     """How many chunks the result has."""
     offsets: list[int] = field(default_factory=list)
     """Where in the result each begins."""
-    encoded: bool = False
+    kept: bytes = b""
+    """If zeros are left out of the body, a bit for each block that is not."""
     flags: int = 0
     """The floating-point flags that the round's merges are known to have raised."""
 

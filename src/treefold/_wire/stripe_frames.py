@@ -13,14 +13,14 @@ import numpy as np
 
 from .._core.messages import Flow, NodeId, Peer
 from .channel import Channel
-from .chunks import read_chunk
-from .codec import Encoder
 from .frames import BadFrame
 from .pool import Pool, Scope
-from .protocol import Chunk, Done, Later, PullStripes, Ready, StripeFrame
+from .protocol import Done, Later, PullStripes, Ready, StripeFrame
 from .streams import new_buffer, resuming
 
 ALIGNMENT = 64
+ZERO_BLOCK = np.dtype("V256")
+"""Zeros are left out in blocks of this size."""
 SAMPLES, LEAST_ZEROS = 128, 1 / 8
 
 
@@ -66,25 +66,36 @@ def chunks_in(frame: StripeFrame, body: memoryview) -> Iterator[tuple[int, int, 
         at += padded(nbytes)
 
 
-class FrameEncoder:
-    """Compresses a stream's frames, and with that leaves out the zeros beside Windows."""
+def leave_out_zeros(frame: StripeFrame, body: memoryview) -> memoryview:
+    """What travels for `body`. A Window fills only a part of most chunks that it touches."""
+    count = len(body) // ZERO_BLOCK.itemsize
+    words = np.frombuffer(body, np.uint64, count * ZERO_BLOCK.itemsize // 8).reshape(count, ZERO_BLOCK.itemsize // 8)
+    sample = words[:: count // SAMPLES | 1, 0]
+    if np.count_nonzero(sample) >= (1 - LEAST_ZEROS) * len(sample):
+        return body
+    kept = np.bitwise_or.reduce(words, axis=1) != 0
+    frame.kept = np.packbits(kept).tobytes()
+    kept_bytes, rest = int(np.count_nonzero(kept)) * ZERO_BLOCK.itemsize, body[words.nbytes :]
+    out = new_buffer(kept_bytes + len(rest))
+    blocks = np.frombuffer(body, ZERO_BLOCK, count)
+    blocks.take(kept.nonzero()[0], out=np.frombuffer(out[:kept_bytes], ZERO_BLOCK), mode="clip")
+    out[kept_bytes:] = rest
+    return out
 
-    def __init__(self) -> None:
-        # An encoder that has met noise does not try the next few frames, so those with many zeros have their own.
-        self._for_sparse, self._for_dense = Encoder(), Encoder()
 
-    def encode(self, body: memoryview) -> memoryview | None:
-        words = np.frombuffer(body, np.uint64, len(body) // 8)
-        sample = words[:: len(words) // SAMPLES | 1]
-        is_sparse = np.count_nonzero(sample) < (1 - LEAST_ZEROS) * len(sample)
-        return (self._for_sparse if is_sparse else self._for_dense).encode(body)
-
-
-def read_body(channel: Channel, frame: StripeFrame, out: memoryview | None = None) -> memoryview:
-    """The frame's chunks in a row."""
-    if not (nbytes := body_bytes(frame)):
-        return memoryview(b"")
-    read_chunk(channel, Chunk(encoded=frame.encoded), out := out or new_buffer(nbytes))
+def read_body(channel: Channel, frame: StripeFrame, zeros: memoryview | None = None) -> memoryview:
+    """The frame's chunks in a row, in `zeros` if that is given."""
+    nbytes = body_bytes(frame)
+    if not frame.kept:
+        return channel.read_body(zeros or new_buffer(nbytes)) if nbytes else memoryview(b"")
+    count, rest = divmod(nbytes, ZERO_BLOCK.itemsize)
+    (kept,) = np.unpackbits(np.frombuffer(frame.kept, np.uint8), count=count).nonzero()
+    came = new_buffer(len(kept) * ZERO_BLOCK.itemsize + rest)
+    if came:
+        channel.read_body(came)
+    out = zeros or np.zeros(nbytes, np.uint8).data
+    np.frombuffer(out, ZERO_BLOCK, count)[kept] = np.frombuffer(came, ZERO_BLOCK, len(kept))
+    out[nbytes - rest :] = came[len(came) - rest :]
     return out
 
 
