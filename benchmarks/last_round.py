@@ -45,6 +45,11 @@ def make_leaf(data: str, size: int, count: int):
                 for whole, part, i in zip((rows, 4096), box, divmod(item, side), strict=True)
             ]
             return treefold.Window(rng.random(box, "f4"), tuple(at), (rows, 4096))
+        if data == "strips":  # each cell is in eight of them
+            rows = size // 4096
+            height = min(8 * rows // count, rows)
+            at = ((rows - height) * item // max(count - 1, 1), 0)
+            return treefold.Window(rng.standard_normal((height, 4096), "f4"), at, (rows, 4096))
         if data == "smooth":
             return np.resize(np.sin(np.arange(1_000_003) / (300 + item)).astype("f4") + 2, size)
         return np.resize(rng.integers(1 << 30, size=1_000_003, dtype="u4").view("f4"), size)
@@ -80,7 +85,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=positive, default=7)
     parser.add_argument("--pieces", type=positive, help="default: one for each node")
     parser.add_argument("--layout", choices=["scattered", "stolen"], default="scattered")
-    parser.add_argument("--data", choices=["noise", "smooth", "windows"], default="noise")
+    parser.add_argument("--data", choices=["noise", "smooth", "strips", "windows"], default="noise")
     parser.add_argument("--mb", type=positive, default=8)
     parser.add_argument("--mbit", type=positive, help="default: loopback")
     parser.add_argument("--loss", type=float, default=0, help="per cent of all packets")

@@ -90,6 +90,16 @@ def test_stripes_load_all_links_alike():
     assert received == {31}
 
 
+@for_all(st.integers(2, 300), st.integers(1, 5000))
+def test_spans_of_two_lengths_load_no_link_much_beyond_the_drivers(nodes, each):
+    spans = [(0, nodes * each)]
+    while len(spans) < nodes:
+        spans.remove(longest := max(spans, key=length))
+        spans += children(longest)
+    parts = plan(nodes * each, {span: f"node{span}" for span in spans}, period=32)
+    assert busiest(parts, "inbound") <= 1.25
+
+
 def test_a_node_that_lost_its_last_item_gets_that_back_and_sends_one_partial():
     holders = {(0, 8): "victim", (8, 12): "victim", (12, 14): "victim", (14, 15): "victim", (15, 16): "thief"}
     parts = plan(16, holders, period=8)

@@ -17,7 +17,7 @@ from treefold._core.job.reduction import Collect
 from treefold._core.job.rounds import plan_round
 from treefold._core.messages import DRIVER, Peer, Round, Traffic
 from treefold._driver.collector import Collector
-from treefold._node.striped_round import StripedRound
+from treefold._node.striped_round import StripedRound, _stride
 from treefold._ship.identity import Originals
 from treefold._values.encoding import decode, encode
 from treefold._values.stripes import Stripes
@@ -125,6 +125,14 @@ def test_scattered_pieces_give_the_trees_bits_with_any_room(fn, count, nodes, pe
 def test_lost_frames_are_sent_again_while_other_streams_wait_for_them(fn):
     total, _ = run_round(fn, 26, 7, 8, 64 << 20, itertools.cycle([False] * 22 + [True]))
     assert_right(total, fn, 26)
+
+
+@pytest.mark.parametrize("count", [1, 2, 64, 383, 1000])
+def test_each_chunk_travels_once_and_a_strip_is_spread_over_the_round(count):
+    order = [number * _stride(count) % count for number in range(count)]
+    assert sorted(order) == list(range(count))
+    in_first_half = sum(chunk < count // 8 for chunk in order[: count // 2])
+    assert abs(in_first_half - count / 16) <= 3
 
 
 def test_the_zeros_beside_a_window_do_not_travel():

@@ -6,11 +6,12 @@ the node's lowest unsent chunk and its operands may always move, so nodes cannot
 """
 
 import heapq
+import itertools
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from math import inf
+from math import gcd, inf
 from typing import NamedTuple
 
 from .._core.messages import Flow, JobId, Peer, Round, Traffic
@@ -36,7 +37,8 @@ LEAD_PERIODS, LEAD_S = 2, 0.1
 """How far one outgoing flow may get ahead of another, by the larger. Further, and early levels starve late ones."""
 FRAME_S = 0.005
 """A frame is what the node moves in this time. Less costs processor time, and more fills the pipeline late."""
-MOST_FRAME_BYTES, MOST_FRAME_CHUNKS = 1 << 20, 256
+LEAST_FRAME_BYTES, MOST_FRAME_BYTES, MOST_FRAME_CHUNKS = 32 << 10, 1 << 20, 256
+GOLDEN_SECTION = 0.618
 
 
 class _Sent(NamedTuple):
@@ -78,6 +80,7 @@ class StripedRound:
         self.plan, self._stripes_of, self._pool, self._scope = plan, stripes_of, pool, scope
         self._traffic, self._on_broken = traffic, on_broken
         self._pieces, self._bounds = set(plan.pieces), stripes_of(plan.pieces[0]).bounds
+        self._stride = _stride(len(self._bounds))
         self._absent, self._flags = set(plan.absent), 0
         self._inbound = {(flow.span, phase) for flow in plan.inbound for phase in self._phases(flow)}
         self._lock = threading.Lock()
@@ -133,6 +136,10 @@ class StripedRound:
             numbers = [deque(stream.numbers(flow, self.plan.period, chunks)) for flow in stream.flows]
             yield stream, numbers, self.plan.buffer_bytes / 3 * stream.phases / phases
 
+    def _chunk(self, number: int) -> int:
+        """Which of the result's chunks travels under this number."""
+        return number * self._stride % len(self._bounds)
+
     def _phases(self, flow: Flow) -> list[int]:
         return [phase for phase in range(self.plan.period) if flow.phases >> phase & 1]
 
@@ -159,7 +166,7 @@ class StripedRound:
             # A paced frame waits for a round trip, so it takes all that is ready.
             most_bytes = min(inf if request.paced else self._rate() * FRAME_S, outbox.most_bytes / 4, MOST_FRAME_BYTES)
             with self._making:
-                frame, body, is_view = self._make_frame(outbox, int(most_bytes))
+                frame, body, is_view = self._make_frame(outbox, max(int(most_bytes), LEAST_FRAME_BYTES))
             if frame.chunks:
                 self._send(channel, frame, self._keep(outbox, frame, body, is_view), request.paced)
             else:
@@ -191,7 +198,7 @@ class StripedRound:
         if sent.body is not None:
             return sent.frame, sent.body
         ((flow, number, _),) = sent.frame.chunks
-        return sent.frame, self._stripes_of(outbox.stream.flows[flow].span).read(number) or memoryview(b"")
+        return sent.frame, self._stripes_of(outbox.stream.flows[flow].span).read(self._chunk(number)) or memoryview(b"")
 
     def _ready(self, outbox: _Outbox) -> list[tuple[int, int]]:
         """The number and flow of each flow's next chunk, if it can be made now."""
@@ -215,7 +222,11 @@ class StripedRound:
             heapq.heapify(ready := self._ready(outbox))
         while ready and len(frame.chunks) < MOST_FRAME_CHUNKS and not is_view:
             number, flow = ready[0]
-            span, (start, stop), at = outbox.stream.flows[flow].span, self._bounds[number], padded(len(body))
+            span, (start, stop), at = (
+                outbox.stream.flows[flow].span,
+                self._bounds[self._chunk(number)],
+                padded(len(body)),
+            )
             if len(room) < at + stop - start:
                 if body:
                     break
@@ -247,7 +258,7 @@ class StripedRound:
     ) -> memoryview | None:
         """A merge's result is in `out`, if that is given."""
         if span in self._pieces:
-            return self._stripes_of(span).read(number)
+            return self._stripes_of(span).read(self._chunk(number))
         if (span, number % self.plan.period) in self._inbound:
             used.append((span, number))
             return self._arrived[span, number][0]
@@ -255,7 +266,7 @@ class StripedRound:
         if len(operands) == 1 or not any(operands):
             return operands[0]
         (left, right), stripes = operands, self._stripes_of(self.plan.pieces[0])
-        merged = stripes.combine(number, left, right, out or new_buffer(len(left or right or b"")))
+        merged = stripes.combine(self._chunk(number), left, right, out or new_buffer(len(left or right or b"")))
         with self._lock:
             self._flags |= stripes.flags
         return merged
@@ -314,3 +325,9 @@ class StripedRound:
     def _has_room(self, inbox: _Inbox) -> bool:
         owed = min((numbers[0] for numbers in inbox.owed if numbers), default=0)
         return inbox.held_bytes < inbox.most_bytes or owed <= self._slowest
+
+
+def _stride(count: int) -> int:
+    """It spreads neighbouring chunks evenly over the round. In order, each strip's few nodes would work in turn."""
+    apart = next(step for step in itertools.count(round(GOLDEN_SECTION * count)) if gcd(step, count) == 1)
+    return pow(apart, -1, count)

@@ -182,7 +182,8 @@ class _Planner:
             if received <= self._to_send[holder] - self._share(kept, shared):
                 return shared * (holder == right_node)
         undivided = min((0, shared), key=busier)
-        return undivided if busier(undivided) <= LIGHT else min((undivided, _every_other(shared)), key=busier)
+        # Halves are better than an even load now, since whoever takes more has more to merge at the next level too.
+        return undivided if busier(undivided) <= LIGHT else _every_other(shared) or undivided
 
     def _merger(self, usual: NodeId, other: NodeId) -> NodeId:
         return self._stand_ins.get(other, other) if usual in self._stand_ins else usual
