@@ -8,7 +8,7 @@ from treefold._core.messages import JobId
 from treefold._core.node.commands import Task, WorkerId
 from treefold._core.node.ledger import WORKER_BYTES
 from treefold._core.tree import Span, cover
-from treefold._worker.protocol import INLINE_BYTES
+from treefold._supervision.protocol import INLINE_BYTES
 
 from .scenario import JobSpec
 from .values import Violation, op, reference

@@ -26,12 +26,12 @@ if TYPE_CHECKING:
     from ._api import accumulate, last_report, map_reduce
     from ._driver.cluster import Cluster
     from ._driver.job import Job
-    from ._fold.serial import serial_map_reduce
+    from ._ops.serial import serial_map_reduce
     from ._report.model import Progress
     from ._report.report import Report
     from ._values.add import add
-    from ._values.chunked import elementwise
     from ._values.collect import Collect
+    from ._values.elementwise import elementwise
     from ._values.window import Window
 
 __all__ = [
@@ -73,11 +73,11 @@ _HOMES = {
     "Report": "._report.report",
     "Window": "._values.window",
     "add": "._values.add",
-    "elementwise": "._values.chunked",
+    "elementwise": "._values.elementwise",
     "accumulate": "._api",
     "last_report": "._api",
     "map_reduce": "._api",
-    "serial_map_reduce": "._fold.serial",
+    "serial_map_reduce": "._ops.serial",
 }
 
 if not TYPE_CHECKING:

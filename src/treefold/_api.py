@@ -8,12 +8,12 @@ from collections.abc import Callable, Iterable
 from typing import Any, Unpack
 
 from . import _worker
+from ._call.iterators import as_sequence
+from ._call.packed_job import Options
 from ._driver.cluster import Cluster, Item, Result
-from ._fold.accumulate import add_block, blocks, with_scalars, zeros
+from ._ops.accumulate import add_block, blocks, with_scalars, zeros
 from ._options import CallOptions, shows_options, with_defaults
 from ._report.report import Report
-from ._ship.iterators import as_sequence
-from ._ship.job import Options
 from ._values.add import add
 
 _lock = threading.Lock()

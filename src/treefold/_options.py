@@ -4,7 +4,7 @@ import inspect
 from collections.abc import Callable, Iterable
 from typing import Annotated, Any, TypedDict, TypeVar, cast, get_args
 
-from ._fold.initial import NO_INITIAL
+from ._ops.initial import NO_INITIAL
 from ._report.model import Progress
 
 ProgressOption = bool | Callable[[Progress], None] | None

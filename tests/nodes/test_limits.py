@@ -190,7 +190,7 @@ def test_a_driver_that_spoils_a_shared_block_fails_only_its_own_job(monkeypatch)
 @pytest.mark.parametrize("is_distinct", [True, False])
 def test_more_arrays_than_a_process_may_have_mappings(monkeypatch, is_distinct):
     for module in ("arrays", "packet"):  # so that 70,000 large arrays need not be 18 GB
-        monkeypatch.setattr(f"treefold._ship.{module}.LARGE_BYTES", 64)
+        monkeypatch.setattr(f"treefold._pack.{module}.LARGE_BYTES", 64)
     model = [np.full(8, index if is_distinct else 7) for index in range(70_000)]
     with WatchedNode(workers=1) as node:
         total = node.cluster.map_reduce(lambda item: sum(each[item] for each in model), operator.add, range(2))

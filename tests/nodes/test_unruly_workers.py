@@ -16,7 +16,7 @@ import pytest
 import treefold
 from tests.memory.gauge import WatchedNode
 from treefold._core.form import Form
-from treefold._worker import protocol
+from treefold._supervision import protocol
 from treefold._worker.worker import Worker
 
 

@@ -5,7 +5,7 @@ import textwrap
 import pytest
 
 import treefold
-from treefold._ship.job import Options, PackedJob
+from treefold._call.packed_job import Options, PackedJob
 
 
 @pytest.fixture(scope="module")

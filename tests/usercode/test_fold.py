@@ -187,10 +187,10 @@ def test_a_fresh_result_is_neither_copied_nor_kept(kind):
 ASKING_AGAIN = """
 import operator, os, pickle
 from treefold._libc import memfd_create
-from treefold._ship.identity import Originals
-from treefold._ship.job import Options, PackedJob
-from treefold._ship.packet import split
-from treefold._values.encoding import decode
+from treefold._pack.identity import Originals
+from treefold._call.packed_job import Options, PackedJob
+from treefold._pack.packet import split
+from treefold._partials.encoding import decode
 from treefold._worker.runner import Runner
 
 items = [[i] for i in range(5000)]

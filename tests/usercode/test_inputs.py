@@ -11,10 +11,10 @@ import pandas as pd
 import pytest
 import scipy.sparse
 
+from treefold._call.packed_job import Options, PackedJob
+from treefold._call.pages import PAGE_BYTES
 from treefold._errors import InputChanged, NotSerializable
 from treefold._libc import memfd_create
-from treefold._ship.items import PAGE_BYTES
-from treefold._ship.job import Options, PackedJob
 from treefold._worker import inputs
 from treefold._worker.inputs import Mapping
 

@@ -16,8 +16,9 @@ import pytest
 
 import treefold
 from treefold import _file_stamps
+from treefold._call import iterators
 from treefold._machine import build_of
-from treefold._ship import iterators, packages, settings
+from treefold._pack import packages, settings
 
 
 def edited_now_and_then(model, count):

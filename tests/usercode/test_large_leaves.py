@@ -13,8 +13,8 @@ import pytest
 import treefold
 from tests.samples import chain, label
 from tests.values.samples import assert_same, store
-from treefold._fold.accumulate import blocks
-from treefold._fold.fold import Folder
+from treefold._ops.accumulate import blocks
+from treefold._ops.fold import Folder
 
 SHAPE = (300, 100, 300)  # 36 MB of float32, whose zeros are lazy
 

@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._ship import iterators
-from treefold._ship.items import MOST_SURVEYED_ITEMS
-from treefold._ship.job import Options, PackedJob
+from treefold._call import iterators
+from treefold._call.packed_job import Options, PackedJob
+from treefold._call.pages import MOST_SURVEYED_ITEMS
 
 COUNT = 5 * MOST_SURVEYED_ITEMS
 UNSEEN = 20_001

@@ -11,9 +11,9 @@ import pytest
 
 import treefold
 from treefold import _file_stamps
-from treefold._ship.job import Options, PackedJob
-from treefold._ship.mapped_files import map_again
-from treefold._ship.pickling import Call, Loader
+from treefold._call.packed_job import Options, PackedJob
+from treefold._pack.mapped_files import map_again
+from treefold._pack.pickling import Call, Loader
 
 SHAPE = (5000, 1000)
 

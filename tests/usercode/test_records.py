@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._ship.job import Options, PackedJob
+from treefold._call.packed_job import Options, PackedJob
 
 
 def broadcast_bytes(items, fn=id):

@@ -6,9 +6,9 @@ import tracemalloc
 import numpy as np
 import pytest
 
+from treefold._call.hashers import Hashers
 from treefold._driver.naming import name_blocks
-from treefold._ship.code import ItemPickler
-from treefold._ship.hashers import Hashers
+from treefold._pack.code import ItemPickler
 
 
 def layers():

@@ -10,7 +10,7 @@ import weakref
 import numpy as np
 import pytest
 
-from treefold._ship import tables
+from treefold._pack import tables
 
 N = 10_000
 MAKERS = {

@@ -8,8 +8,8 @@ import pytest
 
 import treefold
 from tests.values.samples import awkward, fold, store
-from treefold._fold.plan import OpPlan
-from treefold._values.flat import Flattened, NotFlat
+from treefold._ops.plan import OpPlan
+from treefold._partials.flat import Flattened, NotFlat
 
 torch = pytest.importorskip("torch")
 

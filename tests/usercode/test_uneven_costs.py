@@ -10,7 +10,7 @@ import pytest
 
 import treefold
 from treefold._core.tree import cover
-from treefold._fold.fold import Folder
+from treefold._ops.fold import Folder
 
 
 @pytest.mark.parametrize("value", [lambda i: i * 0.1, lambda i: [i]])

@@ -4,11 +4,11 @@ import numpy as np
 from hypothesis import settings
 from hypothesis import strategies as st
 
-from treefold._fold.plan import OpPlan
-from treefold._ship.identity import Originals
-from treefold._values.containers import attributes
-from treefold._values.elementwise import ELEMENTWISE
-from treefold._values.encoding import decode, encode
+from treefold._ops.plan import OpPlan
+from treefold._pack.identity import Originals
+from treefold._partials.encoding import decode, encode
+from treefold._python.containers import attributes
+from treefold._values.operators import ELEMENTWISE
 from treefold._values.window import Window
 
 quick = settings(max_examples=150, deadline=None, derandomize=True, database=None)

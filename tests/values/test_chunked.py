@@ -9,7 +9,7 @@ import treefold
 from tests.values.samples import assert_same, awkward, fold, store
 from tests.values.test_proofs import Sums, by_a_node
 from treefold import Collect, Window, elementwise, serial_map_reduce
-from treefold._values.chunked import carry_out, plan
+from treefold._values.elementwise import carry_out, plan
 
 
 def largest_magnitude(a, b):

@@ -10,9 +10,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.values.samples import assert_same, awkward, codes, quick, seeds
-from treefold._fold.plan import OpPlan
+from treefold._ops.plan import OpPlan
 from treefold._values.add import add
-from treefold._values.elementwise import ELEMENTWISE, combine_owned
+from treefold._values.operators import ELEMENTWISE, combine_owned
 from treefold._values.window import Window, densify
 
 

@@ -12,8 +12,8 @@ import pytest
 
 from tests.values.samples import assert_same, load, rule, store
 from treefold._errors import NotSerializable
-from treefold._ship.identity import Originals
-from treefold._values.encoding import encode
+from treefold._pack.identity import Originals
+from treefold._partials.encoding import encode
 from treefold._values.window import Window
 
 CUBE = np.arange(24.0).reshape(2, 3, 4)

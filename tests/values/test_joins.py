@@ -15,10 +15,10 @@ import treefold
 from treefold._core.form import Form
 from treefold._core.joining import join_siblings
 from treefold._driver import collector
-from treefold._fold.compare import digest
-from treefold._fold.gathering import joinable
-from treefold._fold.plan import OpPlan
 from treefold._launch import group
+from treefold._ops.gathering import joinable
+from treefold._ops.plan import OpPlan
+from treefold._values.compare import digest
 from treefold._wire.streams import pull_value
 
 SIZE = 40_001

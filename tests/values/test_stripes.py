@@ -10,10 +10,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.values.samples import assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
+from treefold._partials.fused import FusedValue, stored_flat
+from treefold._partials.stripes import Stripes
 from treefold._values.add import add
-from treefold._values.elementwise import ELEMENTWISE
-from treefold._values.fused import FusedValue, stored_flat
-from treefold._values.stripes import Stripes
+from treefold._values.operators import ELEMENTWISE
 from treefold._values.window import Window
 
 Pair = namedtuple("Pair", "misfit gradient")

@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 import treefold
 from tests.values.samples import assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
 from treefold._values.add import add
-from treefold._values.elementwise import ELEMENTWISE, combine_owned
+from treefold._values.operators import ELEMENTWISE, combine_owned
 from treefold._values.window import Window, densify
 
 shapes = st.sampled_from([(2,), (7, 5), (40_000,), (350, 430), (31, 40, 33), (3, 1, 90, 70)])

@@ -18,9 +18,9 @@ from treefold._core.job.rounds import plan_round
 from treefold._core.messages import DRIVER, Peer, Round, Traffic
 from treefold._driver.collector import Collector
 from treefold._node.striped_round import StripedRound, _stride
-from treefold._ship.identity import Originals
-from treefold._values.encoding import decode, encode
-from treefold._values.stripes import Stripes
+from treefold._pack.identity import Originals
+from treefold._partials.encoding import decode, encode
+from treefold._partials.stripes import Stripes
 from treefold._wire.channel import Channel
 from treefold._wire.frames import Cipher
 from treefold._wire.handshake import Connection

@@ -1,7 +1,7 @@
 """Chooses the size of a job's chunks."""
 
 from .._core.blocks import chunk_size
-from .._ship.joined import Buffer, memory_of
+from .._pack.buffers import Buffer, memory_of
 from .._wire.codec import expected_ratio
 from .._wire.window import MOST_RATIO
 

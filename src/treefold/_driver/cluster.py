@@ -16,6 +16,10 @@ from concurrent.futures import InvalidStateError, wait
 from typing import Any, NoReturn, Self, TypeVar, Unpack
 
 from .. import _worker
+from .._call.copies import Copies
+from .._call.findings import Passes
+from .._call.hashers import Hashers
+from .._call.packed_job import Options, PackedJob, warn
 from .._core.job.coordinator import Coordinator, refusal
 from .._core.job.costs import ItemTimes
 from .._core.job.policy import Policy
@@ -23,19 +27,15 @@ from .._core.messages import Admit, Names
 from .._core.timings import SEEDS_REFUSE_S, beat_s
 from .._cores import use_own_cores
 from .._errors import EnvironmentMismatch, NotSerializable
-from .._fold.initial import empty_result
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
 from .._machine import raise_descriptor_limit
+from .._ops.initial import empty_result
 from .._options import CallOptions, ProgressOption, shows_options, with_defaults
 from .._report.model import Progress
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
 from .._report.report import Report
-from .._ship.copies import Copies
-from .._ship.findings import Passes
-from .._ship.hashers import Hashers
-from .._ship.job import Options, PackedJob, warn
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
 from .._wire.pool import in_background

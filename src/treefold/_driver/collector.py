@@ -13,9 +13,10 @@ from .._core.tree import Span
 from .._errors import OutOfMemory
 from .._launch.resources import available_memory
 from .._libc import zeros_outside_the_heap
+from .._partials.joined import lay_out
+from .._partials.layout import add_flags
 from .._sizes import format_size
-from .._values.joined import lay_out
-from .._values.layout import add_flags, aligned
+from .._values.arrays import aligned
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope, in_background, in_background_for

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import InvalidStateError
 from typing import Any
 
+from .._call.packed_job import PackedJob
 from .._core.blocks import digest
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
 from .._core.job.kinds import Kind
@@ -19,9 +20,8 @@ from .._core.messages import DRIVER, End, Names, NodeId, Status
 from .._core.timings import DIAL_S, PATIENCE_S
 from .._errors import EnvironmentMismatch
 from .._machine import core_versions, is_same_build, processor
+from .._pack.buffers import Buffer, memory_of
 from .._report.model import Progress
-from .._ship.job import PackedJob
-from .._ship.joined import Buffer, memory_of
 from .._wire.channel import Channel
 from .._wire.chunks import send_chunk
 from .._wire.codec import Encoder

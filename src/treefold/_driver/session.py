@@ -14,9 +14,9 @@ from .._core.job.coordinator import ASSUMED_LINK_RATE
 from .._core.messages import JobId, Names, NodeId, Peer, Ping, Status
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, IDLE_PING_S, PEER_UNUSED_S, PING_S
 from .._errors import JobTimeout, NoNodesLeft, NotSerializable
+from .._pack.caches import clear_listeners
+from .._pack.tables import forget_tables
 from .._report.output import OutputPrinter
-from .._ship.caches import clear_listeners
-from .._ship.tables import forget_tables
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.handshake import Credentials

@@ -24,8 +24,8 @@ from .._core.tree import floor_power_of_two
 from .._libc import HUGE_PAGE_BYTES, map_file, memfd_create, punch_hole, whole_pages
 from .._machine import free_address_space, limit
 from .._sizes import format_size
+from .._supervision.protocol import INLINE_BYTES, MOST_FILES, Extent
 from .._values.arrays import Array
-from .._worker.protocol import INLINE_BYTES, MOST_FILES, Extent
 from .threads import Threads
 
 SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a process may have only 65,530

@@ -17,14 +17,14 @@ from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round,
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
 from .._core.timings import DRIVER_PATIENCE_S, KEEPALIVE_S, MOST_PATIENCE_S
 from .._core.tree import Span
-from .._values.sides import stored_sides
-from .._values.stripes import Stripes
+from .._partials.sides import stored_sides
+from .._partials.stripes import Stripes
+from .._supervision.protocol import Load
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope
 from .._wire.protocol import Later, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
 from .._wire.streams import PASSING_ERRORS, pull_value, send_value
-from .._worker.protocol import Load
 from .arena import Segment, parts_of
 from .block_store import BlockStore
 from .broadcast import Broadcast

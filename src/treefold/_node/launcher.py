@@ -15,15 +15,9 @@ import msgspec
 from .._core.node.commands import WorkerId
 from .._libc import adopt_orphans
 from .._machine import THREAD_VARIABLES
-from .._worker.orphans import end_all_children
-from .._worker.protocol import (
-    Exited,
-    Fork,
-    Forked,
-    Kill,
-    NotForked,
-)
-from .._worker.tempfolder import new_parent, sweep, sweep_all
+from .._supervision.orphans import end_all_children
+from .._supervision.protocol import Exited, Fork, Forked, Kill, NotForked
+from .._supervision.tempfolder import new_parent, sweep, sweep_all
 from .footprint import own_bytes
 from .processes import WorkerProcess
 

@@ -17,10 +17,9 @@ from .._core.messages import JobId, Message
 from .._core.node.budget import NOISE_BYTES
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
-from .._fold.position import POSITION_BYTES, WORD_BYTES, item_at
+from .._core.position import POSITION_BYTES, WORD_BYTES, item_at
 from .._libc import memfd_create
-from .._wire.protocol import Logged, Output
-from .._worker.protocol import (
+from .._supervision.protocol import (
     INLINE_BYTES,
     LENGTH,
     LONGEST_MESSAGE_BYTES,
@@ -37,6 +36,7 @@ from .._worker.protocol import (
     Unloaded,
     framed,
 )
+from .._wire.protocol import Logged, Output
 from .arena import Segment
 from .client import Client
 from .footprint import family_bytes

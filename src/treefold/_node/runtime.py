@@ -12,9 +12,9 @@ from .._core.messages import DriverId, Failure, Goodbye, JobId, NodeId, Ping, To
 from .._core.node import commands as do
 from .._core.node.commands import ValueId
 from .._core.node.scheduler import Scheduler
-from .._fold.numerics import reset_float_state
 from .._libc import return_freed_memory, share_one_heap
-from .._values.joined import head
+from .._partials.joined import head
+from .._values.float_state import reset_float_state
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
 from .._wire.protocol import ClearCache, Later, PullChunks, PullPiece, PullStripes

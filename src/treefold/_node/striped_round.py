@@ -17,7 +17,7 @@ from typing import NamedTuple
 from .._core.messages import Flow, JobId, Peer, Round, Traffic
 from .._core.timings import KEEPALIVE_S
 from .._core.tree import Span, children
-from .._values.stripes import Stripes
+from .._partials.stripes import Stripes
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Pool, Scope

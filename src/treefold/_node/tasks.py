@@ -7,8 +7,7 @@ from .._core.messages import DriverId, Failure, JobId
 from .._core.node.commands import Task, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._core.node.workers import SAMPLE_S
-from .._wire.protocol import ClearCache
-from .._worker.protocol import (
+from .._supervision.protocol import (
     Answer,
     Ask,
     Compute,
@@ -24,6 +23,7 @@ from .._worker.protocol import (
     Unload,
     Unloaded,
 )
+from .._wire.protocol import ClearCache
 from .arena import NoRoom, Segment, parts_of
 from .footprint import activity
 from .job_transfers import JobTransfers

@@ -7,7 +7,7 @@ from .._core.messages import JobId
 from .._core.node.commands import Spill, Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._libc import prefault
-from .._values.fused import SLICE_BYTES, FusedValue, stored_flat
+from .._partials.fused import SLICE_BYTES, FusedValue, stored_flat
 from .arena import Segment, Storage
 from .block_store import Block, BlockStore
 from .job_transfers import JobTransfers

@@ -1,1 +1,1 @@
-"""Partial results: how they add, how they are laid out in memory, and how they are cut into stripes."""
+"""The values that users combine: how they are added, copied and compared."""

@@ -7,9 +7,9 @@ from typing import Any
 
 import numpy as np
 
+from treefold._python.containers import ATOMS, build, summed_kind, take_apart
 from treefold._values.arrays import can_hold_result
 from treefold._values.collect import Collect
-from treefold._values.containers import ATOMS, build, summed_kind, take_apart
 from treefold._values.window import Window, absorb
 
 _IN_PLACE_BYTES = 32 * 1024

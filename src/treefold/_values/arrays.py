@@ -12,6 +12,7 @@ PLAIN_CODES = "?bBhHiIlLqQefdFD"
 """Booleans, integers, floats and complex numbers. Long doubles are left out: their padding bytes are arbitrary."""
 
 _TINY_BYTES = 1024
+ALIGNMENT = 64
 
 
 def is_plain(dtype: np.dtype[Any]) -> bool:
@@ -82,3 +83,7 @@ def write_array(out: memoryview, array: Array, order: Index = ()) -> None:
     if array.dtype.names:  # copying field by field would leave old bytes between the fields
         array = array.view(f"V{array.itemsize}")
     array_over(out, array.dtype, array.shape, order)[...] = array
+
+
+def aligned(size: int) -> int:
+    return size + -size % ALIGNMENT

@@ -2,7 +2,7 @@
 
 from typing import Any, ClassVar, Self
 
-from treefold._values.containers import replace_leaves
+from treefold._python.containers import replace_leaves
 
 
 class Collect:

@@ -11,10 +11,10 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import ArrayLike, DTypeLike
 
 from treefold._native.kernels import is_normal, normalize
+from treefold._python.containers import replace_leaves
+from treefold._python.last_use import is_last_use
 from treefold._values.arrays import PLAIN_CODES, Array, Index
 from treefold._values.boxes import Boxes, add_boxes, boxes_of, overlaps, paint, single
-from treefold._values.containers import replace_leaves
-from treefold._values.last_use import is_last_use
 
 _KEPT_BYTES = 128 << 10
 """Less is quicker to copy than to prove that it need not be."""

@@ -11,9 +11,9 @@ from typing import Any
 
 import numpy as np
 
-from treefold._ship.arrays import extent_of
-from treefold._ship.caches import CACHE, ONE_COPY_ONLY, is_fixed, users_parts, within
-from treefold._ship.variables import Variables
+from treefold._pack.arrays import extent_of
+from treefold._pack.caches import CACHE, ONE_COPY_ONLY, is_fixed, users_parts, within
+from treefold._pack.variables import Variables
 
 _MOST_KEPT = 1024
 

@@ -4,8 +4,8 @@ import importlib
 import sys
 import warnings
 
-from treefold._ship.job import Imports
-from treefold._ship.settings import LIBRARIES, apply_settings, swap_variables
+from treefold._pack.manifest import Imports
+from treefold._pack.settings import LIBRARIES, apply_settings, swap_variables
 from treefold._worker.importer import finder
 from treefold._worker.loaded import Ask, size_thread_pools
 

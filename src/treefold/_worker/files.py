@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._libc import flush_c_streams, memfd_create
-from treefold._ship.packages import is_library_module, top_of
+from treefold._pack.packages import is_library_module, top_of
 
 _open, _os_open = open, os.open
 _written: weakref.WeakSet[Any] = weakref.WeakSet()

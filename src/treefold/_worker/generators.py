@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._ship.variables import is_a_generator
+from treefold._pack.variables import is_a_generator
 
 UNLIKE_SEEDS = (15106, 39583)
 """In `random` and in numpy the first draw is near 0 with one and near 1 with the other, so even a coin toss differs."""

@@ -13,11 +13,11 @@ from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoade
 from pathlib import Path
 from typing import Any
 
-from treefold._fold.imports import call_after_import, find_elsewhere
-from treefold._ship.bytecode import mentions
-from treefold._ship.modules import ModuleFile
-from treefold._ship.packages import is_user_spec
-from treefold._ship.settings import LIBRARIES, Settings, apply_settings, swap_variables
+from treefold._pack.modules import ModuleFile
+from treefold._pack.packages import is_user_spec
+from treefold._pack.settings import LIBRARIES, Settings, apply_settings, swap_variables
+from treefold._python.import_hooks import call_after_import, find_elsewhere
+from treefold._python.mentions import mentions
 from treefold._worker import files, generators, namespaces
 
 

@@ -19,8 +19,8 @@ from blake3 import blake3
 
 from treefold._libc import HUGE_PAGE_BYTES, map_over, reserve, whole_pages
 from treefold._native.kernels import describe
-from treefold._ship.arrays import extent_of
-from treefold._ship.snapshot import digest_of
+from treefold._pack.arrays import extent_of
+from treefold._pack.snapshot import digest_of
 from treefold._values.arrays import Array
 
 Extent = tuple[int, int, int]

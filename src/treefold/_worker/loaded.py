@@ -17,20 +17,20 @@ from threadpoolctl import ThreadpoolController
 from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._errors import NotSerializable
-from treefold._fold.fold import Folder
-from treefold._fold.initial import NO_INITIAL
-from treefold._fold.notes import note_place
 from treefold._machine import THREAD_VARIABLES
-from treefold._ship.arrays import buffers_at
-from treefold._ship.identity import Originals, Space, globals_of
-from treefold._ship.job import Manifest
-from treefold._ship.left_behind import Unavailable, resemblance, steps_in
-from treefold._ship.packet import Packet, Page, Piece, copy_memory, split
-from treefold._ship.pickling import Loader, complete_classes
-from treefold._ship.reach import Setting, label
-from treefold._ship.settings import LIBRARIES, apply_settings, swap_variables
-from treefold._ship.tables import KeptTables, Table
-from treefold._ship.variables import Variables, leaves
+from treefold._ops.fold import Folder
+from treefold._ops.initial import NO_INITIAL
+from treefold._pack.arrays import buffers_at
+from treefold._pack.identity import Originals, Space, globals_of
+from treefold._pack.left_behind import Unavailable, resemblance, steps_in
+from treefold._pack.manifest import Manifest
+from treefold._pack.packet import Packet, Page, Piece, copy_memory, split
+from treefold._pack.pickling import Loader, complete_classes
+from treefold._pack.reach import Setting, label
+from treefold._pack.settings import LIBRARIES, apply_settings, swap_variables
+from treefold._pack.tables import KeptTables, Table
+from treefold._pack.variables import Variables, leaves
+from treefold._python.notes import note_place
 from treefold._values.arrays import Array
 from treefold._worker import namespaces
 from treefold._worker.caches import KeptCaches, State

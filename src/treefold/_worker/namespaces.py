@@ -15,11 +15,11 @@ from collections.abc import Callable, Iterator
 from typing import Any, ClassVar
 
 from treefold._errors import NotSerializable
-from treefold._ship.bytecode import mentions, nested_code
-from treefold._ship.identity import Space, globals_of
-from treefold._ship.packages import SCRIPT, SCRIPT_NAMES, is_user_module
-from treefold._ship.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, is_users_member, label
-from treefold._ship.variables import Variables
+from treefold._pack.identity import Space, globals_of
+from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_user_module
+from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, is_users_member, label
+from treefold._pack.variables import Variables
+from treefold._python.mentions import mentions, nested_code
 
 ABSENT: Any = object()
 _WANT_NO_VALUES = ("dataclasses.", "numba.", "inspect.findsource")

@@ -7,8 +7,8 @@ import numpy as np
 from treefold._core.messages import JobId
 from treefold._libc import return_freed_memory
 from treefold._native.kernels import allocation_rank, offer_output, watch_forks, withdraw_output
-from treefold._values.encoding import Encoded
-from treefold._values.fused import FusedValue
+from treefold._partials.encoding import Encoded
+from treefold._partials.fused import FusedValue
 
 
 class _Guess(NamedTuple):

@@ -3,7 +3,7 @@
 import numpy as np
 
 from treefold._libc import same_bytes
-from treefold._ship.packet import Page, beside_in
+from treefold._pack.packet import Page, beside_in
 from treefold._values.arrays import Array
 
 

@@ -21,11 +21,11 @@ from blake3 import blake3
 from treefold._core import ranges
 from treefold._core.tree import Span, children, length
 from treefold._errors import ImpureFunction
-from treefold._fold.associativity import is_all_zeros
-from treefold._fold.fold import Hold
-from treefold._fold.objects import ATOMS
-from treefold._ship.findings import Finding
-from treefold._ship.variables import Change, quoted
+from treefold._ops.fold import Hold
+from treefold._ops.trial import is_all_zeros
+from treefold._pack.manifest import Finding
+from treefold._pack.variables import Change, quoted
+from treefold._python.objects import ATOMS
 from treefold._worker import generators
 from treefold._worker.loaded import SHARED, Ask, LoadedJob
 from treefold._worker.replays import Outcome, Replay, Replayer, ReplayRaised

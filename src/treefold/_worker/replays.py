@@ -4,8 +4,8 @@ import secrets
 from collections.abc import Callable
 from typing import Any, NamedTuple, Self
 
-from treefold._fold.associativity import is_all_zeros
-from treefold._fold.compare import Summary, differences, summarize
+from treefold._ops.trial import is_all_zeros
+from treefold._values.compare import Summary, differences, summarize
 from treefold._worker import generators
 from treefold._worker.loaded import LoadedJob
 

@@ -13,19 +13,19 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from treefold._core.form import Form
+from treefold._core.position import new_position
 from treefold._core.tree import Span
 from treefold._errors import EnvironmentMismatch
-from treefold._fold import joins
-from treefold._fold.associativity import TRIAL_ITEMS, trial_stop
-from treefold._fold.compare import digest
-from treefold._fold.gathering import joinable
-from treefold._fold.objects import is_larger
-from treefold._fold.position import new_position
-from treefold._ship import libraries
-from treefold._ship.exceptions import capture
-from treefold._ship.identity import Originals
-from treefold._ship.job import Manifest
-from treefold._values.encoding import Encoded, encode
+from treefold._libraries import table as libraries
+from treefold._ops import joins
+from treefold._ops.gathering import joinable
+from treefold._ops.trial import TRIAL_ITEMS, trial_stop
+from treefold._pack.exceptions import capture
+from treefold._pack.identity import Originals
+from treefold._pack.manifest import Manifest
+from treefold._partials.encoding import Encoded, encode
+from treefold._python.objects import is_larger
+from treefold._values.compare import digest
 from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves

@@ -5,9 +5,9 @@ import time
 import numpy as np
 
 from treefold._errors import ImpureFunction
-from treefold._ship.arrays import extent_of
-from treefold._ship.snapshot import Snapshot
-from treefold._ship.variables import Change, Mark, Variables, changes, quoted, take_marks
+from treefold._pack.arrays import extent_of
+from treefold._pack.snapshot import Snapshot
+from treefold._pack.variables import Change, Mark, Variables, changes, quoted, take_marks
 from treefold._values.arrays import Array
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 

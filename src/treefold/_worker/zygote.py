@@ -15,9 +15,9 @@ import msgspec
 
 from .._cores import ignore_binding
 from .._libc import adopt_orphans, die_with_parent
-from .orphans import end_all_children, end_orphans, mark_descendants
-from .protocol import MOST_FILES, Exited, Fork, Forked, Kill, NotForked
-from .tempfolder import sweep_all
+from .._supervision.orphans import end_all_children, end_orphans, mark_descendants
+from .._supervision.protocol import MOST_FILES, Exited, Fork, Forked, Kill, NotForked
+from .._supervision.tempfolder import sweep_all
 from .worker import Worker
 
 NICENESS = 5  # so that a node whose cores are all busy still moves bytes and answers

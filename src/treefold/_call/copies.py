@@ -1,0 +1,62 @@
+"""The copies that submitted jobs keep of their inputs. Blocks with the same content are kept once."""
+
+import contextlib
+import mmap
+import threading
+import weakref
+from collections.abc import Callable, Iterable, Sequence
+from itertools import accumulate, pairwise
+
+import numpy as np
+
+from treefold._call.hashers import HASH_THREADS, Hashers
+from treefold._core.blocks import block_sizes, digest
+from treefold._pack.arrays import LARGE_BYTES
+from treefold._pack.buffers import Buffer
+from treefold._values.arrays import Array
+
+
+def cut_into_blocks(buffers: Iterable[Buffer]) -> list[Buffer]:
+    return [
+        buffer[start:stop]
+        for buffer in buffers
+        for start, stop in pairwise(accumulate(block_sizes(len(buffer)), initial=0))
+    ]
+
+
+def _new_memory(nbytes: int) -> Array:
+    """Memory from malloc, in pieces of a block's size, would stay with the caller after the job."""
+    if nbytes < LARGE_BYTES:
+        return np.empty(nbytes, np.uint8)
+    memory = mmap.mmap(-1, nbytes, mmap.MAP_PRIVATE)
+    with contextlib.suppress(AttributeError, OSError):  # a kernel or a Python without huge pages
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(memory, np.uint8)
+
+
+class Copies:
+    def __init__(self, hashers: Hashers) -> None:
+        self._hashers = hashers
+        self._kept: weakref.WeakValueDictionary[bytes, Array] = weakref.WeakValueDictionary()
+        self._turns = threading.Semaphore(HASH_THREADS)  # or many threads that submit would each hold a spare copy
+
+    def keep(self, blocks: Sequence[Buffer]) -> tuple[list[memoryview], bytes]:
+        """Read-only copies, which last as long as any job has them, and their digests."""
+        kept = list(self._hashers.map(self._keep, blocks))
+        return [copy for copy, _ in kept], b"".join(name for _, name in kept)
+
+    def keep_array(self, array: Array) -> Callable[[], Array]:
+        """A function that gives the array as it is now."""
+        array = array if array.flags.forc else array.copy("K")
+        blocks, _ = self.keep(cut_into_blocks([array.ravel("K").view(np.uint8).data]))
+        shape, dtype, strides = array.shape, array.dtype, array.strides
+        return lambda: np.ndarray(shape, dtype, bytearray().join(blocks), 0, strides)
+
+    def _keep(self, block: memoryview) -> tuple[memoryview, bytes]:
+        with self._turns:
+            if (copy := self._kept.get(name := digest(block))) is None:
+                copy = _new_memory(len(block))
+                copy[:] = np.frombuffer(block, np.uint8)
+                # Hashed again, since the name must be the copy's own even if another thread is writing to the block.
+                copy = self._kept.setdefault(name := digest(copy.data), copy)
+        return copy.data.toreadonly(), name

@@ -1,0 +1,72 @@
+"""The caller's side of the check of `fn`: the warnings for what workers have found, and the passes that it keeps."""
+
+import collections
+import gc
+import pickle
+import sys
+import threading
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from treefold._pack.manifest import Finding
+from treefold._pack.variables import is_a_generator, quoted
+from treefold._values.ownership import ONE_HOLDER
+
+_MOST_PASSES = 64
+_PACKAGING = (list, tuple, dict, Iterator)
+
+
+class Passes:
+    """How many calls have passed, or have relied on a pass, by the key of their code and changed variables."""
+
+    def __init__(self) -> None:
+        self._calls: dict[bytes, int] = {}
+        self._lock = threading.Lock()
+
+    def due(self) -> dict[bytes, bool]:
+        """For each key, whether the next call is its 2nd, 4th, 8th, ..., which is checked again."""
+        with self._lock:
+            return {key: not calls & (calls + 1) for key, calls in self._calls.items()}
+
+    def count(self, keys: Iterable[bytes]) -> None:
+        with self._lock:
+            for key in keys:
+                self._calls[key] = self._calls.pop(key, 0) + 1
+            self._calls = dict([*self._calls.items()][-_MOST_PASSES:])
+
+    def forget(self) -> None:
+        with self._lock:
+            self._calls.clear()
+
+
+def conclude(notes: Iterable[bytes], passes: Passes, needs_a_pass: bool) -> str:
+    """Count the passes of a job that has finished, and give its warning, if any."""
+    findings: list[Finding] = [*map(pickle.loads, notes)]
+    kinds = {each.kind for each in findings}
+    passes.count(() if "raised" in kinds else {each.key for each in findings if each.key})
+    is_unchecked = "raised" in kinds or (needs_a_pass and "passed" not in kinds)
+    names = sorted({name for each in findings for name in (each.names if is_unchecked else each.shown)})
+    doubt = " No other item could be checked against that, so a loop may give another answer." * is_unchecked
+    return bool(names) * (
+        f"fn changed {quoted(names)} in a worker, and the change does not come back to the caller.{doubt} "
+        "If it is work space or a memo, list it in scratch=."
+    )
+
+
+def holds_a_generator(originals: dict[int, Any], packaging: list[Any], exempt: Iterable[Any]) -> bool:
+    """Whether the caller can still reach a random generator among the items' objects, and so expects it to advance.
+
+    `packaging` is what only this call uses: its own list of the items, and an iterator that it has read.
+    """
+    kinds = {kind for kind in {*map(type, originals.values())} if is_a_generator(kind)}
+    if not kinds:
+        return False
+    ours, level, references = {*map(id, exempt)}, [originals, *packaging, *exempt], collections.Counter[int]()
+    while level:  # as the collector does: an object is ours once all the references to it are from objects of ours
+        references.update(map(id, gc.get_referents(*level)))
+        found = {id(each): each for each in gc.get_referents(*level) if id(each) not in ours}
+        new = [key for key in found if sys.getrefcount(found[key]) - ONE_HOLDER <= references[key]]
+        ours.update(new)
+        level = [found[key] for key in new if isinstance(found[key], _PACKAGING) or type(found[key]) not in kinds]
+        del found
+    return next(id(each) for each in originals.values() if type(each) in kinds) not in ours

@@ -1,0 +1,324 @@
+"""Reads an iterator into a list of what each item was when it was drawn. segyio's iterators refill one buffer.
+
+An item that anything else can reach is saved as it is drawn. If it has changed by the end, the saved one is used.
+Large items that nothing else can reach move to a temporary file, so a generator may yield more than memory holds.
+"""
+
+import collections
+import dis
+import functools
+import gc
+import itertools
+import re
+import sys
+import tempfile
+import threading
+import time
+import types
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._call.common import NEAR_OBJECTS, SharedParts, objects_in
+from treefold._errors import InputChanged, InputTooLarge, JobTimeout
+from treefold._libraries.table import TABLE
+from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
+from treefold._pack.code import Shipment
+from treefold._pack.packages import top_of
+from treefold._pack.snapshot import Snapshot, digest_of
+from treefold._pack.variables import changes, take_marks
+from treefold._python.collector import no_collections
+from treefold._python.objects import ATOMS, is_immutable, is_larger
+from treefold._values.arrays import Array, array_over, bases_of, memory_order
+from treefold._values.ownership import ONE_HOLDER, holds_only_private_parts
+
+_STORED = (list, tuple, set, frozenset, dict, str, bytes, range, collections.deque, np.ndarray, np.memmap)
+_READERS: set[type] = {type(iter(each)) for each in ([0], (0,), {0}, {0: 0}, {0: 0}.values(), {0: 0}.items(), range(0))}
+_READERS |= {itertools.count, itertools.repeat, itertools.product, itertools.combinations}
+_INDEXER = type(iter(np.zeros(1)))
+_PACKING_STEPS = re.compile(
+    "LOAD_(FAST.*|DEREF|GLOBAL|CONST|COMMON_CONSTANT|SMALL_INT)|STORE_FAST.*|BUILD_(TUPLE|LIST|MAP|CONST_KEY_MAP)"
+    "|UNPACK_SEQUENCE|COPY_FREE_VARS|RETURN_.*|RESUME|POP_(TOP|ITER)|YIELD_VALUE|JUMP_BACKWARD|END_FOR"
+    "|CALL_INTRINSIC_1|RERAISE"
+)
+_SPOOLED_IN_MEMORY_BYTES = 32 << 20
+MOST_REREAD_BYTES = 8 << 30
+"""How much may be read, without a change, of a large object that many items hold. That takes a few seconds."""
+_PICKLING_COST = 32
+"""Pickling takes about so many times as long as hashing does."""
+_CHECKS_BYTES, _CHECKS_BYTES_AN_ITEM, _LEAST_CHECK_BYTES = 256 << 20, 1 << 10, 1 << 20
+"""How much of what `fn` captures is read while items are drawn. It is always read after the last one."""
+_CHECKS_GROWTH = 4
+_LONG_TUPLE = 64
+_MOST_HELD_BYTES, _RECORD_BYTES = 256 << 20, 4096
+"""Once the caller holds so much in records, which are items of at least this size, further ones move to the file."""
+_LAG, _SMALL_ITEMS_STEP = 2, 64
+"""A generator's variables still hold its last items. Between records, only one item in so many is weighed."""
+
+
+def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | None = None) -> Sequence[Any]:
+    """Something whose slices give what a loop over `items` would have seen. `code` is `fn` and `op`, by name."""
+    stored: Any = items
+    if type(items) in (range, tuple) or (
+        type(items) in (np.ndarray, np.memmap, np.recarray) and stored.ndim and not stored.dtype.hasobject
+    ):
+        return stored  # type: ignore[no-any-return]
+    iterator = iter(items)
+    runs_no_code = type(items) in _STORED or _runs_no_code(iterator)
+    if deadline is not None and type(items) not in _STORED:
+        iterator = itertools.takewhile(lambda _: _is_in_time(deadline), iterator)
+    if runs_no_code:
+        with no_collections():
+            return list(iterator)
+    return _Drawing(_Spool()).draw(iterator, code)
+
+
+class _Stored(NamedTuple):
+    rebuild: Callable[[], Any]
+
+
+class _Drawn(Sequence[Any]):
+    """Items of which some are in the file. Each look at one of those makes a new copy."""
+
+    def __init__(self, items: list[Any]) -> None:
+        self._items = items
+
+    def __len__(self) -> int:
+        return len(self._items)
+
+    def __getitem__(self, at: Any) -> Any:
+        if isinstance(at, slice):
+            return [self[index] for index in range(*at.indices(len(self)))]
+        return item.rebuild() if type(item := self._items[at]) is _Stored else item
+
+
+def _is_in_time(deadline: float) -> bool:
+    if time.monotonic() > deadline:
+        raise JobTimeout("the job timed out while its iterator was still yielding items")
+    return True
+
+
+def _runs_no_code(iterator: Any) -> bool:
+    if type(iterator) in (zip, enumerate, itertools.islice):
+        parts = [part for each in gc.get_referents(iterator) for part in (each if type(each) is tuple else [each])]
+        return all(_runs_no_code(part) for part in parts if isinstance(part, Iterator))
+    if type(iterator) is _INDEXER:
+        return all(type(each) in _STORED for each in gc.get_referents(iterator))
+    if type(iterator) is types.GeneratorType and iterator.gi_code.co_name == "<genexpr>" and iterator.gi_frame:
+        # Such as `((shot, model) for shot in shots)`, which only packs what it is given.
+        steps = [each.opname for each in dis.get_instructions(iterator.gi_code)]
+        only_packs = [*itertools.filterfalse(_PACKING_STEPS.fullmatch, steps)] in (
+            ["FOR_ITER"],
+            ["GET_ITER", "FOR_ITER"],
+        )
+        source = iterator.gi_frame.f_locals.get(".0")  # an iterator, or from Python 3.15 on the iterable itself
+        return only_packs and (type(source) in _STORED or _runs_no_code(source))
+    if type(iterator) is types.GeneratorType and iterator.gi_frame:
+        library = TABLE.get(top_of(str(iterator.gi_frame.f_globals.get("__name__"))))
+        return bool(library and iterator.gi_code.co_qualname in library.readers)
+    return type(iterator) in _READERS
+
+
+@dataclass
+class _Version:
+    """What some memory held when it was last drawn."""
+
+    digest: bytes
+    owner: Callable[[], Array | None]
+    """Once it has gone, the same addresses are other memory."""
+    reread_bytes: int = 0
+    fetch: Callable[[], Array] | None = None
+    live: Callable[[], Array | None] = lambda: None
+    fetched: Callable[[], Array | None] = lambda: None
+    """The array that was drawn, and the copy that was read back, while they exist."""
+
+
+class _Spool:
+    """Holds copies of arrays. Memory that recurs with the same content is held once."""
+
+    def __init__(self) -> None:
+        self._file = tempfile.SpooledTemporaryFile(_SPOOLED_IN_MEMORY_BYTES)  # noqa: SIM115
+        weakref.finalize(self, self._file.close)
+        self._lock = threading.Lock()
+        self._versions: dict[object, _Version] = {}
+        self._final: dict[object, tuple[Callable[[], Array | None], bytes]] = {}
+
+    def digest(self, array: Array) -> bytes:
+        if array.nbytes < LARGE_BYTES or large_read_only_map(array):
+            return digest_of(array)
+        last, digest = self._version_of(array), digest_of(array)
+        if last is None or last.digest != digest:
+            *_, owner = (each for each in bases_of(array) if isinstance(each, np.ndarray))
+            self._versions[_key(array)] = _Version(digest, weakref.ref(owner))
+        else:
+            last.reread_bytes = _within_limit(last.reread_bytes + array.nbytes)
+        return digest
+
+    def final_digest(self, array: Array) -> bytes:
+        """Once the iterator has ended nothing changes, so an array that many items hold is read once."""
+        if array.nbytes < LARGE_BYTES:
+            return digest_of(array)
+        if (known := self._final.get(key := _key(array))) is None or known[0]() is None:
+            known = self._final[key] = weakref.ref(array), digest_of(array)
+        return known[1]
+
+    def store(self, array: Array) -> Callable[[], Array]:
+        """Call it after `digest`, unless nothing else holds the array."""
+        if large_read_only_map(array):
+            return lambda: array
+        version = self._version_of(array) if array.nbytes >= LARGE_BYTES else None
+        if version and version.fetch:
+            return version.fetch
+        order = memory_order(array)
+        fetch = functools.partial(self._read, self._file.seek(0, 2), array.nbytes, array.dtype, array.shape, order)
+        self._file.write((array.transpose(order) if order else array).ravel().view(np.uint8).data)
+        if version:
+            version.live, version.fetch = weakref.ref(array), functools.partial(self._unless_unchanged, version, fetch)
+        return version.fetch if version and version.fetch else fetch
+
+    def forget(self, array: Array) -> int:
+        """Drop the weak references to an array, which would count as holders. It gives the array's size."""
+        if version := self._versions.pop(_key(array), None):
+            version.owner = version.live = lambda: None
+        return array.nbytes
+
+    def _version_of(self, array: Array) -> _Version | None:
+        version = self._versions.get(_key(array))
+        return version if version and version.owner() is not None else None
+
+    def _unless_unchanged(self, version: _Version, fetch: Callable[[], Array]) -> Array:
+        if (array := version.live()) is not None and self.final_digest(array) == version.digest:
+            return array
+        if (array := version.fetched()) is None:
+            version.fetched = weakref.ref(array := fetch())
+        return array
+
+    def _read(self, offset: int, nbytes: int, *layout: Any) -> Array:
+        with self._lock:
+            self._file.seek(offset)
+            self._file.readinto(memory := np.empty(nbytes, np.uint8).data)
+        return array_over(memory, *layout)
+
+
+def _key(array: Array) -> object:
+    return extent_of(array), array.shape, array.dtype
+
+
+def _within_limit(reread_bytes: int) -> int:
+    if reread_bytes > MOST_REREAD_BYTES:
+        raise InputTooLarge(
+            "the iterator yields the same large object in many items, and each time it has to be read for changes. "
+            "Let fn capture that object, or pass the items as a list."
+        )
+    return reread_bytes
+
+
+def _weight(snapshot: Any) -> int:
+    """The bytes that it has read one small piece at a time."""
+    small = (each.nbytes for each, _ in snapshot.arrays if type(each) is np.ndarray and each.nbytes < LARGE_BYTES)
+    return sum(map(len, snapshot.frames)) + sum(small)
+
+
+class _Drawing:
+    def __init__(self, spool: _Spool) -> None:
+        self._spool = spool
+        self._saved: dict[int, tuple[Sequence[Any], bytes, Callable[[], Any]]] = {}
+        self._held_bytes, self._weigh_at = 0, _LAG
+        self._long_constants: dict[int, Any] = {}
+        self._trusted: tuple[Any, ...] = ()
+        """Immutable objects with long pickles that have recurred. They are left out of each item."""
+        self._last_objects: dict[int, Any] = {}
+        self._reread_bytes = 0
+
+    def draw(self, iterator: Iterator[Any], code: dict[str, Any]) -> Sequence[Any]:
+        items = list(itertools.islice(iterator, 1))
+        if not items:
+            return items
+        self._save(items)
+        frames, layout = (shipment := Shipment()).add(code)
+        pickled_bytes = sum(map(len, frames)) + shipment.table_bytes
+        check_bytes = _LEAST_CHECK_BYTES + sum(layout.sizes) + _PICKLING_COST * pickled_bytes
+        checks = check_at = 0
+        marks = take_marks([*code.items(), *shipment.reach.variables()])
+
+        def check() -> None:
+            for name in changes(marks, take_marks([*code.items(), *shipment.reach.variables()])):
+                if name.rpartition(".")[2] not in shipment.reach.drawing_names - shipment.reach.mapping_names:
+                    raise InputChanged(
+                        f"the iterator changed `{name}`, which fn uses. Items are all drawn before fn runs, so put "
+                        "the value in the item, as in `yield frequency, shot`."
+                    )
+
+        for item in iterator:
+            items.append(item)
+            is_flat = (kind := type(item)) in ATOMS or (kind in (tuple, list) and ATOMS.issuperset(map(type, item)))
+            del item
+            if (not is_flat or kind is list) and self._can_change(items, is_flat):
+                self._save(items)
+            if len(items) > self._weigh_at:
+                self._weigh_at += 1 if self._let_go(items, len(items) - 1 - _LAG) else _SMALL_ITEMS_STEP
+            if len(items) >= check_at:
+                check()
+                checks += 1
+                affordable_at = (checks * check_bytes - _CHECKS_BYTES) // _CHECKS_BYTES_AN_ITEM
+                check_at = min(affordable_at, _CHECKS_GROWTH * len(items))
+        check()
+        self._restore(items)
+        return _Drawn(items) if self._held_bytes > _MOST_HELD_BYTES else items
+
+    def _can_change(self, items: list[Any], is_flat: bool) -> bool:
+        """Whether anything else can reach a part of the last item that is not constant."""
+        if sys.getrefcount(items[-1]) > ONE_HOLDER:
+            return not self._is_constant(items[-1])
+        return not (is_flat or self._is_constant(items[-1]) or holds_only_private_parts(items[-1]))
+
+    def _let_go(self, items: list[Any], index: int) -> bool:
+        """Count a record that only the list holds, or move it to the file. False for any other item."""
+        if sys.getrefcount(items[index]) > ONE_HOLDER or not is_larger([items[index]], _RECORD_BYTES):
+            return False
+        pickled = SharedParts(items[index], objects_in(items[index + 1 : index + 2], NEAR_OBJECTS), ())
+        if pickled.common:
+            return False
+        nbytes = sum(map(len, pickled.frames))
+        nbytes += sum(self._spool.forget(each) for each, _ in pickled.arrays if type(each) is np.ndarray)
+        del pickled
+        if not (is_immutable(items[index]) or holds_only_private_parts(items[index])):
+            return False
+        self._held_bytes += nbytes
+        if self._held_bytes > _MOST_HELD_BYTES:
+            saved = self._saved.pop(index, None)
+            items[index] = _Stored(saved[-1] if saved else Snapshot(items[index]).save(self._spool.store))
+        return True
+
+    def _restore(self, items: list[Any]) -> None:
+        """The items that have changed since they were drawn."""
+        for index, (trusted, digest, rebuild) in self._saved.items():
+            if Snapshot(items[index], trusted).digest(self._spool.final_digest) != digest:
+                items[index] = rebuild()
+
+    def _save(self, items: list[Any]) -> None:
+        index, item = len(items) - 1, items[-1]
+        snapshot = Snapshot(item, self._trusted)
+        self._saved[index] = self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store)
+        if _weight(snapshot) >= LARGE_BYTES:
+            trusted = {*map(id, self._trusted)}
+            for key, each in SharedParts(item, self._last_objects, trusted).common.items():
+                if key not in trusted and (weight := _weight(Snapshot(each))) >= LARGE_BYTES:
+                    if self._is_constant(each):
+                        self._trusted += (each,)
+                    else:
+                        self._reread_bytes = _within_limit(self._reread_bytes + _PICKLING_COST * weight)
+            self._last_objects = objects_in([item], NEAR_OBJECTS)
+
+    def _is_constant(self, value: Any) -> bool:
+        """`is_immutable`, which reads a long tuple only once."""
+        if type(value) not in (tuple, frozenset):
+            return is_immutable(value)
+        if id(value) in self._long_constants:
+            return True
+        if (is_constant := all(map(self._is_constant, value))) and len(value) > _LONG_TUPLE:
+            self._long_constants[id(value)] = value
+        return is_constant

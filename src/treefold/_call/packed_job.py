@@ -1,0 +1,292 @@
+"""The driver's side: turns a call's arguments into bytes, and the root's bytes into the result."""
+
+import functools
+import os
+import pickle
+import reprlib
+import sys
+import warnings
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any, NoReturn
+
+import numpy as np
+
+from treefold._call.answers import Answers
+from treefold._call.common import shared_objects
+from treefold._call.copies import Copies, cut_into_blocks
+from treefold._call.findings import Passes, conclude, holds_a_generator
+from treefold._call.iterators import as_sequence
+from treefold._call.pages import Pages
+from treefold._errors import ImpureFunction
+from treefold._ops import joins
+from treefold._ops.fold import Folder
+from treefold._ops.initial import NO_INITIAL
+from treefold._ops.plan import OpPlan
+from treefold._ops.serial import check_arguments, serial_map_reduce
+from treefold._ops.thread_pools import one_thread
+from treefold._ops.trial import LARGEST_TRIAL_BYTES
+from treefold._options import CallOptions
+from treefold._pack.buffers import Buffer
+from treefold._pack.code import Shipment
+from treefold._pack.exceptions import rebuild
+from treefold._pack.identity import Originals
+from treefold._pack.manifest import Imports, Manifest
+from treefold._pack.mapped_files import MappedFiles
+from treefold._pack.modules import catalogue
+from treefold._pack.packages import is_library_module, requirements
+from treefold._pack.packet import Packet, copy_memory, join, piece_for
+from treefold._pack.settings import apply_settings, capture_settings, capture_variables, current_folder
+from treefold._pack.snapshot import freeze
+from treefold._python.notes import show_place
+from treefold._python.objects import is_larger, is_tensor, reachable
+from treefold._values.compare import digest
+from treefold._values.float_state import default_float_state
+from treefold._values.ownership import Ownership
+
+_THREADS_OWN_SETTINGS = ("numpy", "decimal")
+_SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
+
+
+@dataclass(frozen=True)
+class Options:
+    """What a call says about its code. See `treefold.map_reduce`."""
+
+    initial: Any = NO_INITIAL
+    scratch: list[Any] | tuple[Any, ...] | bool = False
+    setup: Callable[[], object] | None = None
+    verify: int = 0
+    check_op: bool = True
+    threads: int = 1
+
+    @classmethod
+    def of(cls, given: CallOptions) -> "Options":
+        return cls(
+            given["initial"],
+            given["scratch"],
+            given["setup"],
+            given["verify"],
+            given["check_op"],
+            given["threads_per_worker"],
+        )
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.scratch, bool | list | tuple):
+            raise TypeError(f"scratch must be True or a list, as in scratch=[work], not {type(self.scratch).__name__}")
+        for name, value, least in (("verify", self.verify, 0), ("threads_per_worker", self.threads, 1)):
+            if type(value) is not int or value < least:
+                raise ValueError(f"{name} must be a whole number of at least {least}, not {value!r}")
+
+    def run_serially(self, fn: Callable[[Any], Any], op: Callable[[Any, Any], Any], items: Iterable[Any]) -> Any:
+        return serial_map_reduce(fn, op, items, initial=self.initial, setup=self.setup, check_op=self.check_op)
+
+
+class PackedJob:
+    def __init__(
+        self,
+        fn: Callable[[Any], Any],
+        op: Callable[[Any, Any], Any],
+        items: Iterable[Any],
+        options: Options,
+        *,
+        is_submitted: bool,
+        workers: int,
+        memory: int = sys.maxsize,
+        stamps_on_nodes: Callable[[bytes], set[str]] = lambda path: set(),
+        deadline: float | None = None,
+        passes: Passes | None = None,
+    ) -> None:
+        """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs."""
+        self._is_submitted, self._needs_copies = is_submitted, is_submitted or options.verify > 0
+        check_arguments(fn, op, options.setup)
+        self._source, self._passes, self._writers = items, passes or Passes(), dict[int, int]()
+        self._warnings: list[str] = []
+        self.notes: set[bytes] = set()
+        """What workers have found as they checked `fn`."""
+        self.items = items = as_sequence(items, {"fn": fn, "op": op}, deadline)
+        self.count = len(items)
+        self._fn, self._op, self._initial = fn, op, options.initial
+        self._initials_ownership: Ownership | None = None
+        self._frozen_op: Callable[[], Any] = lambda: op
+
+        shipment, common = Shipment(), shared_objects(items)
+        self._mapped_files = MappedFiles(stamps_on_nodes, memory, is_submitted)
+        shipment.reach.locate = self._mapped_files.locate
+        roots = {"fn": fn, "op": op, "setup": options.setup, "items": common.objects, "error_callback": np.geterrcall()}
+        roots["scratch"] = self._scratch = [] if isinstance(options.scratch, bool) else list(options.scratch)
+        is_tried = options.check_op and not OpPlan(op).name
+        most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
+        if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
+            roots["initial"] = sketch
+        parts = [shipment.add(roots)]
+        self._pages = Pages(items, shipment, common, workers, memory, self._needs_copies)
+        parts += self._pages.parts
+        self._shipment, self._answers = shipment, Answers(shipment, len(parts))
+        self._expected: dict[int, tuple[str, str]] = {}
+        verify = min(options.verify, self.count)
+
+        setup = getattr(options.setup, "__qualname__", options.setup is not None)  # nothing undoes what it has set
+        self.environment = f"{options.threads}:{catalogue.edits()}:{setup}".encode()
+        """Workers that ran a job of this driver with another value cannot run this one."""
+        self._variables = capture_variables(shipment.reach.strings)
+        self.variables = pickle.dumps(self._variables)
+        """They may be secrets, so they travel with the job's admission, and not among the inputs that nodes cache."""
+        beside: list[Buffer] = []
+        files = catalogue.bundle(shipment.reach.modules)
+        manifest = Manifest(
+            threads=options.threads,
+            files=piece_for(files, beside),
+            search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
+            settings=capture_settings(),
+            parts=[Packet.of(*part, beside) for part in parts],
+            inline_items=self._pages.inline,
+            page_items=self._pages.page_items,
+            item_count=self.count,
+            workers=workers,
+            check_op=options.check_op,
+            check_fn=options.scratch is not True,
+            verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
+            passes=self._passes.due(),
+            has_records=self._pages.has_records,
+        )
+        self._manifest, self._files, self._loaded_modules = manifest, files, set(shipment.reach.loaded_modules)
+        self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
+        """The broadcast inputs, until `detach`."""
+        self.buffer_sizes, self.blocks = [len(buffer) for buffer in self.buffers], cut_into_blocks(self.buffers)
+        self.digests = b""
+        """Those of the blocks, if they are known already."""
+        self.page_items = self._pages.page_items
+        """How many items a page holds, or 0 if the items are part of `buffers[0]`."""
+        self.largest_page_bytes = self._pages.largest_bytes
+        pickled_bytes = shipment.table_bytes + sum(len(each) for part in parts for each in part.frames)
+        self.private_bytes = 2 * len(self.buffers[0]) + len(files) + pickled_bytes
+        """About how much each worker allocates to load the job."""
+        self.folder = os.fsencode(current_folder() or "/")
+        """The caller's working folder. Nodes that lack it sit out if another has it."""
+
+    @property
+    def requirements(self) -> dict[str, str]:
+        """The builds that a node must have. A page or a global that is pickled during the job can add to them."""
+        with self._answers.lock:
+            return requirements(self._shipment.reach.modules)
+
+    def detach(self, copies: Copies) -> None:
+        """Copy what could change while the job runs, and map the items to verify. Call it once the job fits."""
+        if not self._needs_copies:
+            return
+        self._pages.detach(copies)
+        kept, self.digests = copies.keep(self.blocks)
+        self.buffers, self.blocks = [], [*kept]
+        self._answers.freeze_namespaces()
+        if self._initial is not NO_INITIAL:
+            self._frozen_op, self._initials_ownership = freeze(self._op, copies.keep_array), Ownership(self._op)
+            self._initial = self._initials_ownership.copy(self._initial)
+        if self._manifest.verified:
+            self._map_here()
+
+    def _map_here(self) -> None:
+        def expect(value: Any) -> None:  # as a worker sees it, before shared parts are copied
+            self._expected[index] = digest(value), reprlib.repr(value)
+
+        with default_float_state(), one_thread():
+            for index in self._manifest.verified:
+                folder = Folder(self._fn, self._op, self._initial)
+                folder.fold([Ownership().copy(self.items[index])], index, {index: expect})
+
+    def page(self, number: int) -> list[memoryview]:
+        return self._pages.page(number, self._answers.lock, self._answers.send_news)
+
+    def answer(self, question: bytes, note: bytes) -> list[memoryview]:
+        match pickle.loads(question):
+            case ("page", number):
+                return self.page(number)
+            case ("wrote", number, places):
+                return join(lambda _: self._pages.note_writes(number, places))
+            case ("imports",):
+                names = [name for name in list(sys.modules) if name in self._loaded_modules and is_library_module(name)]
+                job = self._manifest
+                imports = Imports(names, job.threads, self._files, job.search_path, self._variables, job.settings)
+                return join(lambda _: imports)
+            case ("must_send_map", key, _):
+                return join(lambda _: self._mapped_files.must_send(key))
+            case ("map", key):
+                return join(lambda beside: piece_for(self._mapped_files.content(key), beside))
+            case ("pair",):  # the first writer stands for all
+                writer = self._writers.setdefault(0, int(note))
+                return join(lambda _: (writer, self._pages.partner_of(writer)))
+            case ("expected", index):
+                return join(lambda _: self._expected[index])
+        return self._answers.answer(question)
+
+    def add_warning(self, text: str) -> None:
+        """It is shown when the result is delivered, unless it is empty."""
+        self._warnings.append(text)
+
+    def reraise(self, data: bytes, node: str) -> NoReturn:
+        if isinstance(error := rebuild(data, node, self._originals()), ImpureFunction):
+            self._passes.forget()
+        raise error
+
+    def deliver(self, root: memoryview) -> Any:
+        """What the job's future gets. A caller that waits takes the last step itself, under its thread's settings."""
+        if not self._is_submitted:
+            return functools.partial(self._finish, root)
+        apply_settings(self._manifest.settings, _THREADS_OWN_SETTINGS)
+        return self._finish(root)
+
+    def _finish(self, root: memoryview) -> Any:
+        """The job's result. It keeps using the memory of `root` if that is writable."""
+        self._mapped_files.check()
+        self._pages.check_writes()
+        self._show_warnings()
+        folder, initial = Folder(self._fn, self._frozen_op()), self._initial
+        if self._initials_ownership:
+            folder.ownership = self._initials_ownership
+        else:
+            initial = folder.ownership.copy(initial)
+        try:
+            stored = copy_memory(root) if root.readonly else root
+            value = joins.load([stored], (0, self.count), self._originals(), folder.op)
+            return folder.finish(initial, value)
+        except BaseException as error:
+            show_place(error)
+            raise
+
+    def _show_warnings(self) -> None:
+        is_checked = self._manifest.check_fn
+        for text in filter(None, [*self._warnings, conclude(self.notes, self._passes, is_checked and self.count > 1)]):
+            warn(text)
+        packaging = [each for each in (self._source, self.items) if isinstance(self._source, Iterator)]
+        if is_checked and holds_a_generator(self._pages.originals, packaging, self._scratch):
+            warn(
+                "fn changed only copies of the random generators in the items, so yours will repeat their draws. "
+                "Spawn new ones for each call, or list them in scratch=."
+            )
+
+    def _originals(self) -> Originals:
+        originals, reach = Originals(), self._shipment.reach
+        originals.objects, originals.local, originals.spaces = reach.originals, self._pages.originals, reach.spaces
+        return originals
+
+
+def warn(text: str) -> None:
+    """From the line that called treefold."""
+    frame, level = sys._getframe(), 1
+    while frame.f_back and frame.f_globals.get("__name__", "").startswith("treefold."):
+        frame, level = frame.f_back, level + 1
+    warnings.warn(text, stacklevel=level)
+
+
+def _sketch(initial: Any, most_bytes: int) -> Any:
+    """A value of the same types that costs little to send. Workers need one to promote leaves and to try `op`."""
+    if not is_larger(initial, most_bytes):
+        return initial
+    if type(initial) in (list, str, bytes) and len(initial) > _SKETCHED_ENTRIES:
+        return _sketch(initial[:_SKETCHED_ENTRIES], most_bytes)
+    flat: dict[int, Any] = {}  # each array, filled with its first element
+    for part in reachable(initial):
+        if type(part) is np.ndarray and part.size and not part.dtype.hasobject:
+            flat[id(part)] = np.broadcast_to(part.flat[:1].reshape(()), part.shape)
+        elif is_tensor(part) and part.numel():
+            flat[id(part)] = part[(0,) * part.ndim].detach().clone().expand(part.shape)
+    return Ownership().copy(initial, flat)

@@ -1,0 +1,305 @@
+"""Cuts the items into pages. Of a long list only a sample is pickled before the job starts."""
+
+import copy
+import functools
+import itertools
+import operator
+import random
+import statistics
+import sys
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._call.common import Common, partner_of
+from treefold._call.copies import Copies
+from treefold._call.overlaps import Overlaps, Uses, few_uses
+from treefold._core.tree import floor_power_of_two
+from treefold._errors import ImpureFunction, InputChanged, InputTooLarge, NotSerializable
+from treefold._pack.arrays import Layout
+from treefold._pack.code import ItemPickler, Part, Shipment
+from treefold._pack.left_behind import Culprit, culprits, refusal
+from treefold._pack.packet import Packet, Page, join
+from treefold._pack.pickling import dump
+from treefold._python.collector import no_collections
+from treefold._python.objects import is_tensor
+from treefold._sizes import format_size
+from treefold._values.arrays import Array
+from treefold._values.ownership import ONE_HOLDER
+
+PAGE_BYTES = 1 << 20
+MOST_SURVEYED_ITEMS = 8192
+"""So many are all pickled before the job starts, so that one that cannot travel is refused at once."""
+_SAMPLED_RUNS, _RUN_ITEMS = 128, 8
+_MOST_PAGE_BYTES = 8 << 20
+_RECORD_BYTES = 1024
+_PAGES_A_WORKER = 4
+_ALL_WORKERS_PAGE_BYTES = 256 << 20
+_PAGES_IN_MEMORY = 128
+_LIGHT_PAGE_SHARE = 1 / 8
+_MOST_INLINE_ITEMS = 1024
+_MOST_INLINE_BYTES = 16 << 10
+"""A page costs more than loading this much does, however many workers load it."""
+_MOST_KEPT_BYTES = 32 << 20
+"""Of the survey's pickles. Others are made again to be sent."""
+_MANY_PAGES = 1024
+_SMALL_PAGE_BYTES = 64 << 10
+_ODD_PAGE_BYTES = 16 << 20
+_SAMPLES = 9
+_PLACE_BYTES = 88
+
+
+class _Pickled(NamedTuple):
+    part: Part
+    is_callers: Array
+    """For each array, whether it travels here and is the caller's memory, and not a copy that pickling has made."""
+
+    @property
+    def nbytes(self) -> int:
+        frames, layout = self.part
+        return sum(map(len, frames)) + sum(layout.sizes) + _PLACE_BYTES * (len(layout.arrays) + 4)
+
+    def columns(self, *names: str) -> Array:
+        table = np.array([self.part.layout.rows[name] for name in names]).T
+        return table if self.is_callers.all() else table[self.is_callers]
+
+    def uses(self) -> Uses:
+        arrays = itertools.compress(self.part.layout.arrays, self.is_callers.tolist())
+        return Uses([*arrays], self.columns("low", "high", "cost", "is_writable"))
+
+
+class _Seen(NamedTuple):
+    """What was learned when a page was first pickled."""
+
+    nbytes: int
+    parts: int
+
+
+class Pages:
+    """Pickling a page shows its size, the code that it refers to, and the memory that it shares with other pages.
+
+    A page that nothing has looked at is pickled when a node asks for it. New code then follows in a later part, and
+    writes to shared memory are judged when the job is done.
+    """
+
+    def __init__(
+        self, items: Sequence[Any], shipment: Shipment, common: Common, workers: int, memory: int, snapshot: bool
+    ) -> None:
+        self._items, self._shipment, self._common, self._snapshot = items, shipment, common, snapshot
+        self._memory, self._sent, self._workers = memory, shipment.sent, max(workers, 1)
+        self._are_aliases = self._may_overlap = True
+        self._seen: dict[int, _Seen] = {}
+        self._uses: dict[int, Uses] = {}
+        self._written: dict[int, set[int]] = defaultdict(set)
+        self._kept: dict[int, _Pickled | list[memoryview]] = {}
+        self._known, self._shared = shipment.reach.originals, list[Array]()
+        self.parts: list[Part] = []
+        """What the job's own pickle must be followed by, for the items' sake."""
+        self.originals: dict[int, Any] = {}
+        """The items' objects that compare by identity, by token."""
+        self.page_items = self.largest_bytes = 0
+        self.inline: range | bytes | None = items if isinstance(items, range) else self._few_tiny_items()
+        if self.inline is None:
+            with no_collections():
+                if snapshot or len(items) <= MOST_SURVEYED_ITEMS or not self._sample():
+                    self.page_items, _ = self._guess_page(max(self._samples, key=self._samples.__getitem__))
+                    self._survey()
+        if pending := shipment.reach.take_pending():
+            shipment.reach.pending = pending
+            self.parts.append(shipment.add({}))
+        self._known = dict(shipment.reach.originals)  # a copy, so that a page is the same each time it is made
+
+    def detach(self, copies: Copies) -> None:
+        """Copy what the pages still share with the caller."""
+        for number, page in self._kept.items():
+            if isinstance(page, _Pickled):
+                self._kept[number] = copies.keep(self._message(page))[0]
+
+    def page(self, number: int, lock: threading.RLock, send_news: Callable[[], int]) -> list[memoryview]:
+        """From any thread. `lock` guards the shipment, and `send_news` gives how many parts a worker then needs."""
+        if isinstance(page := self._kept.get(number), list):
+            return page
+        if page is None:
+            with lock:
+                dumped, parts = self._dump(start := number * self.page_items, start + self.page_items), send_news()
+            page = self._lay_out(*dumped)
+            self._uses.setdefault(number, page.uses())
+            self._check_size(start, page.nbytes, self._seen.setdefault(number, _Seen(page.nbytes, parts)).nbytes)
+        return self._message(page, self._seen[number].parts)
+
+    def note_writes(self, number: int, places: Iterable[int]) -> None:
+        self._written[number].update(places)
+
+    def check_writes(self) -> None:
+        """Once every item has been mapped."""
+        if self._written and self._are_aliases:
+            number = Overlaps(self._uses).page_that_shares(self._written)
+            if number is not None:
+                raise ImpureFunction(
+                    f"fn wrote to an array of {self._describe(number * self.page_items)}, in memory that other items "
+                    "share. Workers have copies, so those items did not see the change. Work on a copy."
+                )
+
+    @property
+    def has_records(self) -> bool:
+        return bool(self._common.seldom or self._shared)
+
+    def partner_of(self, index: int) -> int | None:
+        return partner_of(self._items, index, self._common) if self.has_records else None
+
+    def _check_size(self, start: int, nbytes: int, first_nbytes: int) -> None:
+        if nbytes > _with_slack(first_nbytes):
+            raise InputChanged(f"{self._describe(start)} grew while the job was running")
+        if nbytes > max(self.largest_bytes, self._memory // 4):  # a node holds a page twice, beside all else
+            raise InputTooLarge(
+                f"{self._describe(start)} is far larger than most: together those take {format_size(nbytes)}, and the "
+                f"largest node has {format_size(self._memory)}. Pass such items as paths, or in a call of their own."
+            )
+
+    def _describe(self, start: int) -> str:
+        last = min(start + self.page_items, len(self._items)) - 1
+        return f"item {start}" if last == start else f"an item from {start} to {last}"
+
+    def _message(self, page: _Pickled, parts: int = 0) -> list[memoryview]:
+        is_watched = self.page_items and self._may_overlap and page.is_callers.any()
+        homes = page.columns("number", "home_offset", "home_bytes").tobytes() if is_watched else b""
+        return join(lambda beside: Page(Packet.of(*page.part, beside), parts, homes))
+
+    def _pickle(self, start: int, stop: int) -> _Pickled:
+        return self._lay_out(*self._dump(start, stop))
+
+    def _lay_out(self, frames: list[Any], arrays: list[Any]) -> _Pickled:
+        is_held = _are_held_elsewhere(arrays)
+        layout = Layout(arrays, *self._sent)
+        return _Pickled(Part(frames, layout), is_held & (layout.rows["number"] >= 0))
+
+    def _dump(self, start: int, stop: int) -> tuple[list[Any], list[Any]]:
+        items, reach = self._items[start:stop], copy.copy(self._shipment.reach)
+        reach.originals, reach.pending = self._known, []  # all else that it learns goes straight into the job's reach
+        try:
+            pickler = dump(lambda: ItemPickler(reach, self._common.objects), items)
+        except Exception as error:
+            raise self._refusal(items, start, error) from error
+        sent = self._shipment.reach.originals
+        self._shipment.reach.pending += (each for each in reach.pending if each[0] or id(each[2]) not in sent)
+        frames, arrays, noted = pickler.frames, pickler.arrays, pickler.noted
+        # pandas copies on write, so an edit of one slice of a frame does not reach another.
+        self._are_aliases &= not pickler.has_frames
+        del pickler, items
+        # What pickling made must not be kept, since it may be a copy of all that an item holds.
+        self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > ONE_HOLDER}
+        return frames, arrays
+
+    def _few_tiny_items(self) -> bytes | None:
+        count = len(self._items)
+        # The first item alone shows that most large lists are too large, without the cost of pickling them.
+        if count > _MOST_INLINE_ITEMS or self._pickle(0, 1).nbytes > _MOST_INLINE_BYTES:
+            return None
+        page = self._pickle(0, count)
+        return b"".join(self._message(page)) if page.nbytes <= _MOST_INLINE_BYTES else None
+
+    # Before the job
+
+    def _sample(self) -> bool:
+        """Look at short runs all along the items. False if they share so much memory that all must be looked at."""
+        step, dice = len(self._items) // _SAMPLED_RUNS, random.Random(0)  # even steps could match a pattern's
+        starts = [step * k + dice.randrange(step - _RUN_ITEMS) for k in range(_SAMPLED_RUNS)]
+        sizes, uses = {}, {}
+        for start in starts:
+            run = self._pickle(start, start + _RUN_ITEMS)
+            sizes[start], uses[start] = run.nbytes, run.uses()
+        if self._share(overlaps := Overlaps(uses), if_writable=False):
+            return self._sample()
+        used_bytes = sum(array.nbytes for each in uses.values() for array in each.arrays)
+        if overlaps.repeated_share > 1 / _SAMPLED_RUNS or used_bytes > few_uses(len(starts)) * sum(sizes.values()):
+            return False
+        self.page_items, nbytes = self._guess_page(max(sizes, key=sizes.__getitem__))
+        self.largest_bytes = _with_slack(nbytes)
+        return True
+
+    def _survey(self) -> None:
+        """Pickle every page, and again if they must be shorter or more memory must be broadcast."""
+        self._kept, self._seen, self._uses, kept_bytes = {}, {}, {}, 0
+        for number, start in enumerate(range(0, len(self._items), self.page_items)):
+            size = (page := self._pickle(start, start + self.page_items)).nbytes
+            if size > 2 * self._page_bytes and self._halving_helps(start, self.page_items, size):
+                self.page_items //= 2
+                return self._survey()
+            self._seen[number], self._uses[number] = _Seen(size, 0), page.uses()
+            # The caller's memory costs nothing to keep. What pickling has allocated does.
+            own_bytes = size - int(self._uses[number].extents[:, 2].sum())
+            own_bytes *= own_bytes > _LIGHT_PAGE_SHARE * size
+            if self._snapshot or kept_bytes + own_bytes <= _MOST_KEPT_BYTES:
+                self._kept[number] = page
+                kept_bytes += own_bytes
+        if self._share(overlaps := Overlaps(self._uses), if_writable=True):
+            return self._survey()
+        self._may_overlap, largest = overlaps.cross_pages, max(each.nbytes for each in self._seen.values())
+        self.largest_bytes = largest if len(self._kept) == len(self._seen) else _with_slack(largest)
+        return None
+
+    def _share(self, overlaps: Overlaps, *, if_writable: bool) -> bool:
+        """Broadcast what `Overlaps.to_share` gives. False if that is nothing."""
+        room = self._memory // 2 - sum(sum(part.layout.sizes) for part in self.parts)
+        if shared := overlaps.to_share(room=room, are_aliases=self._are_aliases, if_writable=if_writable):
+            self._shared += shared
+            self.parts.append(self._shipment.add({"shared": self._shared}))
+            self._sent, self._known = self._shipment.sent, self._shipment.reach.originals
+        return bool(shared)
+
+    @functools.cached_property
+    def _page_bytes(self) -> float:
+        """Each page costs a request and a task. But large ones delay the start, and small objects load slowly."""
+        most = min(_ALL_WORKERS_PAGE_BYTES / self._workers, _MOST_PAGE_BYTES, self._memory / _PAGES_IN_MEMORY)
+        return max(PAGE_BYTES, most * (statistics.mean(self._samples.values()) > _RECORD_BYTES))
+
+    def _guess_page(self, at: int) -> tuple[int, int]:
+        """How many items a page should hold and its size then, by the pages around the largest that was sampled."""
+        count, page_items, size = len(self._items), 1, self._pickle(at, at + 1).nbytes
+        most = floor_power_of_two(count / (_PAGES_A_WORKER * self._workers))
+        while page_items < most or (2 * size <= _MOST_INLINE_BYTES and page_items * _MANY_PAGES < count):
+            start = min(at - at % (2 * page_items), count - 2 * page_items)
+            doubled = self._pickle(start, start + 2 * page_items).nbytes
+            if doubled > max(self._page_bytes, 1.1 * size) and self._halving_helps(start, 2 * page_items, doubled):
+                break
+            page_items, size = 2 * page_items, doubled
+        return page_items, size
+
+    def _halving_helps(self, start: int, count: int, size: int) -> bool:
+        """All pages hold as many items, and each costs a task, so a few large items must not make them all tiny."""
+        half = count // 2
+        is_odd = len(self._items) > _MANY_PAGES * half and size <= _ODD_PAGE_BYTES
+        if not half or (is_odd and half * statistics.median(self._samples.values()) < _SMALL_PAGE_BYTES):
+            return False
+        # A page that hardly shrinks consists of one item, or of something that its items share.
+        return all(self._pickle(at, at + half).nbytes < 0.9 * size for at in (start, start + half))
+
+    @functools.cached_property
+    def _samples(self) -> dict[int, int]:
+        """The sizes of a few items from the first to the last, by index."""
+        places = {(len(self._items) - 1) * k // (_SAMPLES - 1) for k in range(_SAMPLES)}
+        return {at: self._pickle(at, at + 1).nbytes for at in sorted(places)}
+
+    def _refusal(self, items: Sequence[Any], start: int, error: Exception) -> NotSerializable:
+        failure = self._shipment.failure
+        while len(items) > 1:
+            half = len(items) // 2
+            items, start = (items[:half], start) if failure(items[:half]) else (items[half:], start + half)
+        suspect = Culprit(f"items[{start}]", items[0], str(error), None, [])
+        return refusal(f"item {start} holds {next(culprits(suspect, failure, set()), suspect).describe()}")
+
+
+def _with_slack(nbytes: int) -> int:
+    """Pickling the same items again can differ a little, in what the pickler remembers."""
+    return nbytes + nbytes // 16
+
+
+def _are_held_elsewhere(beside: list[tuple[Array, Any]]) -> Array:
+    held = np.fromiter(map(sys.getrefcount, map(operator.itemgetter(0), beside)), int, len(beside)) > ONE_HOLDER
+    for index in np.flatnonzero(~held).tolist():
+        array = beside[index][0]
+        held[index] = array.base is not None and (sys.getrefcount(array.base) > ONE_HOLDER or is_tensor(array.base))
+    return held

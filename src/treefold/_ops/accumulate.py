@@ -1,0 +1,69 @@
+"""`treefold.accumulate` as a map and a sum: a leaf is zeros, to which a kernel has added a block of items."""
+
+import math
+import operator
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import numpy as np
+
+from treefold._python.containers import container_kind, replace_leaves, take_apart, with_children
+from treefold._python.notes import add_note
+
+_LONGEST_BLOCK = 16
+
+Block = tuple[int, Iterable[Any]]
+"""The index of its first item, and the items."""
+
+
+def add_block(kernel: Callable[[Any, Any], object], shape: Any, dtype: Any, block: Block) -> Any:
+    image = zeros(shape, dtype)
+    for index, item in enumerate(block[1], block[0]):
+        try:
+            if _is_new_image(kernel(item, image), image):
+                raise TypeError("the kernel returned a new image, which would be lost. Add in place: `image += ...`.")
+        except BaseException as error:
+            add_note(error, f"The kernel was on item {index}. Elsewhere, each block of items is counted as one item.")
+            raise
+    return with_scalars(image)
+
+
+def zeros(shape: Any, dtype: Any) -> Any:
+    """`shape` may be a container of shapes, and `dtype` a like one of types."""
+    kind = container_kind(shape.__class__)
+    keys, parts = take_apart(shape, kind) if kind else ([], [])
+    if not kind or (kind == "sequence" and all(hasattr(part, "__index__") for part in parts)):
+        return np.zeros(shape, dtype)
+    types = dict.fromkeys(keys, dtype)
+    if container_kind(dtype.__class__) == kind:
+        types = dict(zip(*take_apart(dtype, kind), strict=True))
+        if types.keys() != set(keys):
+            raise ValueError(f"dtype {dtype!r} must be one type, or have the same parts as shape {shape!r}")
+    return with_children(shape, keys, [zeros(part, types[key]) for key, part in zip(keys, parts, strict=True)])
+
+
+def with_scalars(image: Any) -> Any:
+    """In the place of arrays with no axes, as their sum would give."""
+    return replace_leaves(image, lambda leaf: leaf[()] if type(leaf) is np.ndarray and not leaf.ndim else leaf)
+
+
+def blocks(items: Sequence[Any], length: int | None) -> list[Block]:
+    """By default the length follows the number of items, so that a short job still has a block for each worker."""
+    if length is None:
+        length = min(max(math.isqrt(len(items)) // _LONGEST_BLOCK, 1), _LONGEST_BLOCK)
+    if operator.index(length) < 1:
+        raise ValueError(f"block must be at least 1, not {length}")
+    return [(start, items[start : start + length]) for start in range(0, len(items), length)]
+
+
+def _is_new_image(returned: Any, image: Any) -> bool:
+    """Whether what a kernel has returned holds another array, or number, in the place of one of the image's."""
+    if returned is None or returned is image:
+        return False
+    if kind := container_kind(image.__class__):
+        other_kind = container_kind(returned.__class__)
+        parts = dict(zip(*take_apart(returned, other_kind), strict=True)) if other_kind else {}
+        return any(_is_new_image(parts.get(key), part) for key, part in zip(*take_apart(image, kind), strict=True))
+    shape = () if type(returned) in (int, float, complex) else getattr(returned, "shape", None)
+    is_a_view = isinstance(returned, np.ndarray) and np.may_share_memory(returned, image)
+    return shape == np.shape(image) and bool(np.size(image)) and not is_a_view

@@ -1,0 +1,380 @@
+"""The tree's value of a run of items."""
+
+import contextlib
+import functools
+import itertools
+import operator
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from treefold._core.position import NO_ITEM, new_position
+from treefold._core.tree import Span, children, cover
+from treefold._libc import return_freed_memory
+from treefold._ops.gathering import only_gathers
+from treefold._ops.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
+from treefold._ops.plan import OpPlan
+from treefold._ops.thread_pools import one_thread
+from treefold._ops.trial import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, is_all_zeros, trial_stop
+from treefold._partials.float_flags import errors_that_raise
+from treefold._python.last_use import FOLDS
+from treefold._python.notes import add_note, merge_place, note_place
+from treefold._python.objects import ATOMS, first_large_array, is_larger
+from treefold._values.arrays import owner_of
+from treefold._values.collect import with_lists
+from treefold._values.elementwise import carry_out, elementwise, plan, sample
+from treefold._values.float_state import SMALLEST, default_float_state, reset_float_state
+from treefold._values.operators import ELEMENTWISE, LEAFWISE_ADD, combine_owned
+from treefold._values.ownership import Ownership
+from treefold._values.window import Window, densify
+
+_WIDEST_RECHECKED = 64
+"""Looking through every long list that `op` joins, at every level, would cost more than the joins."""
+_BLOCK_ITEMS = 64
+_TRIMMED_BYTES = 64_000_000
+"""Before it merges larger partials, a worker gives back its heap."""
+TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`
+_NEVER_STOPPED = new_position()
+_PRODUCTS = (operator.mul, operator.imul, np.multiply)
+_NUMBERS = ATOMS - {str, bytes, np.str_, np.bytes_}
+_MERGED_WITHOUT_USER_CODE = ATOMS | {np.ndarray, Window, tuple, list, dict}
+_SMALL_ARRAY_BYTES = 4096
+"""Below this, finding out whether an array can be overwritten takes longer than allocating another."""
+
+Observers = Mapping[int, Callable[[Any], object]]
+"""What to call with the values of some items, by index. They may not keep or change them."""
+Hold = Callable[[Any, Span], bool | None]
+"""Is shown a leaf. None if no leaf should wait after all, and otherwise whether there is room for another."""
+
+
+class Folder:
+    def __init__(
+        self, fn: Callable[[Any], Any], op: Callable[[Any, Any], Any], initial: Any = NO_INITIAL, check_op: bool = False
+    ) -> None:
+        """`initial` is only read, for its types and for the trial of `op`."""
+        self.fn = fn
+        self.op = op
+        self.plan = OpPlan(op)
+        self.op_name = self.plan.name
+        self.ownership = Ownership(op)
+        self.first_values: dict[int, Any] = {}
+        """Copies for the trial of `op`, by index."""
+        self.position = new_position()
+        self._callers_errors = errors_that_raise()
+        self._initial, self._check_op = initial, check_op
+        self._op_in_place = functools.partial(combine_owned, self.op_name) if self.op_name else op
+        if type(op) is elementwise:
+            self._op_in_place = lambda left, right: carry_out(plan(op.op, left, right), owned=True)
+        self._leafwise = self.op_name == LEAFWISE_ADD
+        self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
+        self._promote = None
+        self._kept: list[int] | None = None
+        """The places on the stack of the operands that `op` kept in the last merge of stored ones, if any."""
+        is_a_sum = self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add
+        if initial is not NO_INITIAL and (is_a_sum or any(op is each for each in _PRODUCTS)):
+            self._promote = functools.partial(promote, initial, leafwise=self._leafwise)
+
+    def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
+        """The value of the span that begins at `start`. `items` is not empty."""
+        stack: list[Any] = []
+        return self._join(stack, self._map(items, stack, start, 0, observers, _NEVER_STOPPED), start)
+
+    def fold_until_stopped(
+        self, items: Sequence[Any], start: int, observers: Observers | None, hold: Hold
+    ) -> dict[Span, Any]:
+        """The span's value, or if the node says to stop, those of the subtrees that are finished by then, in order.
+
+        If `hold` takes every leaf, it gives the leaves unmerged, and goes on only while there is room.
+        """
+        self.position[2] = True
+        values = self._fold_until_stopped(items, start, observers, hold)
+        self.position[2] = False
+        return values
+
+    def _fold_until_stopped(
+        self, items: Sequence[Any], start: int, observers: Observers | None, hold: Hold
+    ) -> dict[Span, Any]:
+        rest, stack, leaves = iter(items), list[Any](), list[Any]()
+        while self._map(itertools.islice(rest, 1), leaves, index := start + len(leaves), 0, observers, _NEVER_STOPPED):
+            if (has_room := hold(leaves[-1], (index, index + 1))) is None:
+                break
+            if self.position[1] or not has_room or len(leaves) == len(items):
+                return {(index, index + 1): leaf for index, leaf in enumerate(leaves, start)}
+        for done in range(1, len(leaves) + 1):
+            stack.append(leaves.pop(0))
+            self._merge_finished(stack, start, done, 1)
+        if not self.position[1]:
+            done = self._map(rest, stack, start, done, observers, self.position)
+        if done == len(items):
+            return {(start, start + done): self._join(stack, done, start)}
+        return dict(zip(cover(start, start + done, start + len(items)), stack, strict=True))
+
+    def _map(
+        self,
+        items: Iterable[Any],
+        stack: list[Any],
+        start: int,
+        done: int,
+        observers: Observers | None,
+        told: memoryview,
+    ) -> int:
+        """Goes on after `done` items, and says how many there are then. It stops after an item if `told[1]` is set.
+
+        `stack` has one finished subtree for each bit that is set in that number, the longest first.
+        """
+        fn, tiny, ownership, widen, position = self.fn, SMALLEST, self.ownership, self._promote, self.position
+        watched_stop = max(observers or [-1]) + 1 - start
+        is_tried = self._check_op and start + done < trial_stop(start + done)
+        rest = iter(items)
+        reset_float_state()
+        for item in rest:
+            position[0] = start + done + 1
+            try:
+                stack.append(fn(item))
+                if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
+                    reset_float_state()
+                if widen and type(stack[-1]) not in PYTHON_NUMBERS:
+                    stack.append(widen(stack.pop()))
+                if observers and start + done in observers:
+                    observers[start + done](stack[-1])
+                if type(stack[-1]) not in ATOMS:
+                    self._make_last_private(stack, by_op=False)
+            except BaseException as error:
+                note_place(error, f"fn on item {start + done}")
+                raise
+            position[0] = NO_ITEM
+            if (index := start + done) % TRIAL_ITEMS == 0:
+                is_tried = self._check_op and index < trial_stop(index)
+            if is_tried:
+                self._keep_for_the_trial(index, stack[-1])
+            done += 1
+            if not done & 1:
+                self._merge_finished(stack, start, done, 1)
+                if not done % _BLOCK_ITEMS and done >= watched_stop and _is_numbers(stack[-1]) and not ownership.loans:
+                    done = self._fold_numbers(rest, stack, start, done, told)
+            if told[1]:
+                break
+        return done
+
+    def _join(self, stack: list[Any], done: int, start: int) -> Any:
+        boundary = done & done - 1
+        while len(stack) > 1:
+            first = boundary & boundary - 1
+            self.merge_last_two(stack, (start + first, start + boundary, start + done))
+            boundary = first
+        return stack.pop()
+
+    def merge_stored(self, operands: dict[Span, Operand], span: Span) -> Any:
+        """The value of a span from those of its two halves, which are copy-on-write.
+
+        A write to those costs several times a copy, so once `op` has kept an operand it gets a copy.
+        """
+        halves = children(span)
+        stack, bounds = [operands[half]() for half in halves], (span[0], *halves[1])
+        reset_float_state()
+        if self._check_op:
+            self._try_op_if_due(stack, bounds, [operands[half] for half in halves])
+        if type(self.op) is elementwise:
+            self._merge(stack, bounds, self.op)
+        else:
+            self._merge_whole(stack, bounds)
+        return stack.pop()
+
+    def _merge_whole(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
+        """It takes one partial of the worker's memory, whether or not `op` works in place."""
+        if self._kept is None and first_large_array(stack) is not None and is_larger(stack[-1], _TRIMMED_BYTES):
+            return_freed_memory()  # copy-on-write pages cannot come from the heap
+            self.ownership.mappings = [owner_of(first_large_array(each)) for each in stack]
+        for place in self._kept or ():
+            self.ownership.make_private(stack, place, _WIDEST_RECHECKED)
+        try:
+            self._merge(stack, bounds, self._watched_op)
+        finally:
+            self.ownership.mappings = []
+
+    def _watched_op(self, left: Any, right: Any) -> Any:
+        arrays = {-2: first_large_array(left), -1: first_large_array(right)}
+        images = {place: weakref.ref(array) for place, array in arrays.items() if array is not None}
+        value = self._op_in_place(left, right)
+        del left, right, arrays
+        self._kept = [place for place, image in images.items() if image() is not None] if images else self._kept
+        return value
+
+    def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
+        """`bounds` are the left operand's start, the right one's start, and its stop."""
+        if self._check_op and (self.first_values or bounds[2] <= TRIAL_ITEMS or not bounds[0]):
+            self._try_op_if_due(stack, bounds, None)
+        self._merge(stack, bounds, self._op_in_place)
+
+    def _merge(self, stack: list[Any], bounds: tuple[int, int, int], for_large: Callable[[Any, Any], Any]) -> None:
+        try:
+            right = stack[-1]
+            is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < _SMALL_ARRAY_BYTES)
+            del right
+            stack.append((self.op if is_small else for_large)(stack.pop(-2), stack.pop()))
+            if self.op_name is None or type(stack[-1]) not in _MERGED_WITHOUT_USER_CODE:
+                if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
+                    reset_float_state()
+                if type(stack[-1]) not in ATOMS:
+                    self._make_last_private(stack, by_op=True)
+        except BaseException as error:
+            note_place(error, merge_place(*bounds))
+            if isinstance(error, TypeError | AttributeError) and self._initial is not NO_INITIAL and not self.op_name:
+                add_note(error, f"`initial` is used last, and is not op's left argument here. {REMEDY}")
+            raise
+
+    def finish(self, initial: Any, root: Any) -> Any:
+        """`op(initial, root)` as a dense value. Both are consumed, so `initial` is a copy made by `self.ownership`."""
+        if initial is not NO_INITIAL:
+            left = [initial]
+            self.ownership.settle(left, undo=False)
+            try:
+                with default_float_state(), contextlib.nullcontext() if self.op_name else one_thread():
+                    stack = [self._op_in_place(left.pop(), root)]
+            except BaseException as error:
+                note_place(error, "op on `initial` and the value of all the items")
+                raise
+            if self.ownership.has_changed_loans():
+                stack = [self.ownership.copy(stack.pop())]
+                self.ownership.settle([], undo=True)
+            root = stack.pop()
+        return densify(with_lists(root))
+
+    def try_op(self) -> None:
+        """Call when the items of a trial have all been mapped. It does nothing a second time."""
+        values, self.first_values = self.first_values, {}
+        trial = Trial(self.op, self._initial)
+        trial.on_values([trial.operand(values[index]) for index in sorted(values)])
+        reset_float_state()
+
+    def awaits_its_trial(self, value: Any, span: tuple[int, int]) -> bool:
+        """Whether this is one of the two large values that `op` is tried on, which only a worker can do."""
+        is_of_the_pair = span[1] - span[0] == 1 and self._pair_stop - 2 < span[1] <= self._pair_stop
+        return self._check_op and is_of_the_pair and self._needs_a_trial(value)
+
+    def has_stricter_errors(self) -> bool:
+        """Whether `setup` or `fn` has asked for an exception that the caller would not raise for a node's overflow."""
+        return not errors_that_raise() <= self._callers_errors
+
+    def _needs_a_trial(self, value: Any) -> bool:
+        if only_gathers(self.plan.gathering, value) and (
+            self._initial is NO_INITIAL or type(self._initial) is type(value)
+        ):
+            return False
+        if self.op_name and is_plain_sum(self._initial, value, leafwise=self._leafwise):
+            return False
+        # Leaves are promoted only for listed operators, so for others `initial` can show that a loop would differ.
+        is_alike = self._initial is NO_INITIAL or (
+            is_plain_sum(self._initial, value, leafwise=True) and not is_narrower(value, self._initial)
+        )
+        return not (is_alike and self.plan.explains(value))
+
+    def _keep_for_the_trial(self, index: int, value: Any) -> None:
+        most_bytes = LARGEST_TRIAL_BYTES if index < TRIAL_ITEMS else _SMALL_ARRAY_BYTES
+        if self._needs_a_trial(value) and not is_larger(value, most_bytes):
+            self.first_values[index] = self.ownership.copy(value)
+
+    def _try_op_if_due(self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None) -> None:
+        start, _, stop = bounds
+        if start + TRIAL_ITEMS == stop == trial_stop(start):
+            self.try_op()
+        if start + 2 == stop == self._pair_stop:
+            if self._needs_a_trial(stack[-1]) and is_larger(stack[-2:], LARGEST_TRIAL_BYTES):
+                self._try_pair(stack[-2:], again, may_cancel=True)
+        elif start == 0 and stop >= self._pair_stop and self._needs_a_trial(stack[-1]):
+            # Trials on dead items prove nothing, so `op` is also tried where live ones join them.
+            are_zeros = [is_all_zeros(value) for value in stack[-2:]]
+            if are_zeros[0] != are_zeros[1]:
+                order = 1 if are_zeros[0] else -1
+                self._try_pair(stack[-2:][::order], again and again[::order], may_cancel=False)
+
+    def _try_pair(self, pair: list[Any], again: list[Operand] | None, *, may_cancel: bool) -> None:
+        if type(self.op) is elementwise:
+            trial = Trial(self.op, sample(self._initial), may_cancel=may_cancel)
+            trial.on_a_pair(*map(trial.operand, sample(pair)))
+        else:
+            trial = Trial(self.op, self._initial, may_cancel=may_cancel)
+            trial.on_a_pair(*(again or map(trial.operand, pair)))
+            return_freed_memory()  # or a worker would keep a partial more than any task needs
+        reset_float_state()
+
+    def _make_last_private(self, stack: list[Any], *, by_op: bool) -> None:
+        if by_op:
+            self.ownership.make_private(stack, -1, _WIDEST_RECHECKED)
+        else:
+            self.ownership.make_private(stack, -1)
+        if self.ownership.loan_has_changed:
+            last = stack.pop()
+            self.ownership.settle(stack, undo=by_op)
+            stack.append(last)
+
+    def _merge_finished(self, stack: list[Any], start: int, done: int, width: int) -> None:
+        """The last entry holds `width` items. Merge it with its sibling, and so on up, while there is one."""
+        stop = start + done
+        while not done & width:
+            self.merge_last_two(stack, (stop - 2 * width, stop - width, stop))
+            width *= 2
+
+    def _fold_numbers(self, items: Iterator[Any], stack: list[Any], start: int, done: int, told: memoryview) -> int:
+        """The same steps a block at a time, for as long as `fn` returns numbers, which are small and never change."""
+        fn, numbers, tiny, widen, position = self.fn, _NUMBERS, SMALLEST, self._promote, self.position
+        while not (told[1] or (self._check_op and start + done < trial_stop(start + done))):
+            values: list[Any] = []
+            for position[0], item in enumerate(itertools.islice(items, _BLOCK_ITEMS), start + done + 1):
+                if told[1]:  # after the position has moved, or the node could count on a stop that this has missed
+                    break
+                try:
+                    value = fn(item)
+                    if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
+                        reset_float_state()
+                    if widen and type(value) not in PYTHON_NUMBERS:
+                        value = widen(value)
+                    if type(value) in numbers or (type(value) is tuple and numbers.issuperset(map(type, value))):
+                        values.append(value)
+                        continue
+                    last = [value]
+                    del value
+                    self.ownership.make_private(last, 0)
+                except BaseException as error:
+                    note_place(error, f"fn on item {start + done + len(values)}")
+                    raise
+                values.append(last.pop())
+                break
+            else:
+                position[0] = NO_ITEM
+                if len(values) == _BLOCK_ITEMS and (total := self._merge_block(values)) is not None:
+                    stack.append(total)
+                    done += _BLOCK_ITEMS
+                    self._merge_finished(stack, start, done, _BLOCK_ITEMS)
+                    continue
+            position[0] = NO_ITEM
+            while values:
+                stack.append(values.pop(0))
+                done += 1
+                self._merge_finished(stack, start, done, 1)
+            break
+        return done
+
+    def _merge_block(self, values: list[Any]) -> Any:
+        """The value of a block, or None if `op` did anything that calls for merging it pair by pair instead."""
+        count = len(values)
+        with contextlib.suppress(Exception):
+            while count > 1 and len(values) == count:  # it is shorter if `op` has raised StopIteration
+                pairs = iter(values)
+                values = [*map(self.op, pairs, pairs)]
+                count //= 2
+        if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
+            reset_float_state()
+            return None
+        return values[0] if count == len(values) == 1 and _is_numbers(values[0]) else None
+
+
+FOLDS.add(Folder._map.__code__)
+
+
+def _is_numbers(value: Any) -> bool:
+    return type(value) in _NUMBERS or (
+        type(value) is tuple and len(value) <= 16 and _NUMBERS.issuperset(map(type, value))
+    )

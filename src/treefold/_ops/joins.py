@@ -1,0 +1,89 @@
+"""The value of a stored partial in which merges may have been left undone."""
+
+import contextlib
+import functools
+import itertools
+import operator
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import numpy as np
+
+from treefold._core.tree import Span, children, cover
+from treefold._ops.plan import OpPlan
+from treefold._partials.encoding import decode
+from treefold._partials.joined import operands_of
+from treefold._partials.pickled import Codec
+from treefold._partials.sides import read_sides, stored_sides
+from treefold._partials.splitting import replaced
+from treefold._python.collector import no_collections
+from treefold._python.notes import merge_place, note_place
+from treefold._values.add import add
+from treefold._values.arrays import Array, is_plain
+from treefold._values.float_state import default_float_state
+
+Op = Callable[[Any, Any], Any]
+
+
+def load(stored: Iterable[memoryview], span: Span, codec: Codec, op: Op) -> Any:
+    """`stored` is the partial's bytes, in one part or several. `op` may consume its operands."""
+    with no_collections():
+        values = {each: _with_sides(part, each, codec, op) for each, part in operands_of(iter(stored), span)}
+        if span in values:
+            return values[span]
+        kinds, plan = set(map(type, values.values())), OpPlan(op)
+        if kinds == {list} and plan.gathering == "in order":
+            return functools.reduce(operator.iadd, values.values())
+        if kinds == {np.ndarray} and plan.stack and _are_alike(arrays := list(values.values())):
+            with contextlib.suppress(ValueError, RuntimeError):  # the tree names the fault, and needs no thread
+                return plan.stack(arrays)
+        with default_float_state():
+            return (_merge_dicts if kinds == {dict} else _merge)(values, span, op)
+
+
+def _with_sides(partial: memoryview, span: Span, codec: Codec, op: Op) -> Any:
+    value = decode(partial, codec)
+    if not (sides := {side.span: decode(side.partial, codec) for side in read_sides(stored_sides(partial))}):
+        return value
+    bounds = [span[0], *itertools.chain.from_iterable(sides), span[1]]
+    for start, stop in zip(bounds[::2], bounds[1::2], strict=True):  # a piece that is absent has no side
+        sides |= dict.fromkeys(cover(start, stop, span[1]))
+    are_dicts = op is add and len(sides) > 1 and set(map(type, sides.values())) == {dict}
+    with default_float_state():
+        return replaced((_merge_dicts if are_dicts else _merge)(sides, span, op), value)
+
+
+def _are_alike(arrays: list[Array]) -> bool:
+    """Otherwise the result's dtype, or the order of its axes in memory, could depend on the grouping."""
+    code = arrays[0].dtype.char
+    return all(each.dtype.char == code and is_plain(each.dtype) and each.flags.c_contiguous for each in arrays)
+
+
+def _merge(values: dict[Span, Any], span: Span, op: Op) -> Any:
+    if span in values:
+        return values.pop(span)
+    left, right = children(span)
+    operands = _merge(values, left, op), _merge(values, right, op)
+    try:
+        return op(*operands)
+    except BaseException as error:
+        note_place(error, merge_place(left[0], *right))
+        raise
+
+
+def _merge_dicts(values: dict[Span, dict[Any, Any]], span: Span, op: Op) -> dict[Any, Any]:
+    """Every op that gathers dicts keeps a key that only one has. So only the others go through the tree."""
+    total: dict[Any, Any] = {}
+    for value in values.values():
+        total.update(value)
+    if len(total) == sum(map(len, values.values())):
+        return total
+    counts = Counter(itertools.chain.from_iterable(values.values()))
+    shared = {key for key, count in counts.items() if count > 1}
+    few = {each: {key: value[key] for key in filter(shared.__contains__, value)} for each, value in values.items()}
+    for key in [key for key in next(iter(few.values())) if op is add and counts[key] == len(few)]:
+        if all(type(value[key]) is dict for value in few.values()):
+            total[key] = _merge_dicts({each: value.pop(key) for each, value in few.items()}, span, op)
+    total.update(_merge(few, span, op))
+    return total

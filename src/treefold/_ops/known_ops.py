@@ -1,0 +1,76 @@
+"""The ops that are known at sight, whatever values they get. Only `plan` asks."""
+
+import operator
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any, NamedTuple
+
+from treefold._ops.gathering import Gathering
+from treefold._ops.stacking import stacker_of
+from treefold._values.add import add
+from treefold._values.operators import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD
+
+
+class Known(NamedTuple):
+    name: str | None = None
+    """Its key in `ELEMENTWISE`, if it is one of those on arrays."""
+    gathering: Gathering | None = None
+    """How it gathers plain lists, tuples, dicts or sets. It then changes no element and calls no user code."""
+    stack: Callable[[list[Any]], Any] | None = None
+    """If it only puts two arrays end to end, what does so for many."""
+
+
+def _add_in_place(a: Any, b: Any) -> Any:
+    a += b
+    return a
+
+
+def _extend(a: Any, b: Any) -> Any:
+    a.extend(b)
+    return a
+
+
+def _or_in_place(a: Any, b: Any) -> Any:
+    a |= b
+    return a
+
+
+def _update(a: Any, b: Any) -> Any:
+    a.update(b)
+    return a
+
+
+def _identity(op: Any) -> object:
+    """A body that uses no constant, global or closure does all that its bytecode says."""
+    if (
+        type(op) is FunctionType
+        and op is not add
+        and op.__code__.co_argcount == 2
+        and not op.__code__.co_kwonlyargcount
+    ):
+        return op.__code__.co_code, op.__code__.co_names
+    return id(op)
+
+
+_OPS: dict[Known, list[Any]] = {
+    **{Known(name): [each.op] for name, each in ELEMENTWISE.items() if each.op is each.ufunc},
+    Known(LEAFWISE_ADD, "leaf by leaf"): [add],
+    Known("operator.add", "in order"): [operator.add, lambda a, b: a + b],
+    Known(IN_PLACE_ADD, "in order"): [operator.iadd, _add_in_place],
+    Known(None, "in order"): [operator.concat, operator.iconcat, _extend, lambda a, b: [*a, *b]],
+    Known(None, "by key"): [
+        operator.or_,
+        operator.ior,
+        _or_in_place,
+        _update,
+        lambda a, b: a | b,
+        lambda a, b: {**a, **b},
+    ],
+}
+_KNOWN = {_identity(op): known for known, ops in _OPS.items() for op in ops}
+
+
+def recognise(op: object) -> Known:
+    if known := _KNOWN.get(_identity(op)):
+        return known
+    return Known(None, "end to end", stack) if (stack := stacker_of(op)) else Known()

@@ -1,0 +1,51 @@
+"""The reference: the whole tree in the caller's own process."""
+
+import itertools
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from treefold._ops.fold import Folder
+from treefold._ops.initial import NO_INITIAL, empty_result
+from treefold._ops.thread_pools import one_thread
+from treefold._python.notes import show_place
+from treefold._values.float_state import default_float_state
+
+
+def serial_map_reduce(
+    fn: Callable[[Any], Any],
+    op: Callable[[Any, Any], Any],
+    items: Iterable[Any],
+    *,
+    initial: Any = NO_INITIAL,
+    setup: Callable[[], object] | None = None,
+    check_op: bool = True,
+) -> Any:
+    """Compute in this process the same bits that `map_reduce` gives on any cluster.
+
+    Nothing is pickled, so a debugger can step into `fn` and `op`.
+    """
+    check_arguments(fn, op, setup)
+    rest = iter(items)
+    first = list(itertools.islice(rest, 1))
+    if not first:
+        return empty_result(initial)
+    folder = Folder(fn, op, initial, check_op)
+    try:
+        with default_float_state(), one_thread():
+            if setup:
+                setup()
+            root = folder.fold(itertools.chain(first, rest), 0)
+            folder.try_op()
+        last_step = Folder(fn, op)
+        return last_step.finish(last_step.ownership.copy(initial), folder.ownership.with_originals(root))
+    except BaseException as error:
+        show_place(error)
+        raise
+
+
+def check_arguments(fn: object, op: object, setup: object) -> None:
+    for name, function in (("fn", fn), ("op", op)):
+        if not callable(function):
+            raise TypeError(f"{name} must be callable, not {type(function).__name__}; the order is (fn, op, items)")
+    if setup is not None and not callable(setup):
+        raise TypeError(f"setup must be a function that takes no arguments, not {type(setup).__name__}")

@@ -1,0 +1,1 @@
+"""Pickling in both directions: code, modules, arrays, settings, results and exceptions."""

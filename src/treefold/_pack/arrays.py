@@ -1,0 +1,269 @@
+"""Lays out the arrays of a pickle as regions of memory. Arrays that overlap in the caller lie in one region.
+
+Strides are kept, because `view.sum()` and `view.copy().sum()` can differ in their last bits.
+"""
+
+import ctypes
+import itertools
+import mmap
+from collections.abc import Callable, Sequence
+from operator import attrgetter
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.stride_tricks import as_strided
+
+from treefold._native.kernels import describe
+from treefold._pack.buffers import Buffer, joined
+from treefold._values.arrays import ALIGNMENT, Array, Index, aligned, bases_of, owner_of
+
+LARGE_BYTES = 256 << 10
+"""Memory of this size or more is sent without a copy. Smaller regions are packed together."""
+_LARGE_MAP_BYTES = 16 << 20
+MOST_KEPT_BYTES = 8 << 20
+"""Of the arrays that one cache or kernel reads."""
+_ITEM_ALIGNMENT = 16
+_NEIGHBOURS = 64
+_MOST_WORK: Any = 10_000
+_C_CONTIGUOUS, _WRITABLE = 0x1, 0x400
+_word_at, _DATA_FIELD = ctypes.c_size_t.from_address, object.__basicsize__
+"""The C API fixes where an array keeps its address. Reading that is five times quicker than `array.ctypes.data`."""
+_ROW = np.dtype(
+    [(name, np.int64) for name in ("low", "high", "number", "offset", "home", "home_offset", "home_bytes", "cost")]
+    + [("is_writable", bool)]
+)
+"""An array's extent in the caller; its place; the address (0 if gathered), offset and size of the memory that it
+travels in; and that size again for the first array there. One that an earlier pickle has sent has only a place."""
+
+Place = tuple[int, int, Index | int]
+"""A region's number, an array's offset in it, and its strides. For a plain buffer, its length instead of strides."""
+
+
+def extent_of(array: Array) -> tuple[int, int, int]:
+    """The lowest address that it uses, the end of the highest, and the address of its first element."""
+    first = _word_at(id(array) + _DATA_FIELD).value
+    if array.flags.forc:
+        return first, first + array.nbytes, first
+    before, nbytes = _extent(array.shape, array.strides, array.itemsize)
+    return first - before, first - before + nbytes, first
+
+
+def is_a_files_memory(array: Array) -> bool:
+    """Whether writing to it changes a file, as far as one can tell from the array."""
+    *_, whole = (each for each in bases_of(array) if isinstance(each, np.ndarray))
+    return isinstance(owner_of(whole), mmap.mmap) and whole.flags.writeable and getattr(whole, "mode", "") != "c"
+
+
+def large_read_only_map(array: Array) -> mmap.mmap | None:
+    """The one that holds the array. It may be far larger than memory, so nothing should read all of it."""
+    if array.flags.writeable or not isinstance(owner := owner_of(array), mmap.mmap):
+        return None
+    return owner if len(owner) >= _LARGE_MAP_BYTES and memoryview(owner).readonly else None
+
+
+class Region(NamedTuple):
+    start: int
+    """Its address in the caller, or 0 if it is gathered from a sparse view."""
+    nbytes: int
+    array: Array
+    """It begins there. This keeps the memory alive."""
+
+    def read(self) -> memoryview:
+        array = self.array
+        if not self.start:
+            strides, memory = _tight_strides(array), np.zeros(self.nbytes, np.uint8)
+            np.ndarray(array.shape, array.dtype, memory, _extent(array.shape, strides, 0)[0], strides)[...] = array
+            return memory.data
+        if array.flags.forc and array.nbytes == self.nbytes:
+            return array.ravel("K").view(np.uint8).data
+        first = array[(*[slice(1)] * array.ndim, None)].reshape(1).view(np.uint8)
+        lowest = as_strided(first, (2,), (self.start - extent_of(first)[0],))[1:]
+        return as_strided(lowest, (self.nbytes,), (1,)).data
+
+
+class Layout:
+    """Where the arrays of one pickle go. It reads no memory until `read` is called."""
+
+    def __init__(self, arrays: Sequence[tuple[Array, Any]], *sent: "Sent", kept: Sequence[int] = ()) -> None:
+        """An array that lies inside what was `sent` refers to that region by a negative number.
+
+        `kept` are the lowest addresses of arrays that may outlive the job in a worker, which so needs its own copy.
+        """
+        self.arrays, self._are_buffers = [each for each, _ in arrays], [order is None for _, order in arrays]
+        self.rows = np.zeros(len(arrays), _ROW)
+        self.sizes = [0]
+        """Of each region that travels. The first packs the small ones."""
+        self.files: list[Place] = []
+        """The regions that are a file's writable memory map."""
+        self.overlapping: list[Place] = []
+        """The regions that several arrays use, or several elements of one."""
+        self._lone: list[Array] = []
+        self._small: list[Region] = []
+        self._large: list[Region] = []
+        self._strides: dict[int, Index] = {}
+        self._kept = set(kept)
+        self.copied: set[int] = set()
+        """The regions that hold those arrays."""
+        if arrays:
+            self._lay_out(sent)
+
+    @property
+    def places(self) -> list[Place]:
+        hows: list[Index | int] = []
+        for array, count in runs_of(self.arrays) if self.arrays else ():
+            hows += [array.strides] * count
+        for index in itertools.compress(itertools.count(), self._are_buffers):
+            hows[index] = self.arrays[index].nbytes
+        for index, strides in self._strides.items():
+            hows[index] = strides
+        return [*zip(self.rows["number"].tolist(), self.rows["offset"].tolist(), hows, strict=True)]
+
+    def read(self) -> list[Buffer]:
+        small = [*self._lone, *(np.asarray(region.read()) for region in self._small)]
+        return [joined(small) if small else memoryview(b""), *(region.read() for region in self._large)]
+
+    def _lay_out(self, sent: Sequence["Sent"]) -> None:
+        """Small contiguous arrays that overlap nothing can be millions, so they are placed all at once."""
+        arrays, rows = self.arrays, self.rows
+        firsts, sizes, flags, _ = describe(arrays).T
+        rows["low"], rows["high"], rows["is_writable"] = firsts, firsts + sizes, flags & _WRITABLE
+        lows, highs = rows["low"], rows["high"]
+        for index in np.flatnonzero(~flags & _C_CONTIGUOUS).tolist():
+            lows[index], highs[index], _ = extent_of(arrays[index])
+        new = np.arange(len(arrays))
+        for each in filter(lambda each: len(each.starts), sent):
+            at = np.searchsorted(each.starts, lows[new], "right") - 1
+            inside = (at >= 0) & (highs[new] <= each.stops[at])
+            found, at, new = new[inside], at[inside], new[~inside]
+            rows["number"][found], rows["offset"][found] = -1 - each.numbers[at], firsts[found] + each.shifts[at]
+        groups = overlap_groups(lows[new], highs[new])
+        is_lone = (np.bincount(groups)[groups] == 1) & (sizes[new] < LARGE_BYTES) & (flags[new] & _C_CONTIGUOUS > 0)
+        bases = [*map(attrgetter("base"), arrays)]
+        if any(
+            isinstance(owner_of(each), mmap.mmap) for each in dict(zip(map(id, bases), bases, strict=True)).values()
+        ):
+            is_lone[:] = False
+        if self._kept:
+            is_lone &= ~np.isin(lows[new], list(self._kept))
+        if len(lone := new[is_lone]):
+            room = sizes[lone] + -sizes[lone] % ALIGNMENT
+            rows["offset"][lone] = rows["home_offset"][lone] = np.cumsum(room) - room
+            rows["home"][lone], rows["home_bytes"][lone], rows["cost"][lone] = lows[lone], sizes[lone], sizes[lone]
+            self._lone, self.sizes[0] = [arrays[index] for index in lone.tolist()], int(room.sum())
+        # In the pickle's order and not that of the addresses, so that unchanged inputs give the same bytes.
+        members: dict[int, list[tuple[int, int, int, int]]] = {}
+        rest = new[~is_lone]
+        extents = zip(lows[rest].tolist(), highs[rest].tolist(), firsts[rest].tolist(), rest.tolist(), strict=True)
+        for group, extent in zip(groups[~is_lone].tolist(), extents, strict=True):
+            members.setdefault(group, []).append(extent)
+        for each_group in members.values():
+            self._add(sorted(each_group))
+
+    def _add(self, group: list[tuple[int, int, int, int]]) -> None:
+        members = [self.arrays[extent[3]] for extent in group]
+        start, stop = group[0][0], max(extent[1] for extent in group)
+        is_sparse = stop - start > 2 * sum(array.nbytes for array in members)
+        if len(group) > 1 and (not is_sparse or any_share_memory(members)):
+            start, is_sparse = start - start % _ITEM_ALIGNMENT, False  # so that each type is as well aligned as here
+        is_kept = not self._kept.isdisjoint(extent[0] for extent in group)
+        if not is_sparse:
+            number, offset = self._new_region(start, nbytes := stop - start, members[0], is_kept)
+            if len(group) > 1 or (members[0].nbytes > nbytes and members[0].flags.writeable):
+                self.overlapping.append((number, offset, nbytes))
+            for (low, high, first, index), array in zip(group, members, strict=True):
+                home = start, offset, nbytes, nbytes * (index == group[0][3])
+                self.rows[index] = low, high, number, offset + first - start, *home, array.flags.writeable
+            return
+        for (low, high, _, index), array in zip(group, members, strict=True):
+            self._strides[index] = strides = _tight_strides(array)
+            before, nbytes = _extent(array.shape, strides, array.itemsize)
+            number, offset = self._new_region(0, nbytes, array, is_kept)
+            self.rows[index] = low, high, number, offset + before, 0, offset, nbytes, nbytes, array.flags.writeable
+
+    def _new_region(self, start: int, nbytes: int, array: Array, is_kept: bool) -> tuple[int, int]:
+        if is_kept and nbytes <= MOST_KEPT_BYTES:
+            self.copied.add(len(self.sizes))
+        if nbytes >= LARGE_BYTES or is_kept:
+            place = len(self.sizes), 0
+            self.sizes.append(nbytes)
+        else:
+            place = 0, self.sizes[0]
+            self.sizes[0] += aligned(nbytes)
+        (self._large if place[0] else self._small).append(Region(start, nbytes, array))
+        if array.base is not None and is_a_files_memory(array):
+            self.files.append((*place, nbytes))
+        return place
+
+
+class Sent:
+    """The memory that a part of the job has taken to every node, by address."""
+
+    def __init__(self, layout: Layout, first_number: int) -> None:
+        self._alive = layout.arrays  # or their addresses could be used again
+        rows = layout.rows[(layout.rows["cost"] > 0) & (layout.rows["home"] > 0)]
+        rows = rows[np.argsort(rows["home"])]
+        self.starts, self.stops = rows["home"], rows["home"] + rows["home_bytes"]
+        self.numbers, self.shifts = first_number + rows["number"], rows["home_offset"] - rows["home"]
+
+
+def overlap_groups(lows: Array, highs: Array) -> Array:
+    """A number for each extent, which those that overlap have in common. The numbers rise with the addresses."""
+    order, groups = np.argsort(lows), np.zeros(len(lows), np.int64)
+    groups[order[1:]] = np.cumsum(lows[order[1:]] >= np.maximum.accumulate(highs[order[:-1]]))
+    return groups
+
+
+def memory_between(start: int, stop: int, array: Array) -> Array:
+    """The bytes at those addresses. `array` must keep them alive."""
+    start -= start % _ITEM_ALIGNMENT
+    return np.asarray(Region(start, stop - start, array).read())
+
+
+def runs_of(arrays: list[Array]) -> list[tuple[Array, int]]:
+    """The first of each run of arrays that differ only in their addresses, and how many it has."""
+    starts = np.flatnonzero(describe(arrays)[:, 3]).tolist()
+    return [(arrays[start], stop - start) for start, stop in itertools.pairwise([*starts, len(arrays)])]
+
+
+def any_share_memory(arrays: list[Array]) -> bool:
+    """The columns of one table interleave, but share nothing. `arrays` are in the order of their addresses."""
+    if len({(array.shape, array.strides) for array in arrays}) == 1:
+        pairs: Any = itertools.chain(itertools.pairwise(arrays), itertools.product(arrays[:1], arrays[2:]))
+    else:
+        pairs = ((a, b) for index, a in enumerate(arrays) for b in arrays[index + 1 : index + _NEIGHBOURS])
+    return any(np.may_share_memory(a, b, max_work=_MOST_WORK) for a, b in pairs)
+
+
+def buffers_at(places: list[Place], memory: Callable[[int], memoryview]) -> list[Any]:
+    """What the pickle loads in place of its arrays and buffers."""
+    return [
+        memory(number)[offset : offset + how] if isinstance(how, int) else (memory(number), offset, how)
+        for number, offset, how in places
+    ]
+
+
+def array_at(buffer: tuple[memoryview, int, Index], form: tuple[Any, Index, bool]) -> Array:
+    dtype, shape, writable = form
+    array: Array = np.ndarray(shape, dtype, *buffer)
+    if not writable:
+        array.flags.writeable = False
+    return array
+
+
+def _extent(shape: Index, strides: Index, itemsize: int) -> tuple[int, int]:
+    """The first element's distance from the lowest address, and the bytes from there to the highest."""
+    reaches = [(size - 1) * stride for size, stride in zip(shape, strides, strict=True)]
+    return -sum(reach for reach in reaches if reach < 0), sum(map(abs, reaches)) + itemsize
+
+
+def _tight_strides(array: Array) -> Index:
+    """The smallest strides that numpy loops over in the same way: same order and direction, and gaps kept."""
+    strides = [0] * array.ndim
+    gapless = tight = array.itemsize
+    for axis in sorted(range(array.ndim), key=lambda axis: abs(array.strides[axis])):
+        size, stride = array.shape[axis], array.strides[axis]
+        if size > 1 and stride:
+            tight += array.itemsize * (abs(stride) != gapless)
+            strides[axis] = tight if stride > 0 else -tight
+            gapless, tight = abs(stride) * size, tight * size
+    return tuple(strides)

@@ -1,0 +1,41 @@
+"""Many small arrays as one buffer. They are copied together only a stretch at a time, as it is hashed or sent."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from treefold._native.kernels import describe, join_pieces
+from treefold._values.arrays import ALIGNMENT, Array
+
+_AT_ONCE_BYTES = 4 << 20
+
+
+@dataclass(frozen=True)
+class Joined:
+    pieces: list[Array]
+    table: Array
+    """Each piece's start here, its address and its size."""
+    stretch: range
+
+    def __len__(self) -> int:
+        return len(self.stretch)
+
+    def __getitem__(self, part: slice) -> "Joined":
+        return replace(self, stretch=self.stretch[part])
+
+
+Buffer = memoryview | Joined
+
+
+def joined(pieces: list[Array]) -> Buffer:
+    """Contiguous arrays, each aligned."""
+    addresses, sizes, _, _ = describe(pieces).T
+    stops = np.cumsum(room := sizes + -sizes % ALIGNMENT)
+    whole = Joined(pieces, np.column_stack([stops - room, addresses, sizes]), range(stops[-1]))
+    return whole if len(whole) > _AT_ONCE_BYTES else memory_of(whole)
+
+
+def memory_of(buffer: Buffer) -> memoryview:
+    if not isinstance(buffer, Joined):
+        return buffer
+    return memoryview(join_pieces(buffer.table.data, buffer.stretch.start, buffer.stretch.stop))

@@ -1,0 +1,363 @@
+"""Pickles `fn`, `op` and all that they reach. A job's first part has what they mention, and later parts add to it."""
+
+import array
+import ctypes
+import gc
+import threading
+import types
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from blake3 import blake3
+
+from treefold._libraries.table import pandas_managers, shared_blocks, with_shared_blocks
+from treefold._pack import caches
+from treefold._pack.arrays import MOST_KEPT_BYTES, Layout, Sent, array_at, extent_of
+from treefold._pack.buffers import memory_of
+from treefold._pack.bundles import LEAST_ARRAYS, Bundles
+from treefold._pack.identity import globals_of, module_space
+from treefold._pack.left_behind import Culprit, culprits, refusal, resemblance
+from treefold._pack.modules import catalogue
+from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
+from treefold._pack.pickling import (
+    STAND_IN,
+    Call,
+    Pickler,
+    by_name,
+    dump,
+    has_special_instances,
+    is_library_function,
+    name_a_nan,
+    receive,
+    set_attributes,
+)
+from treefold._pack.reach import Reach, Setting, label
+from treefold._pack.settings import capture_variables, current_folder
+from treefold._pack.tables import KINDS, TableFinder
+from treefold._pack.variables import is_plain_user_class
+from treefold._python.containers import attributes
+from treefold._python.mentions import mentions
+from treefold._python.objects import compares_by_identity, reachable, shows_all_its_state
+from treefold._values.arrays import Array, owner_of
+
+_LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
+
+
+class ItemPickler(Pickler):
+    """It notes in `reach` what the items refer to, and leaves that to the job's own parts."""
+
+    def __init__(self, reach: Reach, primed: Sequence[Any] = ()) -> None:
+        super().__init__(primed)
+        self._ordinary: dict[type, bool] = {}
+        """Types whose instances need nothing of ours, and whether they compare by identity."""
+        self._forms: dict[object, object] = {}
+        """Arrays that are alike share one, which is so pickled once."""
+        self.reach = reach
+        self._needs: dict[types.FunctionType, Any] = {}
+        self.noted: dict[int, Any] = {}
+        """The objects here that compare by identity, by token."""
+        self.buffer_owners: set[int] = set()
+        """The ids of objects such as `bytearray`s that are pickled themselves, and that arrays are views of."""
+
+    def write(self, value: Any) -> None:
+        self.dump(value)
+        noted = self.noted.copy()
+        managers = pandas_managers(noted.values())
+        blocks, self.has_frames = shared_blocks(managers), bool(managers)
+        self.dump(Call(with_shared_blocks, noted, blocks) if blocks else noted)
+
+    def reducer_override(self, obj: Any) -> Any:
+        if (kind := type(obj)) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # by the shortest way
+            return self.reduce_array(obj)
+        if id(obj) in self.reach.originals:
+            return receive, ("original", id(obj))
+        if (by_identity := self._ordinary.get(kind)) is None:
+            return NotImplemented if obj is array_at or obj is np.dtype else super().reducer_override(obj)
+        if by_identity:
+            self.noted[id(obj)] = obj
+        return NotImplemented
+
+    def reduce_array(self, array: Array) -> Any:
+        dtype, shape, is_writable = array.dtype, array.shape, array.flags.writeable
+        form = self._forms.setdefault((id(dtype), shape, is_writable), (dtype, shape, is_writable))
+        if self.buffer_owners and id(owner := owner_of(array)) in self.buffer_owners:
+            offset = extent_of(array)[2] - extent_of(np.frombuffer(owner, np.uint8))[0]
+            return array_at, ((owner, offset, array.strides), form)
+        if not is_writable and (in_a_file := self.reach.locate(array)):
+            return array_at, ((*in_a_file, array.strides), form)
+        self.arrays.append((array, ()))
+        return array_at, (STAND_IN, form)
+
+    def reduce_function(self, function: Any, with_hints: bool = True) -> Any:
+        if is_library_function(function):
+            self.reach.add_module(function.__module__)
+            return NotImplemented
+        if (overloads := caches.numba_overloads(function)) and is_importable(function):  # numba knows the import's
+            for each in (function, *overloads):
+                self.reach.pending += self.reach.add_code(each)[1]
+            return NotImplemented
+        if function.__name__ != "__annotate__":
+            self.noted[id(function)] = function
+        return super().reduce_function(function)
+
+    def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
+        space, settings = self.reach.add_code(function)
+        if function.__name__ == "__init_subclass__" and space == SCRIPT:  # it may run while the job is loading
+            names = filter(function.__globals__.__contains__, mentions(function.__code__).globals)
+            settings = [(space, name, self.reach.value_of(space, name)) for name in names]
+        # A function whose closure holds itself is reduced twice, and pickle keeps only the second state.
+        return Call(receive, "namespace", space), self._needs.setdefault(function, self.with_function(space, settings))
+
+    def with_function(self, space: str | int, settings: list[Setting]) -> Any:
+        self.reach.pending += settings
+
+    def reduce_class(self, kind: type) -> Any:
+        if not (is_user_module(kind.__module__) and is_importable(kind)) and (recipe := caches.recipe_of(kind)):
+            return self.reduce_cache(kind, recipe)
+        if is_user_module(kind.__module__) and is_importable(kind) and catalogue.no_longer_defines(kind):
+            return self.reduce_class_by_value(kind)
+        if is_importable(kind):
+            self.reach.add_class(kind)
+        return super().reduce_class(kind)
+
+    def reduce_class_by_value(self, kind: type) -> Any:
+        return self._leave_to_the_job(kind)
+
+    def reduce_cache(self, cache: Any, recipe: Any) -> Any:
+        return self._leave_to_the_job(cache)
+
+    def reduce_object(self, obj: Any) -> Any:
+        if issubclass(type(obj), types.ModuleType):
+            if not (is_library_module(type(obj).__module__) or module_space(globals_of(obj))):  # it has methods
+                return types.ModuleType.__new__, (type(obj),), globals_of(obj), None, None, set_attributes
+            return receive, ("module", self.reach.add_space(globals_of(obj), as_object=True))
+        if callable(obj) and isinstance(module := getattr(obj, "__module__", None), str) and module != SCRIPT:
+            self.reach.add_module(module)
+        kind: Any = type(obj)
+        if (reduction := super().reduce_object(obj)) is not NotImplemented:
+            if reduction[0] is by_name:
+                self.reach.add_module(reduction[1][0])
+        elif callable(obj) and (recipe := caches.recipe_of(obj)):
+            return self.reduce_cache(obj, recipe)
+        elif _is_a_decorator(obj) or _would_not_load(obj):
+            reduction = object.__new__, (type(obj),), vars(obj), None, None, set_attributes
+        elif not (callable(obj) or has_special_instances(kind)):
+            self._ordinary[kind] = compares_by_identity(obj)
+        if compares_by_identity(obj):
+            self.noted[id(obj)] = obj
+        return reduction
+
+    def nan_token(self, nan: float) -> int:
+        self.noted[id(nan)] = nan
+        return id(nan)
+
+    def _leave_to_the_job(self, obj: Any) -> Any:
+        self.reach.pending.append((None, "", obj))
+        return receive, ("original", id(obj))
+
+
+class _PartPickler(ItemPickler):
+    def __init__(self, shipment: "Shipment", reach: Reach) -> None:
+        super().__init__(reach)
+        self._shipment = shipment
+        self.buffer_owners = shipment.buffer_owners
+        self._caches_begun: set[int] = set()
+        self.batch: list[Setting] = []
+        """What is being pickled."""
+        self.tables = TableFinder(with_data=not shipment.is_stamp)
+        self._bundles = Bundles(self.arrays)
+
+    def persistent_id(self, obj: Any) -> Any:
+        """Only this sees lists and dicts."""
+        if (kind := type(obj)) not in KINDS:
+            return name_a_nan(self, obj) if kind is float and obj != obj else None
+        if kind is np.ndarray and obj.dtype.kind != "O":
+            call = self._bundles.reference_to_array(obj)
+        elif kind is tuple and len(obj) < LEAST_ARRAYS:
+            return None
+        elif not (call := self.tables.reference_to(obj)) and kind is not np.ndarray and len(obj) >= LEAST_ARRAYS:
+            call = None if self.buffer_owners else self._bundles.reference_to(obj)
+        return call and [call]
+
+    def write(self, roots: dict[str, Any]) -> None:
+        self.batch = [(None, name, value) for name, value in roots.items()]
+        self.dump(roots)
+        while batch := self.reach.take_pending():
+            self.batch = batch
+            self.dump(batch)
+        if not self._shipment.is_stamp:
+            self.dump((self.noted.copy(), sorted(self.reach.filled) if self._shipment.left_behind else []))
+
+    def reducer_override(self, obj: Any) -> Any:
+        if (culprit := self._shipment.left_behind.get(id(obj))) is None:
+            return super().reducer_override(obj)
+        if type(obj) in _LOCKS:
+            return _LOCKS[type(obj)], ()
+        self.reach.add_module(culprit.module or "")
+        if is_library_module(culprit.module):
+            return by_name, (culprit.module, culprit.trail[0][0])
+        for function in _functions_inside(obj):  # the import's object runs the import's functions
+            self.reach.pending += self.reach.add_code(function)[1]
+        trail = [(step, holder if _can_be_unset(holder) else None) for step, holder in culprit.trail]
+        return receive, ("imported", culprit.module, trail, resemblance(obj), culprit.describe())
+
+    def with_function(self, space: str | int, settings: list[Setting]) -> Any:
+        """A script has no import to rely on while it loads, so its globals come with the function that names them."""
+        if is_user_module(space):
+            return super().with_function(space, settings)
+        return Call(receive, "assign", settings) if settings else None
+
+    def reduce_class_by_value(self, kind: type) -> Any:
+        self.noted[id(kind)], self.reach.classes[kind] = kind, None
+        self.reach.add_enum(kind)
+        return Pickler.reduce_class_by_value(self, kind)
+
+    def reduce_cache(self, cache: Any, recipe: Any) -> Any:
+        self.noted[id(cache)] = cache
+        if self._shipment.is_stamp:
+            return list, ((caches.token_of(cache), caches.times_cleared(cache)),), None, iter(recipe)
+        stamp, reach = self._shipment.stamp(cache)
+        # A kernel may be compiled as it loads, so what it reads must be there first.
+        places = [(str(owner), name) for owner, name in reach.sent if is_user_module(owner)]
+        is_nested = id(cache) in self._caches_begun  # it names itself, and is being built by that way round
+        self._caches_begun.add(id(cache))
+        values = ((space, name, reach.value_of(space, name)) for space, name in places if not is_nested)
+        settings = [setting for setting in values if setting[2] is not cache]
+        return receive, ("cache", Call(receive, "assign", settings), caches.token_of(cache), stamp, *recipe)
+
+
+class Part(NamedTuple):
+    frames: list[Any]
+    layout: Layout
+
+
+class Shipment:
+    def __init__(self, left_behind: dict[int, Culprit] | None = None, *, is_stamp: bool = False) -> None:
+        self.reach = Reach()
+        self.sent: list[Sent] = []
+        """Each part's memory. A later part's may contain an earlier one's."""
+        self.left_behind = {} if left_behind is None else left_behind
+        self.buffer_owners: set[int] = set()
+        self.is_stamp, self.table_bytes = is_stamp, 0
+        self._region_count = 0
+        self._kept: list[int] = []
+        self._stamps: dict[int, tuple[str, Reach]] = {}
+
+    def add(self, roots: dict[str, Any], *, lenient: bool = False) -> Part:
+        """Pickle `roots`, and all that is in reach and unsent. If `lenient`, what cannot travel raises when used."""
+        attempts: list[_PartPickler] = []
+
+        def attempt() -> _PartPickler:
+            attempts[:] = [_PartPickler(self, self.reach.copy())]
+            return attempts[0]
+
+        while True:
+            try:
+                pickler = dump(attempt, roots)
+            except Exception as error:
+                self._leave_behind(attempts[0].batch, error, lenient)
+                continue
+            if not (owners := _pickled_owners(pickler) - self.buffer_owners):
+                break
+            self.buffer_owners |= owners
+        self.reach = pickler.reach
+        self.reach.originals |= pickler.noted
+        self.table_bytes += pickler.tables.nbytes
+        layout = Layout(pickler.arrays, *self.sent, kept=self._kept)
+        self.sent = [*self.sent, Sent(layout, self._region_count)] if pickler.arrays else self.sent
+        self._region_count += len(layout.sizes)
+        return Part(pickler.frames, layout)
+
+    def stamp(self, cache: Any) -> tuple[str, Reach]:
+        """A digest that changes with the code and the values that a cached function reaches, and what those are."""
+        if id(cache) not in self._stamps:
+            inner = Shipment(self.left_behind, is_stamp=True)
+            inner.reach.read = self.reach.read
+            frames, layout = inner.add({"fn": cache})
+            stamp = caches.ONE_COPY_ONLY
+            if not (
+                sum(layout.sizes) > MOST_KEPT_BYTES
+                or caches.can_reach_what_changes(cache, inner.reach.variables())
+                or caches.may_hold_an_address(inner.reach.originals.values(), layout.arrays)
+            ):
+                self._kept += layout.rows["low"].tolist()
+                context = repr((layout.places, current_folder(), capture_variables(inner.reach.strings))).encode()
+                stamp = blake3(b"".join([*frames, *map(memory_of, layout.read()), context])).hexdigest()
+            self._stamps[id(cache)] = stamp, inner.reach
+        return self._stamps[id(cache)]
+
+    def failure(self, value: Any) -> str:
+        """Why `value` cannot be pickled, or "" if it can."""
+        try:
+            _PartPickler(Shipment(self.left_behind, is_stamp=True), Reach()).dump(value)
+        except Exception as error:
+            return str(error) or type(error).__name__
+        return ""
+
+    def _leave_behind(self, batch: list[Setting], error: Exception, lenient: bool) -> None:
+        """Find what made a batch fail. Raise, unless a worker can do without the caller's."""
+        known = len(self.left_behind)
+        for owner, name, value in batch if not isinstance(error.__cause__, RecursionError) else ():
+            if reason := self.failure(value):
+                module = owner.__module__ if isinstance(owner, type) else owner
+                trail = [(owner.__qualname__, None), (f".{name}", owner)] if isinstance(owner, type) else [(name, None)]
+                suspect = Culprit(
+                    label(owner, name), value, reason, str(module) if is_user_module(module) else None, trail
+                )
+                for culprit in culprits(suspect, self.failure, set()):
+                    if culprit.module or _is_a_decorator(culprit.value):
+                        # A new lock is as good as the import's, and lets what it guards travel.
+                        self.left_behind |= {id(each): culprit for each in _locks_in(culprit.value)}
+                        if not self.failure(culprit.value):
+                            continue
+                    if not (culprit.module or lenient):
+                        user = name if owner is None and name in ("op", "setup", "scratch", "items") else "fn"
+                        raise refusal(f"{user} uses {culprit.describe()}") from error
+                    self.left_behind[id(culprit.value)] = culprit
+        if len(self.left_behind) == known:
+            raise refusal(f"fn or op cannot be pickled: {error}") from error
+
+
+def _pickled_owners(pickler: ItemPickler) -> set[int]:
+    views = (each for each, order in pickler.arrays if order is not None and each.base is not None)
+    kinds = (bytearray, array.array, ctypes.Array)
+    owners = {id(owner) for owner in map(owner_of, views) if isinstance(owner, kinds)}
+    return owners and owners & pickler.memo.copy().keys()
+
+
+def _is_a_decorator(obj: Any) -> bool:
+    """Whether it wraps a function, and has no pickling of its own but by name, which would give the import's."""
+    kind: Any = type(obj)
+    if not (callable(obj) and shows_all_its_state(obj) and "__wrapped__" in attributes(obj)):
+        return False
+    return kind.__getstate__ is object.__getstate__ and (
+        kind.__reduce__ is object.__reduce__ or type(obj.__reduce__()) is str
+    )
+
+
+def _would_not_load(obj: Any) -> bool:
+    """A settings object's `__getattr__` recurses while it is empty, and a `__new__` may need arguments."""
+    kind: Any = type(obj)
+    has_hooks = hasattr(kind, "__getattr__") or type(kind.__new__) is types.FunctionType
+    is_plain = has_hooks and is_plain_user_class(kind) and shows_all_its_state(obj)
+    return is_plain and not any(hasattr(kind, hook) for hook in ("__setstate__", "__getnewargs__", "__slots__"))
+
+
+def _locks_in(obj: Any) -> list[Any]:
+    """Those that only guard it. A queue or an event may be waited on by a thread that the import has started."""
+    parts = list(reachable(obj))
+    is_waited_on = any(type(each) is threading.Condition for each in parts) and not _is_a_decorator(obj)
+    return [] if is_waited_on else [each for each in parts if type(each) in _LOCKS]
+
+
+def _can_be_unset(holder: Any) -> bool:
+    return not isinstance(holder, tuple | list | set | frozenset | types.FunctionType | types.MethodType | property)
+
+
+def _functions_inside(obj: Any) -> list[types.FunctionType]:
+    near = [obj, *gc.get_referents(obj)]
+    near += gc.get_referents(*(each for each in near if type(each) is dict))
+    return [
+        each for each in near if type(each) is types.FunctionType and is_user_module(each.__globals__.get("__name__"))
+    ]

@@ -1,0 +1,50 @@
+"""What the caller and its workers exchange beside pickles. It all loads without any of the user's code."""
+
+from typing import Literal, NamedTuple
+
+from treefold._pack.packet import Packet, Piece
+from treefold._pack.settings import Settings
+
+
+class Manifest(NamedTuple):
+    """What a job's first buffer holds."""
+
+    threads: int
+    files: Piece
+    search_path: list[str]
+    settings: Settings
+    parts: list[Packet]
+    inline_items: range | bytes | None
+    """A range, or the one page of a job with a few tiny items."""
+    page_items: int
+    item_count: int
+    workers: int
+    check_op: bool
+    check_fn: bool
+    verified: list[int]
+    passes: dict[bytes, bool]
+    """The keys under which the check of `fn` has passed before, and whether it is due again."""
+    has_records: bool
+    """Whether some objects or memory are shared by only a few items, which one worker may never get together."""
+
+
+class Imports(NamedTuple):
+    """What a worker needs in order to import a job's libraries before the manifest has come."""
+
+    libraries: list[str]
+    threads: int
+    files: bytes
+    search_path: list[str]
+    variables: dict[str, str | None]
+    settings: Settings
+
+
+class Finding(NamedTuple):
+    """What a worker tells the caller about its check of `fn`."""
+
+    kind: Literal["changed", "passed", "raised"]
+    names: tuple[str, ...] = ()
+    shown: tuple[str, ...] = ()
+    """Those of the changed variables that get a warning even if the check passes."""
+    key: bytes = b""
+    """What to remember a pass by, if it is worth that."""

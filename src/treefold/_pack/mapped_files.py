@@ -1,0 +1,118 @@
+"""A read-only memory map travels as its file's path, if every node proves that it has that very file."""
+
+import contextlib
+import mmap
+import os
+import re
+import secrets
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._errors import InputChanged
+from treefold._file_stamps import opened, server_of, stamp_at, stamp_of
+from treefold._pack.arrays import extent_of, large_read_only_map
+from treefold._pack.pickling import Call, receive
+from treefold._values.arrays import Array
+
+_SHARED_READ_ONLY = re.compile(rb"^(\w+)-(\w+) r--s (\w+) (\S+) (\d+) +(.*)", re.MULTILINE)
+_CLOCK_TICK_S = 0.02
+"""A file's times are this coarse, so a write that follows another more closely leaves the stamp as it was."""
+
+
+class _Line(NamedTuple):
+    """What /proc/self/maps says of a shared, read-only map."""
+
+    offset: int
+    device: bytes
+    inode: bytes
+    """On some file systems these two are not what `stat` gives."""
+    path: bytes
+    is_also_writable: bool
+
+
+class MappedFiles:
+    def __init__(self, stamps_on_nodes: Callable[[bytes], set[str]], memory: int, is_submitted: bool) -> None:
+        self._stamps_on_nodes, self._is_submitted = stamps_on_nodes, is_submitted
+        self._least_bytes = memory // 2 if is_submitted else 0
+        """A submitted job's caller may rewrite the file, so the job takes a copy if that fits."""
+        self._maps: dict[mmap.mmap, tuple[Call, int] | None] = {}
+        self._stamps: dict[bytes, str] = {}
+        self._unshared_devices: set[bytes] = set()
+        self._by_address: dict[int, tuple[mmap.mmap, bytes]] = {}
+        self._most_sent_bytes = memory // 4  # the node holds it once, and each worker has a copy
+
+    def locate(self, array: Array) -> tuple[Call, int] | None:
+        """What loads as the map that holds the array, and the array's offset there. None if it has to be sent."""
+        if (whole := large_read_only_map(array)) is None or len(whole) < self._least_bytes:
+            return None
+        if whole not in self._maps:
+            self._maps[whole] = None
+            with contextlib.suppress(OSError, ValueError):  # such as for a file that has been removed
+                self._maps[whole] = self._prove(whole)
+        found = self._maps[whole]
+        return found and (found[0], extent_of(array)[2] - found[1])
+
+    def check(self) -> None:
+        """Workers read the files themselves, so one that has changed may have given them both versions."""
+        for path, stamp in self._stamps.items():
+            if stamp_at(path) != stamp:
+                raise InputChanged(f"{os.fsdecode(path)}, which the job has as a memory map, changed while it ran")
+
+    def must_send(self, address: int) -> bool:
+        """Whether the nodes that had a map's file are all gone, and the others have room for its content."""
+        self.check()
+        whole, path = self._by_address[address]
+        return len(whole) <= self._most_sent_bytes and self._stamps[path] not in self._stamps_on_nodes(path)
+
+    def content(self, address: int) -> mmap.mmap:
+        return self._by_address[address][0]
+
+    def _prove(self, whole: mmap.mmap) -> tuple[Call, int] | None:
+        line = _line_of(whole)
+        # A submitted job's caller goes on, and a write through another map need not change the stamp.
+        if line.device in self._unshared_devices or (self._is_submitted and line.is_also_writable):
+            return None
+        with opened(line.path) as descriptor, mmap.mmap(descriptor, 1, access=mmap.ACCESS_READ) as again:
+            if _line_of(again)[1:3] != line[1:3]:  # another file has taken its place
+                return None
+            if server_of(os.fstat(descriptor)):
+                os.fsync(descriptor)
+            stamp = stamp_of(status := os.fstat(descriptor))
+        tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds
+        time.sleep(min(max(status.st_ctime + tick_s - time.time(), 0), tick_s))
+        if self._stamps_on_nodes(line.path) != {stamp}:
+            self._unshared_devices.add(line.device)
+            return None
+        self._stamps.setdefault(line.path, stamp)
+        self._by_address[address := _address(whole)] = whole, line.path
+        return Call(map_again, line.path, stamp, line.offset, len(whole), address), address
+
+
+def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -> Any:
+    """In a worker. A node that joined later may lack the file, and sits out for its `OSError` while another has it."""
+    try:
+        with opened(path) as descriptor:
+            if stamp_of(os.fstat(descriptor)) != stamp:
+                raise OSError(f"{os.fsdecode(path)} has changed, or is not the file of the caller's memory map")
+            return mmap.mmap(descriptor, nbytes, access=mmap.ACCESS_READ, offset=offset)
+    except OSError:
+        if not receive("ask", "must_send_map", address, secrets.token_hex(8))[0]:  # new, so no old answer is repeated
+            raise
+    return receive("ask", "map", address)[1][0].toreadonly()
+
+
+def _address(whole: Any) -> int:
+    return extent_of(np.frombuffer(whole, np.uint8))[0]
+
+
+def _line_of(whole: mmap.mmap) -> _Line:
+    text, address = Path("/proc/self/maps").read_bytes(), _address(whole)
+    for start, stop, offset, device, inode, path in _SHARED_READ_ONLY.findall(text):
+        if int(start, 16) <= address < int(stop, 16):
+            is_also_writable = bool(re.search(rb" rw-s \w+ %s %s " % (device, inode), text))
+            return _Line(int(offset, 16) + address - int(start, 16), device, inode, path, is_also_writable)
+    raise ValueError("a private map need not hold what its file does")

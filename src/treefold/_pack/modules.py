@@ -1,0 +1,190 @@
+"""The files of the user's modules."""
+
+import contextlib
+import importlib.util
+import os
+import pickle
+import pkgutil
+import sys
+import threading
+import types
+from collections.abc import Iterable, Iterator
+from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
+from pathlib import Path
+from typing import NamedTuple
+
+from treefold._pack.packages import SCRIPT_NAMES, is_library_module, is_user_module, is_user_spec
+from treefold._python.mentions import mentions, nested_code
+
+
+class ModuleFile(NamedTuple):
+    path: str | None
+    """Where the caller has it. A namespace package has no file."""
+    folders: list[str] | None
+    """The `__path__` of a package."""
+    content: bytes
+    is_loaded: bool
+    """Whether the caller has imported it, and so has values for its globals."""
+    is_edited: bool
+    """Whether the file is known to have changed since then."""
+
+    @property
+    def is_compiled(self) -> bool:
+        return (self.path or "").endswith(tuple(EXTENSION_SUFFIXES))
+
+
+class _Known(NamedTuple):
+    file: ModuleFile
+    imports: frozenset[str]
+    """Those that importing it makes."""
+    classes: frozenset[str] | None
+    """If it is edited, the names that it still defines."""
+    loaded_spec: ModuleSpec | None
+    """The caller runs the text that it read, until a reload makes a new spec."""
+    stamp: object
+
+    def is_current(self, name: str) -> bool:
+        spec = getattr(sys.modules.get(name), "__spec__", None)
+        return spec is self.loaded_spec and (spec is not None or _stamp(self.file.path) == self.stamp)
+
+
+class _Catalogue:
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._known: dict[str, _Known] = {}
+        self._sent: dict[str, _Known] = {}
+        self._bundles: dict[tuple[frozenset[str], tuple[str, ...]], bytes] = {}
+        self._edits = 0
+
+    def edits(self) -> int:
+        """How often a module has changed after it was sent to workers."""
+        with self._lock:
+            for name, sent in list(self._sent.items()):
+                if not sent.is_current(name):
+                    del self._sent[name]
+                    self._bundles.clear()
+                    now = self._look_up(name)
+                    self._edits += now is None or now.file != sent.file
+            return self._edits
+
+    def bundle(self, roots: Iterable[str]) -> bytes:
+        """The pickled files, by name, of the user's modules among `roots` and of those that importing them needs."""
+        with self._lock:
+            if (key := (frozenset(roots), tuple(sys.path))) not in self._bundles:
+                found: dict[str, ModuleFile] = {}
+                pending, visited = list(key[0]), {"", *SCRIPT_NAMES}
+                while pending:
+                    if (name := pending.pop()) not in visited:
+                        visited.add(name)
+                        pending.append(name.rpartition(".")[0])
+                        if known := self._look_up(name):
+                            found[name], self._sent[name] = known.file, known
+                            pending += (each for each in known.imports if each in sys.modules or not known.loaded_spec)
+                if len(self._bundles) > 64:
+                    self._bundles.clear()
+                self._bundles[key] = pickle.dumps(dict(sorted(found.items())))
+            return self._bundles[key]
+
+    def look_again(self, name: str) -> bytes:
+        """The bundle of a module that a worker is importing, whose file may be newer than the last search for it."""
+        with self._lock:
+            self._bundles.pop((frozenset([name]), tuple(sys.path)), None)
+            return self.bundle([name])
+
+    def read_neighbours(self, module: types.ModuleType) -> None:
+        """Remember the files beside a module that imports by name, so that they can be sent as they were at submit."""
+        prefix = f"{module.__package__}." if module.__package__ else ""
+        with self._lock:
+            for each in pkgutil.iter_modules([os.path.dirname(module.__file__ or "")], prefix):
+                self._look_up(each.name)
+
+    def is_replaced(self, name: str) -> bool:
+        """Whether the user's file of this name has left some object in `sys.modules`, in the place of its module."""
+        if name not in sys.modules or name in SCRIPT_NAMES or is_user_module(name) or is_library_module(name):
+            return False
+        with self._lock:
+            return self._look_up(name) is not None
+
+    def no_longer_defines(self, kind: type) -> bool:
+        """Whether an edit has removed the class from its module's file."""
+        with self._lock:
+            known = self._look_up(kind.__module__)
+        return bool(known and known.classes is not None and kind.__name__ not in known.classes)
+
+    def _look_up(self, name: str) -> _Known | None:
+        known = self._known.get(name)
+        if not (known and known.is_current(name)):
+            spec = _find_spec(name)
+            if spec is None and known and not known.loaded_spec and name not in self._sent:
+                return known  # its file has gone since it was read
+            if not (known := _read(name, spec) if spec and is_user_spec(spec) else None):
+                return None
+            self._known[name] = known
+        return known
+
+
+def _stamp(path: str | None) -> object:
+    """It changes when the file does, or when the module's name may have come to mean another."""
+    with contextlib.suppress(OSError):
+        status = os.stat(path or "")
+        return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns, [*map(os.path.abspath, sys.path)]
+    return None
+
+
+def _find_spec(name: str) -> ModuleSpec | None:
+    """The spec that importing `name` gave or would give. Nothing is imported."""
+    if getattr(sys.modules.get(name), "__spec__", None):
+        return sys.modules[name].__spec__
+    parent, _, last = name.rpartition(".")
+    if not last.isidentifier():
+        return None
+    if not parent:
+        return PathFinder.find_spec(name) if name in sys.modules else importlib.util.find_spec(name)
+    package = _find_spec(parent)
+    if package is None or not package.submodule_search_locations or not is_user_spec(package):
+        return None
+    folders = list(package.submodule_search_locations)
+    # PathFinder looks a nested namespace package's parent up in sys.modules, so search by the last name alone.
+    found = PathFinder.find_spec(last, folders)
+    if found is None:
+        return None
+    spec = ModuleSpec(name, found.loader, origin=found.origin)
+    spec.has_location = found.has_location
+    if found.submodule_search_locations is not None:
+        spec.submodule_search_locations = [path for folder in folders if os.path.isdir(path := f"{folder}/{last}")]
+    return spec
+
+
+def _read(name: str, spec: ModuleSpec) -> _Known:
+    path = spec.origin if spec.has_location else None
+    folders = None if spec.submodule_search_locations is None else list(spec.submodule_search_locations)
+    file, stamp = ModuleFile(path, folders, b"", name in sys.modules, False), _stamp(path)
+    imports: set[str] = set()
+    defined: set[types.CodeType] = set()
+    try:
+        if path:
+            file = file._replace(content=getattr(spec.loader, "get_data", lambda path: Path(path).read_bytes())(path))
+        if path and not file.is_compiled:
+            code = compile(file.content, path, "exec", dont_inherit=True)
+            imports, defined = mentions(code, False).absolute_imports(spec.parent), set(_all_code(code))
+            if file.is_loaded:
+                file = file._replace(is_edited=not defined.issuperset(_loaded_code(sys.modules[name], path)))
+    except (OSError, SyntaxError, ValueError):  # a worker's import reports these, if the caller's would
+        file = file._replace(is_edited=file.is_loaded)
+    classes = frozenset(name for code in defined for name in code.co_names) if file.is_edited else None
+    return _Known(file, frozenset(imports), classes, getattr(sys.modules.get(name), "__spec__", None), stamp)
+
+
+def _all_code(code: types.CodeType) -> Iterator[types.CodeType]:
+    yield code
+    for inner in nested_code(code):
+        yield from _all_code(inner)
+
+
+def _loaded_code(module: types.ModuleType, path: str) -> Iterator[types.CodeType]:
+    values = list(getattr(module, "__dict__", {}).values())
+    values += [member for kind in values if type(kind) is type for member in vars(kind).values()]
+    return (each.__code__ for each in values if type(each) is types.FunctionType and each.__code__.co_filename == path)
+
+
+catalogue = _Catalogue()

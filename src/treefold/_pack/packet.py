@@ -1,0 +1,85 @@
+"""A pickle with its memory, as it travels. Large pieces lie beside it, so that they need not be copied."""
+
+import itertools
+import pickle
+import struct
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._pack.arrays import LARGE_BYTES, Layout, Place, extent_of
+from treefold._pack.buffers import Buffer, Joined, memory_of
+from treefold._values.arrays import ALIGNMENT
+
+_LENGTHS = struct.Struct("<QQ")
+"""Of a message's two pickles: the sizes of the pieces beside it, and its value."""
+
+Piece = bytes | int
+"""The bytes themselves, or the number of the buffer beside the packet that holds them."""
+
+
+class Packet(NamedTuple):
+    frames: list[Piece]
+    regions: list[Piece]
+    places: list[Place]
+    files: list[Place]
+    overlapping: list[Place]
+
+    @classmethod
+    def of(cls, frames: list[Any], layout: Layout, beside: list[Buffer]) -> "Packet":
+        """This appends the large pieces to `beside`."""
+        pieces: list[Any] = []
+        for is_large, run in itertools.groupby(frames, lambda frame: len(frame) >= LARGE_BYTES):
+            together = list(run)
+            pieces += together if is_large else [b"".join(together)]
+        regions = [
+            bytes(memory_of(region)) if number in layout.copied else piece_for(region, beside)
+            for number, region in enumerate(layout.read())
+        ]
+        return cls(
+            [piece_for(each, beside) for each in pieces], regions, layout.places, layout.files, layout.overlapping
+        )
+
+
+class Page(NamedTuple):
+    packet: Packet
+    parts: int
+    """How many of the job's parts a worker must load first."""
+    homes: bytes
+    """The arrays whose changes a worker reports: three `int64` each, for the region, the offset and the length."""
+
+
+def piece_for(data: Any, beside: list[Buffer]) -> Piece:
+    if len(data) < LARGE_BYTES:
+        return bytes(data)
+    beside.append(data if isinstance(data, Joined) else memoryview(data))
+    return len(beside) - 1
+
+
+def join(make: Callable[[list[Buffer]], Any]) -> list[memoryview]:
+    """What `make` gives and the pieces that it put beside it, as the parts of one message."""
+    beside: list[Buffer] = []
+    value = pickle.dumps(make(beside))
+    sizes = pickle.dumps([len(piece) for piece in beside])
+    return [memoryview(_LENGTHS.pack(len(sizes), len(value)) + sizes + value), *map(memory_of, beside)]
+
+
+def split(message: memoryview) -> tuple[Any, list[memoryview]]:
+    """The inverse of `join`. The pieces are copies, so what is loaded from them does not refer to the message."""
+    sizes_bytes, value_bytes = _LENGTHS.unpack_from(message)
+    return pickle.loads(message[_LENGTHS.size + sizes_bytes :][:value_bytes]), [*map(copy_memory, beside_in(message))]
+
+
+def beside_in(message: memoryview) -> list[memoryview]:
+    sizes_bytes, value_bytes = _LENGTHS.unpack_from(message)
+    at = _LENGTHS.size + sizes_bytes + value_bytes
+    return [message[at : (at := at + size)] for size in pickle.loads(message[_LENGTHS.size :][:sizes_bytes])]
+
+
+def copy_memory(memory: memoryview | bytes) -> memoryview:
+    """Aligned, since Devito and JAX use no other memory in place."""
+    room = np.empty(len(memory) + ALIGNMENT, np.uint8)
+    copy = room[-extent_of(room)[0] % ALIGNMENT :][: len(memory)].data
+    copy[:] = memory
+    return copy

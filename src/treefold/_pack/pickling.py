@@ -1,0 +1,404 @@
+"""The one way that values are pickled. Inputs, items, results and fingerprints each add their own needs to it."""
+
+import ast
+import contextvars
+import copyreg
+import ctypes
+import enum
+import functools
+import importlib
+import inspect
+import io
+import itertools
+import marshal
+import math
+import operator
+import pickle
+import random
+import re
+import struct
+import sys
+import threading
+import types
+import weakref
+from collections.abc import Callable, Iterable, MutableMapping, Sequence
+from typing import Any, TypeVar
+
+import cloudpickle
+import numpy as np
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _dynamic_class_reduce, _make_skeleton_class
+
+from treefold._libraries import table as libraries
+from treefold._pack import hints
+from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
+from treefold._python.collector import no_collections
+from treefold._python.mentions import mentions
+from treefold._python.objects import HEAP_TYPE, compares_by_identity
+from treefold._values.arrays import Array, Index
+
+STAND_IN = pickle.PickleBuffer(bytearray())
+"""It loads as the next of the buffers that the loader was given, which may be any object."""
+NAMED_NANS = {-1: np.nan, -2: math.nan}
+"""A NaN is equal only to itself, so it keeps its identity as other such objects do."""
+
+_NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")  # from a byte that no text has: each false start is slow
+_FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
+_GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it
+_HOOK = "__init_subclass__"
+_ARRAY_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
+
+complete_classes: weakref.WeakSet[type] = weakref.WeakSet()
+"""cloudpickle finds a class again when it comes back by value. These are not to be filled in once more."""
+_receiver: contextvars.ContextVar[Any] = contextvars.ContextVar("receiver")
+
+
+def receive(method: str, *arguments: Any) -> Any:
+    """How a pickle asks the job that is loading it for something that only the job has."""
+    return getattr(_receiver.get(), method)(*arguments)
+
+
+class Call:
+    """It loads as the result of a call."""
+
+    def __init__(self, function: Any, *arguments: Any) -> None:
+        self.reduction = function, arguments
+
+    def __reduce__(self) -> Any:
+        return self.reduction
+
+
+class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, primed: Sequence[Any] = ()) -> None:
+        """`primed` are objects that the loader has too, and that are only referred to."""
+        self.frames: list[Any] = []
+        self.arrays: list[tuple[Array, Index | None]] = []
+        """The memory that lies beside the stream. What is not a plain array, but some library's buffer, has None."""
+        arrays = self.arrays
+
+        def set_aside(buffer: pickle.PickleBuffer) -> bool:  # a method would make a cycle, and keep the arrays alive
+            if is_kept := buffer is not STAND_IN and buffer.raw().nbytes:
+                arrays.append((np.frombuffer(buffer.raw(), np.uint8), None))
+            return buffer is not STAND_IN and not is_kept
+
+        # cloudpickle's is a ChainMap, in which a miss costs as much as pickling a small object.
+        self.dispatch_table = copyreg.dispatch_table | cloudpickle.Pickler._dispatch_table
+        super().__init__(types.SimpleNamespace(write=self.frames.append), protocol=5, buffer_callback=set_aside)
+        if primed:
+            self.memo = {id(obj): (index, obj) for index, obj in enumerate(primed)}
+
+    def write(self, value: Any) -> None:
+        self.dump(value)
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind: Any = type(obj)
+        if kind is np.ndarray:
+            is_raw = obj.nbytes and obj.dtype.kind in "biufcmMSUV" and not obj.dtype.hasobject
+            return self.reduce_array(obj) if is_raw else NotImplemented
+        if kind is Call:
+            return obj.reduction
+        if kind is types.FunctionType:
+            return self.reduce_function(obj)
+        if issubclass(kind, type):
+            return self.reduce_class(obj)
+        if reduce := _REDUCERS.get(kind) or hints.REDUCERS.get(kind) or libraries.reducer_for(kind):
+            return reduce(obj)
+        if issubclass(kind, np.ndarray):
+            return _reduce_subclass(obj)
+        if issubclass(type(obj), enum.Enum) and kind.__members__.get(obj.name) is obj:
+            return operator.getitem, (kind, obj.name)  # its value may be a copy, which equals nothing
+        if issubclass(kind, io.TextIOWrapper | ctypes.CDLL):  # these would become a copy of the text, and an address
+            return _reduce_handle(obj)
+        return self.reduce_object(obj)
+
+    def reduce_array(self, array: Array) -> Any:
+        raise NotImplementedError
+
+    def reduce_function(self, function: Any, with_hints: bool = True) -> Any:
+        if is_library_function(function):
+            return NotImplemented
+        if function.__name__ == "__annotate__":
+            return hints.annotator, (hints.evaluate(function),)
+        namespace, needs = self.globals_of(function)
+        state = {name: getattr(function, name) for name in _FUNCTION_FIELDS}
+        state |= hints.of_function(function) if with_hints else {}
+        return (
+            new_function,
+            (function.__code__, namespace, function.__closure__),
+            (state, needs),
+            None,
+            None,
+            _set_fields,
+        )
+
+    def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
+        """What loads as a function's globals, and anything else to load with the function."""
+        raise NotImplementedError
+
+    def reduce_class(self, kind: Any) -> Any:
+        if is_importable(kind) or not kind.__flags__ & HEAP_TYPE:
+            return super().reducer_override(kind)
+        if kind.__base__ is ctypes._Pointer and kind.__name__.startswith("LP_"):  # ctypes gives the same one again
+            return ctypes.POINTER, (kind._type_,)
+        return self.reduce_class_by_value(kind)
+
+    def reduce_class_by_value(self, kind: type) -> Any:
+        complete_classes.add(kind)
+        make, arguments, (members, _), *_ = _dynamic_class_reduce(kind)
+        if make is _make_skeleton_class:
+            if members.get("__slots__"):  # set later, they would have no effect
+                arguments[3]["__slots__"] = members["__slots__"]
+            make, arguments = _empty_class, ([*filter(_has_a_spent_hook, kind.__mro__[1:])], *arguments)
+        return make, arguments, hints.with_evaluated_hints(kind, members), None, None, _set_members
+
+    def reduce_object(self, obj: Any) -> Any:
+        if callable(obj) and isinstance(name := getattr(obj, "__name__", None), str):
+            for module in (random, np.random):  # `from random import seed` is the global generator's, and not a copy's
+                if vars(module).get(name) is obj:
+                    return by_name, (module.__name__, name)
+            if is_library_module(getattr(obj, "__module__", None)) and is_importable(obj):
+                return by_name, (obj.__module__, obj.__qualname__)
+        if place := _GLOBAL_GENERATORS.get(id(obj)) or _place_in_a_library(obj):
+            return by_name, place
+        return NotImplemented
+
+    def nan_token(self, nan: float) -> int | None:
+        return id(nan)
+
+
+_P = TypeVar("_P", bound=Pickler)
+
+
+def dump(make: Callable[[], _P], value: Any) -> _P:
+    """A pickler that has written `value`."""
+    with no_collections():
+        (pickler := make()).write(value)
+        if any(map(_NAN.search, pickler.frames)):
+            # Only `persistent_id` sees floats. It costs a call for every object, so it is not the first attempt.
+            pickler = make()
+            pickler.persistent_id = functools.partial(name_a_nan, weakref.proxy(pickler))
+            pickler.write(value)
+    return pickler
+
+
+def name_a_nan(pickler: Any, obj: Any) -> tuple[int, bytes] | None:
+    if type(obj) is not float or obj == obj:
+        return None
+    token = next((token for token, nan in NAMED_NANS.items() if nan is obj), None) or pickler.nan_token(obj)
+    return (token, struct.pack("d", obj)) if token else None
+
+
+class Loader(pickle.Unpickler):
+    def __init__(
+        self,
+        frames: Iterable[Any],
+        buffers: Iterable[Any],
+        receiver: Any = None,
+        nans: MutableMapping[int, Any] | None = None,
+        primed: Sequence[Any] = (),
+    ) -> None:
+        priming = pickle.PROTO + b"\5" + (pickle.NEXT_BUFFER + pickle.MEMOIZE + pickle.POP) * len(primed)
+        super().__init__(_Frames([priming, *frames]), buffers=[*primed, *buffers])
+        self._receiver, self._nans = receiver, {} if nans is None else nans
+
+    def load(self) -> Any:
+        outer = _receiver.set(self._receiver)
+        try:
+            with no_collections():
+                return super().load()
+        finally:
+            _receiver.reset(outer)
+
+    def persistent_load(self, pid: Any) -> Any:
+        if type(pid) is list:  # a call that has been made
+            return pid[0]
+        return NAMED_NANS.get(pid[0]) or self._nans.setdefault(pid[0], struct.unpack("d", pid[1])[0])
+
+
+class _Frames:
+    """Reads several buffers as one file, without joining them."""
+
+    def __init__(self, frames: list[Any]) -> None:
+        self._frames = [memoryview(frame) for frame in reversed(frames)]
+
+    def readinto(self, out: Any) -> int:
+        done = 0
+        while done < len(out) and self._frames:
+            frame = self._frames.pop()
+            count = min(len(frame), len(out) - done)
+            out[done : done + count], done = frame[:count], done + count
+            if count < len(frame):
+                self._frames.append(frame[count:])
+        return done
+
+    def read(self, count: int) -> bytes:
+        out = memoryview(bytearray(count))
+        return bytes(out[: self.readinto(out)])
+
+    def readline(self) -> bytes:
+        raise pickle.UnpicklingError("protocol 5 has no lines")
+
+
+def by_name(module: str, qualname: str = "") -> Any:
+    return functools.reduce(getattr, filter(None, qualname.split(".")), importlib.import_module(module))
+
+
+def is_library_function(function: Any) -> bool:
+    """Whether a node has the same one under the same name."""
+    home = function.__globals__.get("__name__")
+    is_patch = home == SCRIPT or is_user_module(home)
+    return is_library_module(function.__module__) and not is_patch and is_importable(function)
+
+
+def copy_of_globals(function: types.FunctionType, copy: dict[str, Any]) -> tuple[Any, Any]:
+    """For `Pickler.globals_of`: an empty dict loads as the namespace, and then gets what the function names."""
+    namespace = function.__globals__
+    named = {name: namespace[name] for name in ("__name__", *mentions(function.__code__).globals) if name in namespace}
+    return copy, Call(dict.update, copy, named)
+
+
+def new_function(code: types.CodeType, namespace: dict[str, Any], closure: Any) -> types.FunctionType:
+    make = getattr(_receiver.get(), "function", types.FunctionType)
+    return make(code, namespace, closure=closure)
+
+
+def _set_fields(function: Any, state: tuple[dict[str, Any], Any]) -> None:
+    for name, value in state[0].items():
+        setattr(function, name, value)
+
+
+def _has_a_spent_hook(base: type) -> bool:
+    """What a user's `__init_subclass__` did travels, unless it told a library. A class's keywords are lost."""
+    if not inspect.isfunction(hook := getattr(vars(base).get(_HOOK), "__func__", None)):
+        return False
+    _, *parameters = inspect.signature(hook).parameters.values()
+    needs_a_keyword = any(each.default is each.empty and str(each)[0] != "*" for each in parameters)
+    return needs_a_keyword or not (is_library_module(base.__module__) or "register_" in str(hook.__code__.co_names))
+
+
+def _empty_class(spent: list[type], *arguments: Any) -> Any:
+    hooks = {base: vars(base)[_HOOK] for base in spent if _HOOK in vars(base)}
+    try:
+        for base in hooks:
+            type.__delattr__(base, _HOOK)
+        return _DYNAMIC_CLASS_TRACKER_BY_ID.get(arguments[4]) or _make_skeleton_class(*arguments)
+    finally:
+        for base, hook in hooks.items():
+            type.__setattr__(base, _HOOK, hook)
+
+
+def _set_members(kind: Any, members: dict[str, Any]) -> None:
+    for subclass in members.pop("_abc_impl", ()):
+        kind.register(subclass)
+    receive("set_members", kind, members)
+
+
+def _reduce_cell(cell: types.CellType) -> Any:
+    try:
+        return _new_cell, (), (None, {"cell_contents": cell.cell_contents})
+    except ValueError:  # the variable has no value yet
+        return _new_cell, ()
+
+
+def _new_cell() -> types.CellType:
+    getattr(_receiver.get(), "cells", []).append(cell := types.CellType())
+    return cell
+
+
+@functools.lru_cache(maxsize=16384)
+def _marshalled(code: types.CodeType, filename: str) -> bytes:
+    """cloudpickle would drop the file's name, and with it the source lines of tracebacks. Equality ignores it too."""
+    return marshal.dumps(code)
+
+
+def _reduce_context_variable(variable: contextvars.ContextVar[Any]) -> Any:
+    try:
+        return functools.partial(contextvars.ContextVar, default=variable.get()), (variable.name,)
+    except LookupError:
+        return contextvars.ContextVar, (variable.name,)
+
+
+def _reduce_handle(handle: Any) -> Any:
+    for name in ("stdout", "stderr"):
+        if handle is getattr(sys, name):
+            return by_name, ("sys", name)
+    raise TypeError(
+        "cannot pickle a loaded library" if isinstance(handle, ctypes.CDLL) else "cannot pickle an open file"
+    )
+
+
+def _reduce_subclass(array: Array) -> Any:
+    """As a plain array and its attributes, unless it has its own way to be pickled."""
+    kind = type(array)
+    quantity = getattr(sys.modules.get("astropy.units"), "Quantity", np.ndarray)
+    usual = next(base for base in (np.ma.MaskedArray, quantity, np.ndarray) if issubclass(kind, base))
+    if kind in copyreg.dispatch_table or any(getattr(kind, hook) is not getattr(usual, hook) for hook in _ARRAY_HOOKS):
+        return NotImplemented
+    held = getattr(array, "__dict__", {})
+    held = held | {"_mmap": None} if "_mmap" in held else held
+    return np.ndarray.view, (np.ndarray.view(array, np.ndarray), kind), held or None, None, None, set_attributes
+
+
+def set_attributes(obj: Any, held: dict[str, Any]) -> None:
+    vars(obj).update(held)
+
+
+def _place_in_a_library(obj: Any) -> tuple[str, str] | None:
+    """Where to find an object that a library has only one of, so that a copy would not do.
+
+    That is what a package offers at its top, such as `os.environ`, or a marker, such as the default of an argument.
+    """
+    kind: Any = type(obj)
+    if kind is object:
+        return _bare_markers(len(sys.modules)).get(id(obj))
+    is_marker = compares_by_identity(obj) and kind.__base__ is object and not getattr(obj, "__dict__", None)
+    return _find_in(str(kind.__module__) if is_marker else top_of(str(kind.__module__)), obj)
+
+
+@functools.lru_cache(maxsize=1024)
+def has_special_instances(kind: Any) -> bool:
+    """Whether some objects of a type may travel by name, while others do not."""
+    if kind is object or issubclass(kind, enum.Enum | np.random.RandomState):
+        return True
+    modules = {str(kind.__module__), top_of(str(kind.__module__))}
+    return any(
+        type(vars(sys.modules[each]).get(name)) is kind for each in modules for name in _instances_in(each).values()
+    )
+
+
+def _find_in(module: str, obj: Any) -> tuple[str, str] | None:
+    name = _instances_in(module).get(id(obj))
+    return (module, name) if name and vars(sys.modules[module]).get(name) is obj else None
+
+
+@functools.cache
+def _instances_in(module: str) -> dict[int, str]:
+    if module == "builtins" or not is_library_module(module):
+        return {}
+    return {id(value): name for name, value in list(vars(sys.modules[module]).items())}
+
+
+@functools.lru_cache(maxsize=1)
+def _bare_markers(modules_loaded: int) -> dict[int, tuple[str, str]]:
+    return {
+        id(value): (module, name)
+        for module in filter(is_library_module, list(sys.modules))
+        for name, value in list(getattr(sys.modules[module], "__dict__", {}).items())
+        if type(value) is object
+    }
+
+
+def _reduce_weak_mapping(mapping: Any) -> Any:
+    return type(mapping), (), None, None, iter(list(mapping.items()))
+
+
+_REDUCERS: dict[type, Callable[[Any], Any]] = {
+    types.CellType: _reduce_cell,
+    types.CodeType: lambda code: (marshal.loads, (_marshalled(code, code.co_filename),)),
+    memoryview: lambda view: (memoryview, (np.asarray(view),)),
+    functools.cached_property: lambda each: (type(each), (each.func,), {"attrname": each.attrname}),
+    contextvars.ContextVar: _reduce_context_variable,
+    itertools.count: lambda count: (itertools.count, ast.literal_eval(f"{repr(count)[6:-1]},")),  # 3.14 cannot
+    threading.local: lambda local: (threading.local, (), vars(local), None, None, set_attributes),
+    weakref.WeakKeyDictionary: _reduce_weak_mapping,
+    weakref.WeakValueDictionary: _reduce_weak_mapping,
+}

@@ -1,0 +1,232 @@
+"""What a job's code mentions in the user's modules. That travels with the job, and the rest only if a worker asks."""
+
+import builtins
+import copy
+import enum
+import gc
+import inspect
+import sys
+import types
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from treefold._pack.arrays import LARGE_BYTES
+from treefold._pack.identity import Space, globals_of, module_space
+from treefold._pack.left_behind import Unavailable
+from treefold._pack.modules import catalogue
+from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
+from treefold._pack.pickling import Call, receive
+from treefold._pack.variables import Variables
+from treefold._python.mentions import mentions
+from treefold._python.objects import ATOMS, CONSTANTS, is_larger, reachable
+from treefold._values.arrays import Array
+
+MADE_BY_IMPORT = frozenset(
+    f"__{name}__" for name in ("name", "doc", "file", "cached", "package", "path", "spec", "loader", "builtins")
+)
+
+Owner = Space | type
+Setting = tuple[Owner | enum.Enum | None, str, Any]
+"""A global or an attribute, with its value. Without an owner, the value only has to be loaded."""
+
+_LAZY_IMPORT = getattr(types, "LazyImportType", None)
+_MOST_DECORATORS = 20
+_SET_BY_PYTHON = ("__module__", "__doc__", "__firstlineno__", "__hash__", "__slots__")
+_WRAPPED = ("fget", "func", "__func__", "__wrapped__")
+_DRAWING_METHODS = ("__init__", "__iter__", "__next__")
+
+
+class Reach:
+    def __init__(self) -> None:
+        self.modules: set[str] = set()
+        self.loaded_modules: set[str] = set()
+        """Those that loading the job imports. An import inside a function may never run."""
+        self.names: set[str] = set()
+        """Any of these may be read from a module that is used as an object."""
+        self.strings: set[str] = set()
+        self.filled: set[str] = set()
+        self.drawing_names: set[str] = set()
+        self.mapping_names: set[str] = set()
+        """These two are the names in code that builds objects or draws items, and those in all other code."""
+        self.spaces: dict[Space, dict[str, Any]] = {}
+        self.classes: dict[type, None] = {}
+        self.sent: dict[tuple[Owner, str], None] = {}
+        self.originals: dict[int, Any] = {}
+        self.pending: list[Setting] = []
+        self.read: Callable[[Owner, Any], Any] = lambda owner, live: live
+        """Gives a namespace's or a class's values as they were at submit."""
+        self.locate: Callable[[Array], tuple[Call, int] | None] = lambda array: None
+        """See `MappedFiles.locate`."""
+        self.as_objects: dict[Space, None] = {}
+        self._visited: set[tuple[Space, types.CodeType]] = set()
+
+    def copy(self) -> "Reach":
+        other = copy.copy(self)
+        vars(other).update({name: copy.copy(value) for name, value in vars(self).items()})
+        return other
+
+    def add_module(self, name: str, *, is_loaded: bool = True) -> None:
+        if is_loaded:
+            self.loaded_modules.add(name)
+        while name and name not in self.modules:
+            self.modules.add(name)
+            if is_user_module(name) and not can_be_emptied(sys.modules[name]):  # so a worker cannot tell what it uses
+                held = globals_of(sys.modules[name])
+                data = [key for key, value in held.items() if not (key.startswith("__") or callable(value))]
+                self.pending += self.unsent(self.add_space(held), data)
+            elif catalogue.is_replaced(name):
+                self.pending.append((None, "", Call(receive, "put_module", name, sys.modules[name])))
+            name = name.rpartition(".")[0]
+
+    def add_space(self, namespace: dict[str, Any], *, as_object: bool = False) -> Space:
+        space = module_space(namespace) or id(namespace)
+        if space not in self.spaces:
+            self.spaces[space] = namespace
+            if isinstance(space, str) and space != SCRIPT:
+                self.add_module(space)
+            else:  # no import gives these
+                self.pending += self.unsent(space, ("__name__", "__package__"))
+        if as_object:
+            self.as_objects[space] = None
+        return space
+
+    def add_code(self, function: types.FunctionType) -> tuple[Space, list[Setting]]:
+        """The function's namespace, and the globals that it names and that have yet to be sent."""
+        space = self.add_space(function.__globals__)
+        if (space, code := function.__code__) in self._visited or is_library_module(space):
+            return space, []
+        self._visited.add((space, code))
+        facts = mentions(code)
+        self.names |= facts.names | facts.strings
+        self.strings |= facts.strings
+        self.filled |= facts.filled
+        is_drawing = code.co_flags & inspect.CO_GENERATOR or code.co_name in _DRAWING_METHODS
+        (self.drawing_names if is_drawing else self.mapping_names).update(facts.names, facts.strings, code.co_freevars)
+        for name in facts.absolute_imports(function.__globals__.get("__package__")):
+            self.add_module(name, is_loaded=False)
+            while name:
+                if name in sys.modules and (name == SCRIPT or is_user_module(name)):
+                    self.pending.append((None, "", sys.modules[name]))  # so that it is imported before `fn` runs
+                name = name.rpartition(".")[0]
+        if facts.imports_by_name and is_user_module(space):
+            catalogue.read_neighbours(sys.modules[str(space)])
+        by_name = (
+            sorted(facts.strings | (function.__globals__.keys() & vars(builtins)))
+            if facts.reads_globals_by_name
+            else ()
+        )
+        return space, self.unsent(space, (*facts.globals, *by_name))
+
+    def add_class(self, kind: type) -> None:
+        """One that a worker imports."""
+        self.add_module(kind.__module__)
+        if kind not in self.classes and is_user_module(kind.__module__):
+            self.classes[kind] = None
+            space = self.add_space(globals_of(sys.modules[kind.__module__]))
+            self.pending += self.unsent(space, kind.__qualname__.split(".")[:1])
+            self.pending += [(None, "", each) for each in (*kind.__bases__, *{type(kind)} - {type(kind.__base__)})]
+            members = self.read(kind, vars(kind))
+            wanted = (
+                name for name, each in members.items() if is_users_member(kind, name, each) or _holds_copied(each)
+            )
+            self.pending += self.unsent(kind, list(wanted))
+            self.pending.append((None, "", Call(receive, "keep_only", kind, list(members))))
+            self.add_enum(kind)
+
+    def add_enum(self, kind: type) -> None:
+        """A worker makes an enum's members once, so each job brings what they hold."""
+        for member in kind if issubclass(kind, enum.Enum) else ():
+            own = ((member, name, value) for name, value in vars(member).items())
+            self.pending += (each for each in own if not each[1].startswith("_") or _holds_copied([each[2]]))
+            self.pending += self.unsent(kind, ["_value2member_map_"] * _holds_copied([member.value]))
+
+    def unsent(self, owner: Owner, names: Any) -> list[Setting]:
+        """Those of the names that exist, and have not been asked for before."""
+        held = self.read(owner, vars(owner) if isinstance(owner, type) else self.spaces[owner])
+        skipped = MADE_BY_IMPORT if is_user_module(owner) else ("__builtins__", "__loader__")
+        names = [name for name in names if name in held and name not in skipped and (owner, name) not in self.sent]
+        self.sent |= {(owner, name): None for name in names}
+        return [(owner, name, _resolved(held[name])) for name in names]
+
+    def value_of(self, space: Space, name: str) -> Any:
+        return _resolved(self.read(space, self.spaces[space])[name])
+
+    def take_pending(self) -> list[Setting]:
+        """What is known to be needed. Pickling it can bring more into reach."""
+        if not self.pending:
+            self.pending += self._mentioned()
+        pending, self.pending = self.pending, []
+        return pending
+
+    def _mentioned(self) -> Iterator[Setting]:
+        for space in list(self.as_objects):
+            held = self.spaces[space]
+            names = sorted(self.names.intersection(held))
+            if is_library_module(space):  # `import scipy.linalg` in the script makes `scipy.linalg` work in fn
+                submodules = [name for name in names if sys.modules.get(f"{space}.{name}", self) is held[name]]
+                yield from ((None, name, value) for _, name, value in self.unsent(space, submodules))
+            elif not is_user_module(space) or can_be_emptied(sys.modules[str(space)]):
+                yield from self.unsent(space, names)
+        for kind in list(self.classes) if "__subclasses__" in self.names else ():
+            subclasses: list[type] = type.__subclasses__(kind)
+            yield from ((None, "", each) for each in subclasses if self._is_new_class(each))
+
+    def _is_new_class(self, kind: type) -> bool:
+        return kind not in self.classes and not (is_importable(kind) and is_library_module(kind.__module__))
+
+    def variables(self) -> Variables:
+        """The current values of the globals and class attributes in reach."""
+        for owner, name in self.sent:
+            if not isinstance(owner, type) and not is_library_module(owner):
+                yield label(owner, name), self.spaces[owner].get(name)
+        yield from class_variables(self.classes)
+
+
+def _resolved(value: Any) -> Any:
+    """A lazy import that fails may be on a branch that `fn` never takes."""
+    try:
+        return value.resolve() if type(value) is _LAZY_IMPORT else value
+    except ImportError as error:
+        return Call(Unavailable, str(error), [], type(error))
+
+
+def _holds_copied(value: Any) -> bool:
+    """Whether a library keeps a function or a sentinel in it, as an enum's value or a field's default."""
+    if type(value) in ATOMS or hasattr(type(value), "__get__") or is_larger(value, LARGE_BYTES):
+        return False
+    parts = gc.get_referents(*(each for each in reachable(value) if not issubclass(type(each), CONSTANTS)))
+    functions = (each for each in parts if type(each) is types.FunctionType and "." not in each.__qualname__)
+    return object in map(type, parts) or not all(is_library_module(each.__module__) for each in functions)
+
+
+def can_be_emptied(module: types.ModuleType) -> bool:
+    """Whether a worker notices when it lacks a global."""
+    return type(module) is types.ModuleType and not str(globals_of(module).get("__file__")).endswith(".so")
+
+
+def label(owner: Owner | enum.Enum | None, name: str) -> str:
+    if isinstance(owner, type):
+        return f"{owner.__name__}.{name}"
+    return f"{owner}.{name}" if isinstance(owner, str) and owner != SCRIPT else name
+
+
+def class_variables(classes: Any) -> Variables:
+    members = ((kind, name, value) for kind in classes for name, value in list(vars(kind).items()))
+    return ((label(kind, name), value) for kind, name, value in members if is_users_member(kind, name, value))
+
+
+def is_users_member(kind: type, name: str, value: Any) -> bool:
+    """False for what Python or a library made when the class was defined."""
+    inner = value
+    for _ in range(_MOST_DECORATORS):
+        wrapped = (getattr(inner, each, None) for each in _WRAPPED if hasattr(type(inner), "__get__"))
+        if (found := next(filter(callable, wrapped), None)) is None:
+            break
+        inner = found
+    is_special = name.startswith("_") and name.endswith("_") and (type(value) not in ATOMS or name in _SET_BY_PYTHON)
+    if type(inner) is types.FunctionType:
+        is_generated = is_library_module(inner.__globals__.get("__name__")) or inner.__code__.co_filename[:1] == "<"
+        has_defaults = name in ("__init__", "__new__") and inner.__defaults__  # a record's are those of its fields
+        return not (name.startswith("__annotate") or (is_generated and name.startswith("_") and not has_defaults))
+    is_descriptor = hasattr(type(value), "__get__") and is_library_module(type(value).__module__)
+    return not (is_special or is_descriptor or name == "_abc_impl" or issubclass(kind, enum.Enum))

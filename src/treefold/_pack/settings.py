@@ -1,0 +1,180 @@
+"""The settings of the caller's process that a serial call would run under, carried to the workers."""
+
+import contextlib
+import decimal
+import functools
+import locale
+import os
+import pickle
+import re
+import sys
+import time
+import warnings
+from collections.abc import Iterable
+from typing import Any
+
+import cloudpickle
+
+from treefold._cores import BINDING_VARIABLES
+from treefold._environment import VARIABLES_AT_START
+from treefold._errors import EnvironmentMismatch
+from treefold._libraries import table as libraries
+from treefold._libraries.table import Library
+from treefold._machine import THREAD_VARIABLES
+from treefold._pack.pickling import Call
+from treefold._python.notes import add_note
+
+Settings = dict[str, bytes]
+"""Pickles, by the module that they are for. A worker loads one only once it has imported that module."""
+
+_NODES_OWN_VARIABLES = re.compile(
+    "|".join(THREAD_VARIABLES + BINDING_VARIABLES)
+    + r"|TREEFOLD_.*|TMPDIR|PYTHONHASHSEED|HOSTNAME|SLURM_(PROCID|NODEID|LOCALID)|SLURMD_.*|.*_VISIBLE_DEVICES"
+)
+_NOWHERE = "/proc/self/task"
+"""Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
+_missing_folder: list[str] = []
+
+
+class _CategoryNamed(type):
+    """Matches a warning's category by name, so that a filter does not make workers import its library."""
+
+    def __subclasscheck__(cls, subclass: type) -> bool:
+        return any((base.__module__, base.__name__) == (cls.__module__, cls.__name__) for base in subclass.__mro__)
+
+
+@functools.cache
+def _category(module: str, name: str) -> Any:
+    return (
+        getattr(sys.modules[module], name)
+        if module == "builtins"
+        else _CategoryNamed(name, (Warning,), {"__module__": module})
+    )
+
+
+def _set_warning_filters(_: Any, filters: list[tuple[Any, ...]]) -> None:
+    warnings.resetwarnings()
+    warnings.filters[:] = [(action, text, _category(*kind), *rest) for action, text, kind, *rest in filters]  # type: ignore[index]
+
+
+def _set_numpy(np: Any, state: tuple[Any, ...]) -> None:
+    np.seterr(**state[0])
+    np.setbufsize(state[1])
+    if _print_options(np) != state[2]:
+        np.set_printoptions(**state[2])
+
+
+def _print_options(np: Any) -> dict[str, Any]:
+    return {name: value for name, value in np.get_printoptions().items() if name not in ("formatter", "override_repr")}
+
+
+def _set_sys(_: Any, state: tuple[Any, ...]) -> None:
+    sys.argv = state[0]
+    sys.setrecursionlimit(state[1])
+    sys.set_int_max_str_digits(state[2])
+
+
+def current_folder() -> str | None:
+    with contextlib.suppress(FileNotFoundError):
+        return os.getcwd()
+    return None
+
+
+def _set_folder(_: Any, path: str | None) -> None:
+    _missing_folder.clear()
+    try:
+        os.chdir(path or "")
+    except OSError:
+        os.chdir(_NOWHERE)
+        _missing_folder.append(path or "which has been removed")
+
+
+def explain_missing_folder(error: BaseException) -> None:
+    """In a worker."""
+    if _missing_folder and isinstance(error, OSError):
+        add_note(error, f"This node lacks the caller's working folder, {_missing_folder[0]}, so relative paths fail.")
+
+
+def _set_locale(_: Any, name: str) -> None:
+    with contextlib.suppress(locale.Error):
+        if locale.setlocale(locale.LC_ALL) != name:
+            locale.setlocale(locale.LC_ALL, name)
+
+
+LIBRARIES = {
+    "sys": Library(lambda _: (sys.argv, sys.getrecursionlimit(), sys.get_int_max_str_digits()), _set_sys),
+    "os": Library(lambda _: current_folder(), _set_folder),
+    "locale": Library(lambda _: locale.setlocale(locale.LC_ALL), _set_locale),
+    "decimal": Library(lambda _: decimal.getcontext(), lambda _, context: decimal.setcontext(context)),
+    "warnings": Library(
+        lambda module: [
+            (do, text, (kind.__module__, kind.__name__), *rest) for do, text, kind, *rest in module.filters
+        ],
+        _set_warning_filters,
+    ),
+    "numpy": Library(lambda np: (np.geterr(), np.getbufsize(), _print_options(np)), _set_numpy),
+} | {name: library for name, library in libraries.TABLE.items() if library.set}
+"""Those that have settings."""
+_LIBRARY_VARIABLES = re.compile("|".join({library.variables for library in LIBRARIES.values()} | {"TZ$"}).encode())
+
+
+def capture_settings() -> Settings:
+    """For each library that this process has imported, since `fn` may use it through another."""
+    return {name: _capture(name) for name in LIBRARIES if _is_imported(name)}
+
+
+def _capture(name: str) -> bytes:
+    """A release that does not fit the table fails only the jobs whose workers import it."""
+    try:
+        return _pickle(LIBRARIES[name].get(sys.modules[name]))
+    except (AttributeError, LookupError, TypeError) as error:
+        return _pickle(Call(_refuse, f"the settings of this release of {name} cannot be carried to workers: {error!r}"))
+
+
+def _refuse(message: str) -> None:
+    raise EnvironmentMismatch(message)
+
+
+def apply_settings(settings: Settings, names: Iterable[str]) -> None:
+    for name in names:
+        if name in settings and name in sys.modules and (put := LIBRARIES[name].set):
+            put(sys.modules[name], pickle.loads(settings[name]))
+
+
+def _is_imported(name: str) -> bool:
+    return name in sys.modules and not getattr(getattr(sys.modules[name], "__spec__", None), "_initializing", False)
+
+
+def _pickle(value: Any) -> bytes:
+    try:
+        return pickle.dumps(value)
+    except Exception:  # slower, but it takes lambdas
+        return bytes(cloudpickle.dumps(value))
+
+
+def capture_variables(mentioned: Iterable[str]) -> dict[str, str | None]:
+    """The environment variables that the program has set or removed, and those that its code or the table names.
+
+    The rest describe the caller's machine and may hold its secrets.
+    """
+    now: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]  # os.environ decodes every entry
+    names = {name for name, _ in now.items() ^ VARIABLES_AT_START.items()}
+    names.update(filter(_LIBRARY_VARIABLES.match, now), now.keys() & map(os.fsencode, mentioned))
+    return {
+        name: os.environ.get(name)
+        for name in sorted(map(os.fsdecode, names))
+        if not _NODES_OWN_VARIABLES.fullmatch(name)
+    }
+
+
+def swap_variables(variables: dict[str, str | None]) -> dict[str, str | None]:
+    """Put them in force, and return those that undo this."""
+    replaced = {name: os.environ.get(name) for name in variables}
+    for name, value in variables.items():
+        if value is None:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = value
+    if "TZ" in variables:
+        time.tzset()
+    return replaced

@@ -1,0 +1,128 @@
+"""What a value holds now: a digest to compare later, and enough to rebuild it in this process."""
+
+import functools
+import types
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from blake3 import blake3
+
+from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
+from treefold._pack.caches import recipe_of
+from treefold._pack.identity import module_space
+from treefold._pack.packages import SCRIPT
+from treefold._pack.pickling import STAND_IN, Loader, Pickler, copy_of_globals, is_library_function
+from treefold._python.collector import no_collections
+from treefold._python.objects import CONSTANTS
+from treefold._values.arrays import Array
+
+_LONG_STREAM_BYTES = 4096
+_ITSELF = (-1,)
+"""In the place of an array's order: what lies beside the stream is an object that is not copied."""
+
+
+def digest_of(array: Array) -> bytes:
+    if large_read_only_map(array):  # it is taken not to change
+        return repr(extent_of(array)).encode()
+    data = array.ravel("K").view(np.uint8).data
+    return blake3(data, max_threads=blake3.AUTO if len(data) > 64 * LARGE_BYTES else 1).digest()
+
+
+class Snapshot(Pickler):
+    """It never fails: code, and what cannot be pickled, are taken not to change."""
+
+    def __init__(self, value: Any, primed: Sequence[Any] = (), *, with_globals: bool = False) -> None:
+        """`with_globals` includes the globals that a script's functions name. `primed` objects are left out."""
+        super().__init__(primed)
+        self._primed = primed
+        self._namespaces: dict[int, dict[str, Any]] | None = {} if with_globals else None
+        try:
+            with no_collections():
+                self.dump(value)
+        except Exception:  # such as nesting that is too deep
+            self.frames[:], self.arrays[:] = [b"\x80\x05\x97."], [(value, _ITSELF)]
+
+    def digest(self, of_array: Callable[[Array], bytes] = digest_of) -> bytes:
+        hasher = blake3()
+        for frame in self.frames:
+            hasher.update(frame)
+        for each, order in self.arrays:
+            hasher.update(b"%d," % id(each) if order is _ITSELF else of_array(each))
+        return hasher.digest()
+
+    def held_arrays(self) -> list[Array]:
+        return [each for each, order in self.arrays if order is not _ITSELF]
+
+    def save(self, store: Callable[[Any], Callable[[], Any]]) -> Callable[[], Any]:
+        """A function that rebuilds the value. `store` keeps an array, and gives the function that fetches it."""
+        stream = b"".join(self.frames)
+        is_long = len(stream) > _LONG_STREAM_BYTES
+        fetch_stream = store(np.frombuffer(stream, np.uint8)) if is_long else functools.partial(_same, stream)
+        beside = [functools.partial(_same, each) if order is _ITSELF else store(each) for each, order in self.arrays]
+        return functools.partial(_rebuild, fetch_stream, beside, self._primed)
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if kind is _Itself:
+            return self._itself(obj.obj)
+        if kind is types.FunctionType:
+            if obj is _same:
+                return NotImplemented
+            if not (is_library_function(obj) or obj.__name__ == "__annotate__"):
+                return self._reduce_function(obj)
+        elif not (issubclass(kind, CONSTANTS) or kind is types.CodeType or (callable(obj) and recipe_of(obj))):
+            try:
+                reduction = super().reducer_override(obj)
+                if reduction is NotImplemented and kind not in self.dispatch_table:
+                    reduction = obj.__reduce_ex__(5)
+                if not isinstance(reduction, str):
+                    return reduction
+            except Exception:
+                pass
+        return self._itself(obj)
+
+    def reduce_array(self, array: Array) -> Any:
+        self.arrays.append((array, ()))
+        return _same, (STAND_IN, array.shape, array.strides, array.dtype.str)
+
+    def _itself(self, obj: Any) -> Any:
+        self.arrays.append((obj, _ITSELF))
+        return _same, (STAND_IN,)
+
+    def _reduce_function(self, function: types.FunctionType) -> Any:
+        is_scripts = self._namespaces is not None and module_space(function.__globals__) in (SCRIPT, None)
+        if is_scripts or function.__closure__ or function.__defaults__ or function.__kwdefaults__ or vars(function):
+            return self.reduce_function(function, with_hints=False)
+        return self._itself(function)
+
+    def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
+        if self._namespaces is not None and module_space(function.__globals__) in (SCRIPT, None):
+            return copy_of_globals(function, self._namespaces.setdefault(id(function.__globals__), {}))
+        return _Itself(function.__globals__), None
+
+
+class _Itself:
+    """It loads as the object that it was given."""
+
+    def __init__(self, obj: Any) -> None:
+        self.obj = obj
+
+
+def _same(value: Any, *_: Any) -> Any:
+    return value
+
+
+def _rebuild(stream: Callable[[], Any], beside: list[Callable[[], Any]], primed: Sequence[Any]) -> Any:
+    return Loader([stream()], [fetch() for fetch in beside], primed=primed).load()
+
+
+def keep_in_memory(array: Array) -> Callable[[], Array]:
+    return functools.partial(_same, array.copy("K"))
+
+
+def freeze(value: Any, store: Callable[[Array], Callable[[], Array]] = keep_in_memory) -> Callable[[], Any]:
+    """A function that gives the value as it is now: the object itself, unless it has changed meanwhile."""
+    snapshot = Snapshot(value, with_globals=True)
+    digest, rebuild = snapshot.digest(), snapshot.save(store)
+    return lambda: value if Snapshot(value, with_globals=True).digest() == digest else rebuild()

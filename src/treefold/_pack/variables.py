@@ -1,0 +1,176 @@
+"""The state that a job's code holds, under the names that a user would give it, and whether it has changed."""
+
+import collections
+import contextlib
+import functools
+import random
+import sys
+import threading
+import types
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._pack.bundles import arrays_in
+from treefold._pack.caches import recipe_of
+from treefold._pack.packages import is_library_module
+from treefold._pack.snapshot import Snapshot, digest_of
+from treefold._python.containers import attributes
+from treefold._python.objects import ATOMS, CONSTANTS, shows_all_its_state
+from treefold._values.arrays import Array
+
+Variables = Iterable[tuple[str, Any]]
+_Digests = Callable[[list[Array]], list[bytes]]
+
+_DEEPEST = 4
+_MOST_PARTS = 64
+_CONTAINERS = (np.ndarray, list, dict, set, bytearray, collections.deque)
+_GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
+_PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
+
+
+def parts_of(value: Any) -> list[tuple[str, Any]] | None:
+    """What a function or one of the user's plain objects holds. An attribute's name begins with a dot."""
+    kind = type(value)
+    if kind is types.FunctionType:
+        return _held_by_function(value)
+    if kind is types.MethodType:
+        return [(".__func__", value.__func__), ("self", value.__self__)]
+    if kind is functools.partial:
+        return [
+            (".func", value.func),
+            *((f".args[{k}]", each) for k, each in enumerate(value.args)),
+            *value.keywords.items(),
+        ]
+    if kind in (staticmethod, classmethod):
+        return [(".__func__", value.__func__)]
+    if kind is threading.local:
+        return [(f".{name}", part) for name, part in vars(value).items()]
+    if kind is types.SimpleNamespace or (is_plain_user_class(kind) and shows_all_its_state(value)):  # type: ignore[arg-type]
+        return [(f".{name}", part) for name, part in attributes(value).items()]
+    if callable(value) and not issubclass(kind, CONSTANTS) and recipe_of(value):
+        return [(".__wrapped__", getattr(value, "__wrapped__", None))]
+    return None
+
+
+def join_name(name: str, step: str) -> str:
+    return name + step if step.startswith((".", "[")) else step
+
+
+@functools.lru_cache(maxsize=1024)
+def is_plain_user_class(kind: type) -> bool:
+    is_users = not is_library_module(kind.__module__) and not issubclass(kind, (*CONSTANTS, *_CONTAINERS, tuple))
+    return is_users and all(getattr(kind, h) is getattr(object, h) for h in _PICKLING_HOOKS)
+
+
+def _held_by_function(function: types.FunctionType) -> list[tuple[str, Any]]:
+    code = function.__code__
+    held = list(
+        zip(reversed(code.co_varnames[: code.co_argcount]), reversed(function.__defaults__ or ()), strict=False)
+    )
+    held += (function.__kwdefaults__ or {}).items()
+    held += [(f".{name}", part) for name, part in vars(function).items()]
+    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # it has no value yet
+            held.append((name, cell.cell_contents))
+    return held
+
+
+def leaves(name: str, value: Any, exempt: Collection[int], above: tuple[int, ...] = ()) -> Iterator[tuple[str, Any]]:
+    if id(value) in exempt or id(value) in above:
+        return
+    parts = None if type(value) in ATOMS else parts_of(value)
+    if parts is None or len(parts) > _MOST_PARTS or len(above) > _DEEPEST:
+        yield name, value
+        return
+    # What a library's decorator keeps for itself, such as a cache, is not the user's state.
+    is_decorator = type(value) is types.FunctionType and is_library_module(value.__globals__.get("__name__"))
+    for step, part in parts:
+        if (
+            not is_decorator
+            or step == ".__wrapped__"
+            or (type(part) is types.FunctionType and not step.startswith("."))
+        ):
+            yield from leaves(join_name(name, step), part, exempt, (*above, id(value)))
+
+
+class Mark(NamedTuple):
+    """It differs whenever its variable does."""
+
+    content: object
+    kind: Any = type(None)
+    array_data: object = None
+    """Of an object that holds arrays: what differs whenever their data does."""
+
+
+class Change(NamedTuple):
+    is_generator: bool = False
+    is_shown: bool = True
+    """False if only the insides of a library's object have changed, and none of its array data."""
+    may_be_built: bool = False
+    """Whether it may be something that `fn` builds on first use."""
+
+    @classmethod
+    def between(cls, old: Mark, new: Mark) -> "Change":
+        is_plain = old.kind in ATOMS or issubclass(old.kind, (*_CONTAINERS, Iterator, *_GENERATORS))
+        is_internal = not is_plain and is_library_module(old.kind.__module__) and old[1:] == new[1:]
+        return cls(is_a_generator(old.kind), not is_internal, not is_plain or old.kind is type(None))
+
+
+def take_marks(
+    variables: Variables,
+    exempt: Sequence[Any] = (),
+    of_array: Callable[[Array], bytes] = digest_of,
+    known: Collection[str] = (),
+    of_arrays: _Digests = lambda arrays: [*map(digest_of, arrays)],
+) -> dict[str, Mark]:
+    """By name. `exempt` objects and the `known` names are left out. `of_arrays` is `of_array` for many."""
+    marks = collections.defaultdict[str, list[Mark]](list)  # two functions may each have a variable of one name
+    by_id: dict[int, tuple[Any, Mark]] = {}
+    exempt_ids = set(map(id, exempt))
+    for root, whole in variables:
+        for name, value in leaves(root, whole, exempt_ids):
+            if name not in known and not issubclass(type(value), types.ModuleType):
+                if id(value) not in by_id:
+                    by_id[id(value)] = value, _mark(value, exempt, of_array, of_arrays)
+                marks[name].append(by_id[id(value)][1])
+    return {name: same[0] if len(same) == 1 else same[-1]._replace(content=same) for name, same in marks.items()}
+
+
+def changes(before: dict[str, Mark], now: dict[str, Mark], known: Collection[str] = ()) -> dict[str, Change]:
+    """The variables that differ, but for the `known` names."""
+    absent = Mark(None)
+    pairs = ((name, before.get(name, absent), now.get(name, absent)) for name in before | now if name not in known)
+    return {name: Change.between(old, new) for name, old, new in pairs if old != new}
+
+
+def quoted(names: Iterable[str]) -> str:
+    return ", ".join(name if " " in name else f"`{name}`" for name in list(names)[:5])
+
+
+def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes], of_arrays: _Digests) -> Mark:
+    kind = type(value)
+    if kind in ATOMS or issubclass(kind, CONSTANTS):
+        return Mark([value if kind in (str, bytes, int) else str(value)], kind)
+    if kind is np.ufunc or (kind is types.BuiltinFunctionType and type(value.__self__) is types.ModuleType):
+        return Mark(value.__name__, kind)
+    if kind is np.ndarray and not value.dtype.hasobject:
+        return Mark((value.shape, value.strides, value.dtype), kind, of_array(value))
+    if (held := arrays_in(value)) and not (exempt and {*map(id, exempt)} & {*map(id, held.values)}):
+        return Mark([held.keys, held.forms], kind, of_arrays(held.values))
+    snapshot = _Watched(value, exempt)
+    return Mark(snapshot.digest(lambda array: b""), kind, [*map(of_array, snapshot.held_arrays())])
+
+
+class _Watched(Snapshot):
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # by the shortest way
+            return self.reduce_array(obj)
+        if issubclass(type(obj), np.ma.MaskedArray):
+            _ = obj.fill_value  # it is set when it is first read
+        return super().reducer_override(obj)
+
+
+def is_a_generator(kind: type) -> bool:
+    return issubclass(kind, _GENERATORS) or kind is getattr(sys.modules.get("torch"), "Generator", None)

@@ -1,0 +1,77 @@
+"""A partial result as bytes, and back."""
+
+from math import prod
+from typing import Any, Protocol
+
+import msgspec
+import numpy as np
+
+from treefold._core.form import Form
+from treefold._core.tree import Span, length
+from treefold._partials.flat import FlatValue, NotFlat, Plan, unflatten
+from treefold._partials.layout import Layout, Pickled, read_index
+from treefold._partials.pickled import Codec, PickledValue, unpickle
+from treefold._partials.sides import Side
+from treefold._partials.splitting import split
+from treefold._python.collector import no_collections
+
+_MOST_SIDE_SHARE = 32
+"""If each item gathers so much more than it sums, the arrays are not worth copying the rest at each add."""
+
+
+class Encoded(Protocol):
+    """A value that is ready to be written. It refers to the value's arrays, which must not change until then."""
+
+    form: Form
+
+    def write_into(self, out: memoryview) -> None:
+        """Fill `form.nbytes` bytes, which the value itself must not be using."""
+
+
+def encode(value: Any, plan: Plan | None, codec: Codec, span: Span | None = None) -> Encoded:
+    """With no `plan`, only `op` itself will combine it. With no `span`, it gets no side."""
+    if value is None and plan and plan.is_leafwise_add:
+        absent = PickledValue(None, "some partial results are None", codec)
+        absent.form = msgspec.structs.replace(absent.form, is_absent=True)
+        return absent
+    if plan is None:
+        return PickledValue(value, "op is not known to be elementwise, or setup has made float errors raise", codec)
+    is_leaf = span is not None and length(span) == 1
+    try:
+        if span and (with_side := _with_side(value, plan, codec, span, if_flat_too=True)):
+            return with_side
+        try:
+            return FlatValue(value, plan, codec, is_leaf=is_leaf)
+        except NotFlat:
+            if span and (with_side := _with_side(value, plan, codec, span, if_flat_too=False)):
+                return with_side
+            raise
+    except NotFlat as reason:
+        why_whole = str(reason)
+    except RecursionError:
+        why_whole = "a partial result contains itself, or is nested too deeply"
+    return PickledValue(value, why_whole, codec)
+
+
+def _with_side(value: Any, plan: Plan, codec: Codec, span: Span, *, if_flat_too: bool) -> FlatValue | None:
+    if not (plan.is_leafwise_add and (parts := split(value, length(span), only_if_it_may_vary=if_flat_too))):
+        return None
+    side = encode(parts.side, plan, codec)
+    dense_bytes = sum(prod(array.shape) * array.dtype.itemsize for array in parts.arrays.values())
+    if side.form.nbytes > _MOST_SIDE_SHARE * length(span) * dense_bytes:
+        return None
+    side.write_into(stored := np.empty(side.form.nbytes, np.uint8).data)
+    return FlatValue(parts.arrays, plan, codec, Side(span, side.form.signature, stored), is_leaf=length(span) == 1)
+
+
+def decode(data: memoryview, codec: Codec) -> Any:
+    """The value, with its arrays over `data`. A Window that filled most of its shape may come back dense.
+
+    Of a partial with sides, it is only the arrays by their paths.
+    """
+    index, body_start = read_index(data)
+    if isinstance(index, Layout):
+        return unflatten(index, data, codec)
+    assert isinstance(index, Pickled), "only `op` can give a joined partial's value"
+    with no_collections():
+        return unpickle(index, data[body_start:], codec)

@@ -1,0 +1,224 @@
+"""Plain arrays, Windows and containers of them, stored as raw numbers that a node can combine."""
+
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any, Protocol
+
+import numpy as np
+from blake3 import blake3
+
+from treefold._errors import OutOfMemory
+from treefold._partials.float_flags import report_flags
+from treefold._partials.fused import Flat, FusedValue
+from treefold._partials.layout import (
+    SCALAR_CODES,
+    ArrayLeaf,
+    Layout,
+    ScalarLeaf,
+    flags_of,
+    places_of,
+    read_scalar,
+    write_scalar,
+)
+from treefold._partials.operations import Operation
+from treefold._partials.pickled import Codec
+from treefold._partials.runs import Runs, order_for, read_array, runs_of_array, runs_of_window
+from treefold._partials.sides import Side
+from treefold._partials.tensors import array_of, tensor_over
+from treefold._python.containers import (
+    STANDARD_CONTAINERS,
+    Kind,
+    attributes,
+    build,
+    is_literal,
+    summed_kind,
+    take_apart,
+)
+from treefold._values.arrays import Array, Index, aligned, is_plain, memory_order
+from treefold._values.window import Window, transposed
+
+MAX_PARTS = 10_000
+"""A node walks the leaves in Python, and workers do that better."""
+MOST_HEADER_BYTES = 4 << 20
+"""A header travels as one chunk, and so in one frame."""
+
+_CLASS_BYTES = 32 * 1024
+_ARRAY, _SCALAR = "array", "scalar"
+
+
+class NotFlat(Exception):
+    """Says why a value cannot be stored flat."""
+
+
+class Plan(Protocol):
+    """What a job's `op` does to a value's parts. `kinds` and `operations` raise `NotFlat` if that is not known."""
+
+    is_leafwise_add: bool
+
+    def kinds(self, value: Any) -> Callable[[type], Kind | None]: ...
+
+    def operations(self, value: Any, leaves: list[Any]) -> list[Operation]: ...
+
+    def uses_plus(self, value: Any) -> bool:
+        """Whether it is known to apply `+` to each leaf, whatever that is."""
+
+
+class Flattened:
+    """A value's arrays and scalars, depth first, with the operation that combines each."""
+
+    def __init__(self, value: Any, plan: Plan) -> None:
+        self._kind_of, self._parts = plan.kinds(value), 0
+        self._takes_tensors = plan.uses_plus(value)
+        self.leaves: list[Any] = []
+        self.tensors: set[int] = set()
+        """The ids of the leaves that are a tensor's memory."""
+        self.classes: set[type] = set()
+        self.skeleton = None
+        if self._kind_of(value.__class__):
+            self.skeleton = self._flatten(value)
+            if all(type(leaf) in SCALAR_CODES for leaf in self.leaves):
+                raise NotFlat("the partial results hold no array")
+        else:
+            self._take_array(value)
+        self.operations = plan.operations(value, self.leaves)
+
+    def _flatten(self, value: Any) -> Any:
+        """Collect the leaves. Returns the skeleton: None, a leaf's sort, or a container's (class, keys, children)."""
+        self._parts += 1
+        if self._parts > MAX_PARTS:
+            raise NotFlat(f"a partial result has more than {MAX_PARTS:,} parts")
+        if value is None:
+            return None
+        cls = value.__class__
+        if cls in SCALAR_CODES:
+            if cls is int and value.bit_length() > 64:  # the other 63 bits of its slot are room for the sum
+                raise NotFlat("a partial result holds an integer of more than 64 bits")
+            self.leaves.append(value)
+            return _SCALAR
+        kind = self._kind_of(cls)
+        if kind is None:
+            self._take_array(value)
+            return _ARRAY
+        keys, children = take_apart(value, kind)
+        if cls not in STANDARD_CONTAINERS:
+            is_record = kind == "dataclass" or hasattr(cls, "_fields")
+            if not is_record or not attributes(value).keys() <= set(keys):
+                raise NotFlat(f"a partial result holds a {cls.__name__} that may have more state than its items")
+            self.classes.add(cls)
+        skeletons = [self._flatten(child) for child in children]
+        if kind == "mapping" and not all(map(is_literal, keys)):
+            raise NotFlat("a partial result has dict keys other than strings, numbers and tuples of them")
+        return cls, () if kind == "sequence" else keys, skeletons
+
+    def _take_array(self, value: Any) -> None:
+        if type(value) is np.ndarray:
+            if not is_plain(value.dtype):
+                raise NotFlat(f"a partial result holds an array of dtype {value.dtype}, not of plain numbers")
+            if not value.ndim:
+                raise NotFlat("a partial result holds an array with no axes")
+        elif self._takes_tensors and (array := array_of(value)) is not None:
+            self.tensors.add(id(value := array))
+        elif type(value) is not Window:
+            hint = "; treefold.add sums containers of arrays" if summed_kind(value.__class__) else ""
+            raise NotFlat(f"a partial result holds a {type(value).__name__}, not a plain numpy array{hint}")
+        self.leaves.append(value)
+
+
+class FlatValue(FusedValue):
+    def __init__(
+        self, value: Any, plan: Plan, codec: Codec, side: Side | None = None, *, is_leaf: bool = False
+    ) -> None:
+        parts = Flattened(value, plan)
+        skeleton, description, skeleton_bytes = b"", b"", 0
+        if parts.skeleton:
+            skeleton, description = _pickle_skeleton(parts.skeleton, codec), repr(parts.skeleton).encode()
+            # A pickle's length can differ between processes, and the layout must not. So it gets ample room.
+            skeleton_bytes = aligned(2 * len(description)) + _CLASS_BYTES * len(parts.classes)
+            while skeleton_bytes < len(skeleton):
+                skeleton_bytes *= 4
+        pairs = list(zip(parts.leaves, parts.operations, strict=True))
+        scalars = [
+            (leaf, ScalarLeaf(how, SCALAR_CODES[type(leaf)])) for leaf, how in pairs if type(leaf) in SCALAR_CODES
+        ]
+        arrays = [
+            (leaf, _describe(leaf, how, is_leaf=is_leaf, is_tensor=id(leaf) in parts.tensors))
+            for leaf, how in pairs
+            if type(leaf) not in SCALAR_CODES
+        ]
+        layout = Layout(skeleton_bytes, tuple([leaf for _, leaf in scalars]), tuple([leaf for _, leaf in arrays]))
+        places = places_of(layout)
+        if places.scalars.stop > MOST_HEADER_BYTES:
+            raise NotFlat("a partial result's keys and classes take more than 4 MiB")
+        if places.nbytes > sys.maxsize:  # which no message could even state
+            raise OutOfMemory("a Window's shape is larger than any array can be")
+        header = memoryview(bytearray((places.prefix + skeleton).ljust(places.scalars.stop, b"\0")))
+        for start, (scalar, _) in zip(places.scalars, scalars, strict=True):
+            write_scalar(header, start, scalar)
+        found = [_runs_of(each, leaf.order) for each, leaf in arrays]
+        self.held_bytes = sum([nbytes for _, nbytes in found]) + (2 * len(side.partial) if side else 0)
+        are_windows = [type(each) is Window for each, _ in arrays]
+        self.flat = Flat(layout, header, [runs for runs, _ in found], are_windows, [side] if side else [])
+        description += b"beside" if side else b""
+        super().__init__([self.flat], [(0, 1)], blake3(places.prefix + description).digest(16))
+
+    def is_like(self, value: Any) -> bool:
+        """A quick test that both are a lone Window in C order, and so would have the same header."""
+        layout = self.flat.layout
+        if type(value) is not Window or layout.skeleton_bytes or not self.flat.are_windows[0]:
+            return False
+        leaf = layout.arrays[0]
+        return (value.shape, value.dtype.char) == (leaf.shape, leaf.code) and not (leaf.order or order_for(value))
+
+    def flat_for(self, window: Window) -> Flat:
+        """For one that it `is_like`."""
+        return self.flat._replace(arrays=[runs_of_window(window)])
+
+
+def unflatten(layout: Layout, partial: memoryview, codec: Codec) -> Any:
+    places = places_of(layout)
+    if not any(leaf.is_tensor for leaf in layout.arrays):  # torch says nothing of an overflow
+        report_flags(flags_of(partial))
+    arrays = (_read(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True))
+    if not layout.skeleton_bytes:
+        return next(arrays)
+    scalars = (read_scalar(partial, at, leaf.code) for at, leaf in zip(places.scalars, layout.scalars, strict=True))
+    return _fill(codec.load(partial[places.skeleton], []), {_ARRAY: arrays, _SCALAR: scalars})
+
+
+def _read(stored: memoryview, leaf: ArrayLeaf) -> Any:
+    array = read_array(stored, leaf)
+    return tensor_over(array) if leaf.is_tensor else array
+
+
+def _fill(skeleton: Any, leaves: dict[str, Iterator[Any]]) -> Any:
+    if skeleton is None:
+        return None
+    if isinstance(skeleton, str):
+        return next(leaves[skeleton])
+    cls, keys, children = skeleton
+    return build(cls, keys, [_fill(child, leaves) for child in children])
+
+
+def _pickle_skeleton(skeleton: Any, codec: Codec) -> bytes:
+    try:
+        frames, arrays = codec.dump(skeleton)
+    except Exception as error:
+        raise NotFlat(f"a partial result's class cannot be pickled: {error}") from error
+    if arrays:
+        raise NotFlat("a partial result's class holds an array")
+    return b"".join(frames)
+
+
+def _describe(array: Array | Window, operation: Operation, *, is_leaf: bool, is_tensor: bool) -> ArrayLeaf:
+    if not isinstance(array, Window):
+        return ArrayLeaf(operation, array.dtype.char, array.shape, memory_order(array), is_tensor=is_tensor)
+    order = order_for(array) if is_leaf else ()
+    return ArrayLeaf(operation, array.dtype.char, array.shape, order, is_transposed=bool(order))
+
+
+def _runs_of(array: Array | Window, order: Index) -> tuple[Runs, int]:
+    """And the memory that the array and they take."""
+    if not isinstance(array, Window):
+        return runs_of_array(array, order)
+    runs = runs_of_window(transposed(array, order) if order else array)
+    return runs, array.nbytes + runs.table.nbytes

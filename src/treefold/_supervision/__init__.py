@@ -1,0 +1,1 @@
+"""What a node and its workers share: their messages, and the rules for what a worker leaves behind."""

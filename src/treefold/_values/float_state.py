@@ -1,0 +1,26 @@
+"""The processor's floating-point state, which is pinned because it changes bits."""
+
+import contextlib
+import ctypes
+from collections.abc import Iterator
+
+_libm = ctypes.PyDLL("libm.so.6")
+_FE_DFL_ENV = ctypes.c_void_p(-1)
+SMALLEST = 5e-324
+"""`1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST` is true when the state needs a reset."""
+
+
+def reset_float_state() -> None:
+    """Round to nearest, and keep subnormals."""
+    _libm.fesetenv(_FE_DFL_ENV)
+
+
+@contextlib.contextmanager
+def default_float_state() -> Iterator[None]:
+    saved = ctypes.create_string_buffer(512)
+    _libm.fegetenv(saved)
+    reset_float_state()
+    try:
+        yield
+    finally:
+        _libm.fesetenv(saved)

@@ -1,0 +1,237 @@
+"""Makes a value private, so that neither the next `fn` call nor an in-place `op` can change something else.
+
+Reference counts prove that a fresh value is private already; only what may be shared is copied. Values are passed
+as `container[key]`, because the count of a local variable depends on the interpreter's version.
+
+A copy of an object that compares by identity would be another value. So such an object is not copied if it is a key, or
+if it holds only immutable attributes. In the second case it is *lent*: its attributes are saved, in case it changes.
+"""
+
+import collections
+import contextlib
+import copy
+import gc
+import operator
+import weakref
+from collections.abc import Sequence
+from sys import getrefcount
+from typing import Any
+
+import numpy as np
+
+from treefold._errors import NotSerializable
+from treefold._python.containers import attributes
+from treefold._python.objects import (
+    ATOMS,
+    CONSTANTS,
+    compares_by_identity,
+    is_immutable,
+    is_tensor,
+    reachable,
+    shows_all_its_state,
+)
+from treefold._values.add import add
+from treefold._values.arrays import owner_of
+from treefold._values.compare import digest
+from treefold._values.elementwise import elementwise
+from treefold._values.window import Window
+
+_COLLECTIONS = {tuple, list, dict, collections.Counter}
+ONE_HOLDER = 2
+"""What `getrefcount(container[key])` gives when only the container holds the value."""
+_DEEPEST = 32
+_ANY_WIDTH = 1 << 62
+
+
+class _Memo(dict[int, Any]):
+    """A memo for `deepcopy` that keeps a graph's shape, but gives each mention of an array its own copy."""
+
+    separate: type = np.ndarray
+
+    def __setitem__(self, key: int, value: Any) -> None:
+        if key == id(self) or not isinstance(value, self.separate) or compares_by_identity(value):
+            super().__setitem__(key, value)
+
+
+class _TreeMemo(_Memo):
+    """For an `op` that adds leaf by leaf in place, no container may be mentioned twice either."""
+
+    separate = object
+
+
+class Ownership:
+    def __init__(self, op: Any = None) -> None:
+        self._memo = _TreeMemo if op is add or type(op) is elementwise else _Memo
+        self.loans: dict[int, tuple[Any, dict[str, Any]]] = {}
+        """The objects that are lent, by id, with their attributes at that time."""
+        self.loan_has_changed = False
+        self.origins: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+        """The copies of objects that compare by identity, with those objects."""
+        self.mappings: list[Any] = []
+        """What owns copy-on-write memory that need not be copied again, because the value is about to be stored."""
+
+    def make_private(
+        self, container: Any, key: Any, widest: int = _ANY_WIDTH, depth: int = 0, memo: _Memo | None = None
+    ) -> None:
+        """Leave in `container[key]` an equal value that shares nothing mutable with anything else.
+
+        The contents of collections with more than `widest` entries are taken to be private.
+        """
+        kind = type(container[key])
+        alone = getrefcount(container[key]) == ONE_HOLDER and not weakref.getweakrefcount(container[key])
+        if kind is np.ndarray and not container[key].dtype.hasobject:
+            if not (alone and _owns_its_memory(container[key], self.mappings)):
+                container[key] = container[key].copy(order="K")
+        elif kind in _COLLECTIONS and depth < _DEEPEST:
+            value = container[key]
+            if len(value) > widest or ATOMS.issuperset(map(type, value if kind in (tuple, list) else value.values())):
+                if not alone and kind is not tuple:
+                    container[key] = value.copy()
+            elif not alone:
+                container[key] = self.copy(value, memo=memo)
+            else:
+                container[key] = None
+                value, memo = list(value) if kind is tuple else value, self._memo() if memo is None else memo
+                for part in range(len(value)) if kind in (tuple, list) else value:
+                    if type(value[part]) not in ATOMS:
+                        self.make_private(value, part, widest, depth + 1, memo)
+                container[key] = tuple(value) if kind is tuple else value
+        elif not issubclass(kind, CONSTANTS) and not (
+            alone and holds_only_private_parts(container[key], widest, self.mappings)
+        ):
+            container[key] = self.copy(container[key], memo=memo)
+
+    def copy(self, value: Any, stand_ins: dict[int, Any] | None = None, memo: _Memo | None = None) -> Any:
+        """A deep copy, in which `stand_ins` take the places of the objects with these ids."""
+        memo, copied = self._memo() if memo is None else memo, []
+        if id(value) in memo:
+            return memo[id(value)]
+        kept: dict[int, Any] = {}
+        for part in reachable(value):
+            if issubclass(type(part), dict | set | frozenset) and not ATOMS.issuperset(map(type, part)):
+                kept |= {id(each): each for key in part for each in reachable(key) if compares_by_identity(each)}
+            elif is_tensor(part):  # a deep copy would take all the storage behind a view, and fail on a loss's graph
+                if not (vars(part) or (part.is_leaf and part.requires_grad)):
+                    kept[id(part)] = part.detach().clone()
+            elif compares_by_identity(part):
+                if self.lend(part):
+                    kept[id(part)] = part
+                else:
+                    copied.append(part)
+        memo.update(kept | (stand_ins or {}))
+        memo.setdefault(id(memo), []).append(value)  # so that no id in it is used again
+        try:
+            value = copy.deepcopy(value, memo)
+        except (TypeError, copy.Error) as error:
+            raise NotSerializable(f"a result of type {type(value).__qualname__} cannot be copied: {error}") from error
+        for part in copied:
+            if memo.get(id(part), part) is not part:
+                self.note_origin(memo[id(part)], self.origins[part] if part in self.origins else part)  # noqa: SIM401
+        return value
+
+    def note_origin(self, duplicate: Any, origin: Any) -> None:
+        with contextlib.suppress(TypeError):  # it allows no weak references
+            if duplicate is not origin:
+                self.origins[duplicate] = origin
+
+    def with_originals(self, value: Any) -> Any:
+        """`value`, with the objects themselves in the place of those copies that are still like them."""
+        pairs = [(each, origin) for each, origin in self.origins.items() if digest(each) == digest(origin)]
+        return self.copy(value, {id(each): origin for each, origin in pairs}) if pairs else value
+
+    def lend(self, value: Any) -> bool:
+        """Whether an object that compares by identity may stay in a value."""
+        if id(value) in self.loans:
+            unchanged = _is_unchanged(*self.loans[id(value)])
+            self.loan_has_changed |= not unchanged
+            return unchanged
+        if not shows_all_its_state(value):
+            return False
+        held = attributes(value)
+        if lent := all(map(is_immutable, held.values())):
+            self.loans[id(value)] = value, held
+        return lent
+
+    def has_changed_loans(self) -> bool:
+        return not all(_is_unchanged(*loan) for loan in self.loans.values())
+
+    def settle(self, values: list[Any], *, undo: bool) -> None:
+        """Replace each loan in `values` that has changed by a copy of what was lent. With `undo`, change it back."""
+        changed = [loan for loan in self.loans.values() if not _is_unchanged(*loan)]
+        stand_ins = {id(value): _set_attributes(copy.copy(value), held) for value, held in changed}
+        for value, held in changed:
+            del self.loans[id(value)]
+            if undo:
+                _set_attributes(value, held)
+        if changed:
+            values[:] = (self.copy(value, stand_ins) for value in values)
+        self.loan_has_changed = False
+
+
+def _is_unchanged(value: Any, held: dict[str, Any]) -> bool:
+    now = attributes(value)
+    return list(now) == list(held) and all(map(operator.is_, now.values(), held.values()))
+
+
+def _set_attributes(value: Any, held: dict[str, Any]) -> Any:
+    for name in attributes(value):
+        object.__delattr__(value, name)
+    for name, part in held.items():
+        object.__setattr__(value, name, part)
+    return value
+
+
+def _owns_its_memory(array: Any, mappings: Sequence[Any] = ()) -> bool:
+    """Whether the array is contiguous, writable, and the only way to reach memory of about its size."""
+    flags = array.flags
+    if not (flags.forc and flags.writeable):
+        return False
+    return bool(
+        flags.owndata
+        or any(owner_of(array) is each for each in mappings)
+        or (
+            type(array.base) is np.ndarray
+            and getrefcount(array.base) == ONE_HOLDER
+            and not weakref.getweakrefcount(array.base)
+            and array.base.flags.owndata
+            and array.base.nbytes <= 2 * array.nbytes
+        )
+    )
+
+
+def _is_fresh(window: Window) -> bool:
+    """A quick proof that a Window of one box is private."""
+    return (
+        () in window._boxes
+        and getrefcount(window._boxes) == getrefcount(window._boxes[()]) == ONE_HOLDER
+        and getrefcount(window._boxes[()][2]) == ONE_HOLDER
+        and not weakref.getweakrefcount(window._boxes[()][2])
+        and _owns_its_memory(window._boxes[()][2])
+    )
+
+
+def holds_only_private_parts(value: Any, widest: int = _ANY_WIDTH, mappings: Sequence[Any] = ()) -> bool:
+    if type(value) is set and (len(value) > widest or ATOMS.issuperset(map(type, value))):
+        return True
+    if type(value) is Window and _is_fresh(value):
+        return True
+    pending = [value]
+    while pending:
+        value = pending.pop()
+        if isinstance(value, np.ndarray):
+            if value.dtype.hasobject or not _owns_its_memory(value, mappings):
+                return False
+            parts: list[Any] = [value.__dict__] if hasattr(value, "__dict__") else []
+        elif shows_all_its_state(value):
+            parts = gc.get_referents(value)
+        else:
+            return False
+        if len(parts) > widest or ATOMS.issuperset(map(type, parts)):
+            continue
+        for index in range(len(parts)):
+            if is_immutable(parts[index]):
+                continue
+            if getrefcount(parts[index]) > ONE_HOLDER + 1 or weakref.getweakrefcount(parts[index]):
+                return False
+            pending.append(parts[index])
+    return True

@@ -1,0 +1,100 @@
+"""The layout that `docs/architecture.md` describes."""
+
+import ast
+import graphlib
+import importlib.util
+from pathlib import Path
+
+import treefold
+
+PACKAGE = Path(treefold.__file__).parent
+PYTHON = {"_libraries", "_python"}
+VALUES = {"_core", "_native", "_values", *PYTHON}
+USERS_CODE = {"_ops", "_pack", "_partials", *VALUES}
+MAY_IMPORT = {
+    "_core": set(),
+    "_native": set(),
+    "_libraries": set(),
+    "_report": set(),
+    "_python": {"_libraries"},
+    "_values": VALUES,
+    "_partials": VALUES,
+    "_pack": VALUES,
+    "_ops": {"_partials", *VALUES},
+    "_wire": {"_core", "_native"},
+    "_supervision": {"_core", "_wire"},
+    "_node": {"_core", "_partials", "_supervision", "_values", "_wire"},
+    "_call": USERS_CODE,
+    "_worker": {"_report", "_supervision", "_wire", *USERS_CODE},
+    "_launch": {"_report"},
+    "_driver": {"_call", "_launch", "_report", "_wire", "_worker", *USERS_CODE},
+    "_demo": {"_values"},
+}
+PURE = {"bisect", "collections", "dataclasses", "enum", "functools", "heapq", "itertools", "math", "msgspec"}
+PURE |= {"blake3", "numpy", "operator", "re", "statistics", "typing"}
+
+
+def modules_in(folder):
+    names = {path: ".".join(path.relative_to(folder.parent).with_suffix("").parts) for path in folder.rglob("*.py")}
+    return {name.removesuffix(".__init__"): path for path, name in names.items()}
+
+
+MODULES = modules_in(PACKAGE)
+
+
+def imports_of(module):
+    """Wherever in the module they stand."""
+    package = module if MODULES[module].stem == "__init__" else module.rpartition(".")[0]
+    for node in ast.walk(ast.parse(MODULES[module].read_text())):
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            source = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
+            yield from (name if (name := f"{source}.{each.name}") in MODULES else source for each in node.names)
+
+
+IMPORTS = {module: set(imports_of(module)) for module in MODULES}
+
+
+def folder_of(module):
+    top, name, *_ = *module.split("."), ""
+    return name if top == "treefold" and name and (PACKAGE / name / "__init__.py").exists() else None
+
+
+def imported_by(folder):
+    """Directly or not."""
+    found = [module for module in MODULES if folder_of(module) == folder]
+    for module in found:
+        found += IMPORTS.get(module, set()).difference(found)
+    return set(found)
+
+
+def test_each_folder_imports_only_what_lies_below_it():
+    assert set(map(folder_of, MODULES)) == {*MAY_IMPORT, None}
+    forbidden = {
+        (module, imported)
+        for module in filter(folder_of, MODULES)
+        for imported in IMPORTS[module]
+        if folder_of(imported) not in {None, folder_of(module), *MAY_IMPORT[folder_of(module)]}
+    }
+    assert forbidden == set()
+
+
+def test_no_modules_import_each_other_in_a_circle():
+    # The package itself imports nothing until a name is used.
+    graph = {module: imported & MODULES.keys() - {"treefold"} for module, imported in IMPORTS.items()}
+    assert {*graphlib.TopologicalSorter(graph).static_order()} == MODULES.keys()
+
+
+def test_the_decisions_import_no_socket_loop_clock_or_thread():
+    imported = {name for module in MODULES if folder_of(module) == "_core" for name in IMPORTS[module]}
+    assert "treefold._core.tree" in imported
+    outside = {name for name in imported if name.partition(".")[0] not in PURE and folder_of(name) != "_core"}
+    assert outside <= {"treefold._errors", "treefold._sizes"}
+
+
+def test_a_node_imports_nothing_that_loads_or_runs_users_code():
+    imported = imported_by("_node")
+    assert "treefold._partials.stripes" in imported
+    assert {"_call", "_ops", "_pack", "_worker"}.isdisjoint(map(folder_of, imported))
+    assert {"cloudpickle", "marshal", "pickle"}.isdisjoint(imported)
