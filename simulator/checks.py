@@ -110,6 +110,7 @@ def _enough_memory(world: "World", run: Run, node: NodeId) -> int:
     spec, partials = run.spec, 2
     if spec.kind == "gathered":
         given = world.contacts.given[node, run.id]
-        merges = merges_for_workers(world.salt(run.id), 0, spec.count)
-        partials = max([2, *(stop - start for start, stop in merges if ranges.contains(given, (start, stop)))])
+        own = (span for span in merges_for_workers(world.salt(run.id), 0, spec.count) if ranges.contains(given, span))
+        # A round that has merges does them all in workers.
+        partials = max([2, *(stop - start for start, stop in (*own, *world.contacts.round_merges[node, run.id]))])
     return spec.enough_memory + (partials - 2) * spec.partial_bytes

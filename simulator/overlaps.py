@@ -31,7 +31,8 @@ class Contacts:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self.given: dict[tuple[NodeId, JobId], ranges.Ranges] = defaultdict(list)
-        """All the items that it has ever been told to map or to merge."""
+        """All the items that it has ever been told to map."""
+        self.round_merges: dict[tuple[NodeId, JobId], set[tuple[int, int]]] = defaultdict(set)
         self._heard_at: dict[tuple[NodeId, JobId], float] = {}
         self._unanswered: dict[tuple[NodeId, JobId], list[tuple[int, float]]] = defaultdict(list)
         self._slow_at: dict[tuple[NodeId, JobId], float] = defaultdict(lambda: float("-inf"))
@@ -39,8 +40,8 @@ class Contacts:
 
     def ordered(self, node: NodeId, orders: Orders) -> None:
         self._unanswered[node, orders.job].append((orders.serial, self._clock.now))
-        merges = orders.round.merges if orders.round else []
-        self.given[node, orders.job] = ranges.union(self.given[node, orders.job], orders.wanted, merges)
+        self.given[node, orders.job] = ranges.union(self.given[node, orders.job], orders.wanted)
+        self.round_merges[node, orders.job].update(orders.round.merges if orders.round else ())
 
     def heard(self, node: NodeId, status: Status) -> None:
         pair = (node, status.job)
