@@ -21,6 +21,17 @@ A prototype that shared one pool, drained the accept queue and paced decisions e
 
 The last run had 98% of the workers busy. Its slowest calls had 16 items and spent their time in the map, on about one core where their share was three.
 
+On a quiet machine of 32 cores, with 25 s of calls (one run each; the last is of 20 s, on the busy machine):
+
+| Load | Busy | Threads | Shots run twice | Notes | Slowest 1%: seconds; over an equal share |
+|---|---|---|---|---|---|
+| 40 callers | 93% | 18 | 0 | none | 53.7; 3.5 |
+| The same with a kill, a pause, a cut and a restart | 82% | 17 | 422 | those faults, and one cut link | 57.8; 4.0 |
+| 80 callers | 97% | 37 | 0 | none | 89.2; 3.0 |
+
+The seconds are those of the large calls, which finish after the load has stopped. A kill added 0.32 to 1.14 s to the main benchmark, and a pause 0.65 to 2.55 (five runs each).
+On 300 machines, 251 calls had 12 notes of silence. One gap of 1.2 s, too short for the node to be suspected, used to give that note too, and no longer does. Whether that was their cause is not known.
+
 ## Patience by lag
 
 Each event loop times its own ticks. Its *lag* is the delay that a quarter of the last twelve had, and it halves in five seconds, so it outlasts the job that caused it.

@@ -197,7 +197,6 @@ class Health:
                 self._records[member.id].flapping_since = lapses[0]
             member.is_flapping = len(lapses) == 2 and lapses[1] - lapses[0] < FLAP_S
             member.lapses += 1
-            member.past_causes.add(Cause.SILENT)
             self._watched[member] = None
 
     def _lose(self, member: Member, cause: Cause, now: float, detail: str = "") -> None:
