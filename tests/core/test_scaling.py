@@ -5,19 +5,21 @@ Calls stand in for CPU time, which `python -m simulator.scale driver` measures.
 
 import math
 import sys
+from collections import Counter
 from itertools import pairwise
 
 import pytest
 
 from simulator.scale import driver_cost, healthy_job
 from treefold._core.job.coordinator import Coordinator
+from treefold._core.job.layout import spans_of
 
 SIZES = (10, 100, 300, 1000)
 ACCOUNTS = ("messages", "cost", "heartbeat cost")
 
 
-def shares(nodes):
-    """What a healthy job costs the driver, over n log n."""
+def costs(nodes):
+    """What a healthy job costs the driver. A call and its return count as one each."""
     calls = 0
 
     def count(*_):
@@ -28,34 +30,42 @@ def shares(nodes):
         sys.setprofile(None if sys.getprofile() else count)
         return calls
 
-    cost = driver_cost(healthy_job(nodes, 1, 12 * nodes, 0.1, "even"), meter)
-    return {account: cost[account] / (nodes * math.log(nodes)) for account in ACCOUNTS}
+    return driver_cost(healthy_job(nodes, 1, 12 * nodes, 0.1, "even"), meter)
 
 
-def check_growth(measure):
-    """Each size is held to the one before. The smallest has fixed costs that would hide a square at the largest."""
-    for (fewer, before), (more, after) in pairwise((nodes, measure(nodes)) for nodes in SIZES):
+def check_growth(by_size):
+    """Each size is held to the one before. The smallest has fixed costs that would hide a square at the largest.
+
+    The last step is held to n, since a large cluster decides less often, and that would hide a small square too.
+    """
+    for fewer, more in pairwise(SIZES):
         for account in ACCOUNTS:
-            assert 0 < after[account] <= before[account], f"{account} grows too fast from {fewer} to {more} nodes"
+            logs = 1 if (account, more) == ("cost", SIZES[-1]) else math.log(more) / math.log(fewer)
+            allowed = by_size[fewer][account] * more / fewer * logs
+            assert 0 < by_size[more][account] <= allowed, f"{account} grows too fast from {fewer} to {more} nodes"
 
 
-def test_the_drivers_messages_and_calls_grow_no_faster_than_n_log_n():
-    check_growth(shares)
+def test_the_drivers_messages_and_calls_grow_no_faster_than_n_log_n_and_a_square_would_be_caught():
+    by_size = {nodes: costs(nodes) for nodes in SIZES}
+    check_growth(by_size)
+    for squares in (1, 4):
+        with pytest.raises(AssertionError, match=r"^cost grows too fast"):
+            check_growth({nodes: cost + Counter(cost=planted(squares, nodes)) for nodes, cost in by_size.items()})
 
 
-@pytest.mark.parametrize("squares", [4, 1])
-def test_planted_quadratic_work_is_caught(squares):
-    connected = Coordinator.node_connected
+def planted(squares, nodes):
+    return 2 * squares * nodes**2
 
-    def shares_with_the_plant(nodes):
-        def visit_every_node(self, *args, **options):
-            for node in range(squares * nodes):
-                abs(node)
-            connected(self, *args, **options)
 
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(Coordinator, "node_connected", visit_every_node)
-            return shares(nodes)
+def test_planted_quadratic_work_is_counted_in_full(monkeypatch):
+    spans_of.cache_clear()
+    connected, before = Coordinator.node_connected, costs(30)["cost"]
 
-    with pytest.raises(AssertionError, match=r"^cost grows too fast"):
-        check_growth(shares_with_the_plant)
+    def visit_every_node(self, *args, **options):
+        for node in range(30):
+            abs(node)
+        connected(self, *args, **options)
+
+    monkeypatch.setattr(Coordinator, "node_connected", visit_every_node)
+    spans_of.cache_clear()
+    assert costs(30)["cost"] - before == pytest.approx(planted(1, 30), rel=0.1)

@@ -68,6 +68,7 @@ class Assignment:
         self._next_look_at = float("-inf")
         self._reliefs: Counter[Member] = Counter()
         self._offers: list[_Offer] = []
+        self._first_spans: dict[Member, Span] = {}
         self._unordered: set[Member] = set()
 
     def heard(self, member: Member) -> None:
@@ -110,7 +111,12 @@ class Assignment:
             trusted = [member for member in live if not member.is_doubted] or live
             proven = [member for member in trusted if member.work.items or not member.is_newcomer] or trusted
             admitted = [member for member in proven if member.state != "asked"] or proven
-            self._give_spares(orphans, self._worth_using(admitted, orphans) or admitted, now)
+            takers = self._worth_using(admitted, orphans) or admitted
+            if ranges.subtract(orphans, self._turned_away()):
+                self._give_spares(orphans, takers, now)
+            else:  # nobody has begun them, so nothing is done again
+                for taker, span in self._spread(orphans, takers, now):
+                    self._give(taker, span)
 
     def _lay_out(self, live: list[Member]) -> None:
         """Short items are best moved as nodes run out. Planning for them would cut long spans for no gain."""
@@ -121,7 +127,12 @@ class Assignment:
             costs = Costs(self._count)
         slots = {member.id: member.cores for member in sorted(live, key=attrgetter("order_key"))}
         for node, span in one_span_each(costs, slots).items():
+            self._first_spans[self._roster.members[node]] = span
             self._give(self._roster.members[node], span)
+
+    def _turned_away(self) -> Ranges:
+        """The first spans of the nodes that have never admitted the job."""
+        return ranges.union(span for m, span in self._first_spans.items() if m.state == "waiting" and not m.ready_at)
 
     def _is_yet_to_answer(self, member: Member, now: float) -> bool:
         """Or it has turned the job away, and has yet to confirm that it will not map the items that it was given."""

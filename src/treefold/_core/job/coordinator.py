@@ -242,7 +242,10 @@ class Coordinator:
     def _hopeless(self, now: float) -> errors.JobError | None:
         if self._deadline is not None and now >= self._deadline:
             waiting = f", waiting for {self.waiting_for()}" if self.waiting_for() else ""
-            mapped = f"{self.items_done()} of {self.admit.count} items mapped"
+            tasks = (task for member in self._roster.live for task in member.running if task.is_map)
+            in_tasks = ((task.span[0], task.item) for task in tasks if task.item and task.item < task.span[1])
+            done = ranges.union(self._roster.done(), (span for span in in_tasks if span[0] < span[1]))
+            mapped = f"{ranges.size(done)} of {self.admit.count} items mapped"
             return errors.JobTimeout(f"the job timed out with {mapped}{waiting}")
         awake_now = now - self._health.paused_s
         left = self._roster.live or [member for member in self.members.values() if Cause.GONE not in member.causes]
