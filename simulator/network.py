@@ -34,9 +34,18 @@ class Machine:
     sending_until: float = 0.0
     receiving_until: float = 0.0
     host: "Host | None" = None
+    uplink: "Machine | None" = None
+    """Shared by its rack, and named after it."""
 
 
 Cut = tuple[frozenset[Machine], frozenset[Machine]]
+
+
+def put_in_racks(machines: list[Machine], rack_size: int, uplink_rate: float) -> None:
+    for first in range(0, len(machines), rack_size):
+        uplink = Machine(f"rack{first // rack_size}", uplink_rate)
+        for machine in machines[first : first + rack_size]:
+            machine.uplink = uplink
 
 
 class Network:
@@ -57,9 +66,13 @@ class Network:
     def transmit(self, source: Machine, target: Machine, nbytes: float) -> float:
         """Queue the bytes on both links. Returns how long until they are through."""
         now = self.clock.now
-        source.sending_until = max(source.sending_until, now) + nbytes * source.link_slowdown / source.rate
-        target.receiving_until = max(target.receiving_until, now) + nbytes * target.link_slowdown / target.rate
-        return max(source.sending_until, target.receiving_until) - now + self.latency_s
+        hops = [(source, target)]
+        if source.uplink and target.uplink and source.uplink is not target.uplink:
+            hops.append((source.uplink, target.uplink))
+        for out, into in hops:
+            out.sending_until = max(out.sending_until, now) + nbytes * out.link_slowdown / out.rate
+            into.receiving_until = max(into.receiving_until, now) + nbytes * into.link_slowdown / into.rate
+        return max(max(out.sending_until, into.receiving_until) for out, into in hops) - now + self.latency_s
 
 
 class Host(Process):

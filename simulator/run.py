@@ -66,7 +66,8 @@ class Run:
     def connected(self, link: "Link") -> None:
         node, silent = link.node, link.silent or not link.control
         facts = (node.id, node.machine.address, node.spec.workers, node.spec.memory)
-        self.coordinator.node_connected(*facts, self._clock.now, silent=silent)
+        rack = node.machine.uplink.address if self._world.scenario.tells_racks else ""
+        self.coordinator.node_connected(*facts, self._clock.now, rack=rack, silent=silent)
         self._decide_soon()
 
     def gone(self, link: "Link") -> None:

@@ -98,6 +98,9 @@ class Scenario:
     faults: list[Fault] = field(default_factory=list)
     heal_at: float = 0.0
     """Then the faults stop, and the drivers and the first node are mended. The rest stay as they are."""
+    rack_size: int = 0
+    uplink_rate: float = 0.0
+    tells_racks: bool = False
 
 
 def item_costs(random: Random, count: int, mean_s: float, shape: str) -> list[float]:

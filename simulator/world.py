@@ -12,7 +12,7 @@ from . import faults
 from .checks import check_nothing_is_left, check_outcome
 from .clock import Clock
 from .driver import Driver
-from .network import LAST_RETRY_S, POLL_S, Host, Machine, Network
+from .network import LAST_RETRY_S, POLL_S, Host, Machine, Network, put_in_racks
 from .node import Node
 from .overlaps import Contacts, Overlaps
 from .run import Run
@@ -34,6 +34,8 @@ class World:
         self.network = Network(self.clock, scenario.latency_s)
         self.specs = {f"job{number}": spec for number, spec in enumerate(scenario.jobs)}
         self.machines = [Machine(f"host{index}", scenario.link_rate) for index in range(len(scenario.nodes))]
+        if scenario.rack_size:
+            put_in_racks(self.machines, scenario.rack_size, scenario.uplink_rate)
         self._node_specs = dict(zip(self.machines, scenario.nodes, strict=True))
         self.drivers = {
             number: Driver(self, Machine(f"driver{number}", scenario.link_rate), f"driver{number}")
@@ -70,7 +72,7 @@ class World:
     def boot(self, machine: Machine) -> None:
         if not machine.host:
             machine.powered = True
-            node = f"{self.random.getrandbits(24):06x}@{machine.address}"  # ids decide the trees' order
+            node = f"{self.random.getrandbits(24):06x}@{machine.address}"
             self.hosts[node] = Node(self, machine, node, self._node_specs[machine])
 
     def salt(self, job: JobId) -> int:
