@@ -28,7 +28,7 @@ from treefold._wire.window import RequestWindow, RoundTrips
 
 KIB, MIB = 1 << 10, 1 << 20
 MODEL = make_model("smooth", 3 * MIB, 0).data.cast("B")[: 3 * MIB + 5]
-BLOCKS = [MODEL[start : start + 512 * KIB] for start in range(0, len(MODEL), 512 * KIB)]
+BLOCKS = [MODEL[start : start + MIB] for start in range(0, len(MODEL), MIB)]
 KEYS = [(digest(block), len(block)) for block in BLOCKS]
 
 
@@ -143,12 +143,12 @@ def test_a_request_for_no_chunk_of_the_job_is_refused(site, place):
 def test_what_a_child_asks_for_goes_first_and_what_is_released_comes_back(site):
     traffic, blocks = TreeTraffic(), site.store().get(KEYS)
     lacking = Lacking(blocks, traffic)
-    for place in (places := [place for number in range(3) for place in chunks(number, 512 * KIB, 0, 128 * KIB)]):
+    for place in (places := [place for number in range(3) for place in chunks(number, MIB, 0, 256 * KIB)]):
         lacking.add(place)
     lacking.hurry(places[4])
-    assert lacking.claim(256 * KIB) == [places[4], places[0]]
+    assert lacking.claim(512 * KIB) == [places[4], places[0]]
     lacking.release(places[0])
-    assert lacking.claim(MIB) == [*places[:4], places[5]]
+    assert lacking.claim(2 * MIB) == [*places[:4], places[5]]
     assert (lacking.claim(MIB), traffic.borrowed) == ([], 0)
 
 
@@ -163,7 +163,10 @@ def test_chunks_tile_a_block(nbytes, nodes, link_rate):
 
 def test_a_model_that_shrinks_gets_larger_chunks():
     noise = make_model("noise", MIB, 0).data.cast("B")[: 512 * KIB]
-    assert [choose_chunk_bytes([block] * 200, 300, 62e6) for block in (noise, BLOCKS[0])] == [64 * KIB, 256 * KIB]
+    assert [choose_chunk_bytes([block] * 200, 300, 62e6) for block in (noise, MODEL[: len(noise)])] == [
+        64 * KIB,
+        256 * KIB,
+    ]
 
 
 @pytest.mark.parametrize(("rate", "round_trip_s"), [(1e6, 1e-4), (1e9, 1e-4), (1e7, 0.04), (1e9, 0.04)])

@@ -28,8 +28,12 @@ def digest(*parts: memoryview) -> bytes:
 
 
 def block_sizes(buffer_bytes: int) -> list[int]:
-    """At most 128 blocks up to 8 GiB, so that the names stay small and a 1% edit touches under 5%."""
-    block = min(max(ceil_power_of_two(-(-buffer_bytes // 128)), 512 << 10), 64 << 20)
+    """At most 128 blocks up to 8 GiB, so that the names stay small and a 1% edit touches under 5%.
+
+    An array that is too small for that has larger blocks, since a model may have hundreds, and blocks limit chunks.
+    """
+    least = 256 << 10 if buffer_bytes > 8 << 20 else 1 << 20
+    block = min(max(ceil_power_of_two(-(-buffer_bytes // 128)), least), 64 << 20)
     return [min(block, buffer_bytes - start) for start in range(0, buffer_bytes, block)]
 
 
