@@ -41,3 +41,9 @@ The price on a flat network is depth: 6 hops for 5 at 16 nodes, and 14 for 9 at 
 
 A flow that crawls although its source has data used to condemn that source. Across an uplink that would demote one healthy node after another.
 Now a flow between named racks blames nobody, and a source is acquitted if its other child keeps up. Nor is a node judged while other jobs share it.
+
+## Nodes that come late
+
+A late node hung off its neighbour in each direction, and off the driver if it had none. Once jobs began on a share of the nodes and grew, that made chains as long as the
+cluster, and the soak saw drivers send two or three models. Now each run of late nodes has two trees of its own, and a node that is ready may feed it from either side.
+Until one is ready, a run at the end of the order still costs the driver half a model.

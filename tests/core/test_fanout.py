@@ -13,14 +13,13 @@ roles = st.dictionaries(st.sampled_from(NODES), st.sampled_from(["relay", "relay
 cuts = st.sets(st.frozensets(st.sampled_from(NODES), min_size=2, max_size=2), max_size=60)
 
 
-Node = namedtuple("Node", "id rack role")
+Node = namedtuple("Node", "id rack role state")
 rack_sizes = st.sampled_from([0, 1, 2, 3, 5, 20])
 
 
-def sources_for(role_of, cut_pairs, rack_size=0):
-    nodes = [
-        Node(node, str(int(node[4:]) // rack_size) if rack_size else "", role_of[node]) for node in sorted(role_of)
-    ]
+def sources_for(role_of, cut_pairs, rack_size=0, ready=()):
+    racks = {node: str(int(node[4:]) // rack_size) if rack_size else "" for node in sorted(role_of)}
+    nodes = [Node(node, rack, role_of[node], "ready" if node in ready else "fetching") for node, rack in racks.items()]
     return choose_sources(nodes, lambda node, source: {node, source} in cut_pairs)
 
 
@@ -87,3 +86,11 @@ def test_no_node_waits_for_itself_even_when_jobs_share_a_fetch(roles_a, cuts_a, 
         for _ in NODES:
             fed |= {node for node, its_sources in upstream.items() if its_sources <= fed}
         assert fed == {DRIVER, *upstream}
+
+
+def test_nodes_that_join_a_running_job_cost_the_driver_nothing_and_form_no_chain():
+    nodes = [f"node{index:04}" for index in range(300)]
+    role_of = dict.fromkeys(nodes, "late") | dict.fromkeys(nodes[100:120], "relay")
+    sources = sources_for(role_of, set(), 30, ready=nodes[100:120])
+    assert all(DRIVER not in sources[node] for node in nodes if role_of[node] == "late")
+    assert hops(sources | dict.fromkeys(nodes[100:120], (DRIVER, DRIVER))) <= 14

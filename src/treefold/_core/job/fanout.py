@@ -2,6 +2,7 @@
 
 Half of the bytes go down each of two trees, which run through the nodes' shared order in opposite directions. Every
 source thus comes before its receiver, in every job and whatever has failed, so no node can wait for itself.
+The exception is a source that is ready, and so waits for nobody.
 A relay has two children in all, so it sends no more than it receives.
 """
 
@@ -23,32 +24,47 @@ class Node(Protocol):
     def rack(self) -> str: ...
     @property
     def role(self) -> str: ...
+    @property
+    def state(self) -> str: ...
 
 
 def choose_sources(
     nodes: Sequence[Node], is_cut: Callable[[NodeId, NodeId], bool]
 ) -> dict[NodeId, tuple[NodeId, NodeId]]:
-    """Each node's source in each tree. `nodes` are in the shared order. Late and slow ones hang off a neighbour."""
-    relays = (node for node in nodes if node.role == "relay")
-    racks = [[node.id for node in rack] for _, rack in groupby(relays, lambda node: (node.rack, node.rack or node.id))]
-    exits = _nested(len(racks))
+    """Each node's source in each tree. `nodes` are in the shared order.
+
+    Late nodes would hold up relays that are ahead. So each run of them has trees of its own, which hang off a
+    neighbour, as a slow node does.
+    """
+    able = [node for node in nodes if node.role != "slow"]
+    runs = groupby(able, lambda node: node.role == "late" and node.state != "ready")
+    groups = [[node for node in able if node.role == "relay"], *([*run] for is_late, run in runs if is_late)]
     trees = []
     for tree in TREES:
-        step = -1 if tree else 1
-        parents = _parents([rack[::step] for rack in racks[::step]], [abs(2 * tree - each) for each in exits[::step]])
+        parents = {node: parent for group in groups for node, parent in _tree(group, tree).items()}
+        in_order = nodes[::-1] if tree else nodes
+        ready = [node.id for node in in_order if node.state == "ready" and node.role != "slow"]
         sources, passed = {}, list[NodeId]()
-        for node in nodes[::step]:
-            if node.role == "relay":
-                source = parents[node.id]
-                while source != DRIVER and is_cut(node.id, source):
-                    source = parents[source]
-            else:
-                source = next((other for other in passed[-NEIGHBOURS:][::-1] if not is_cut(node.id, other)), DRIVER)
+        for node in in_order:
+            source = parents.get(node.id, DRIVER)
+            while source != DRIVER and is_cut(node.id, source):
+                source = parents[source]
+            if source == DRIVER and node.role != "relay":
+                others = (*passed[-NEIGHBOURS:][::-1], *ready[:NEIGHBOURS])
+                source = next((other for other in others if other != node.id and not is_cut(node.id, other)), DRIVER)
             sources[node.id] = source
             if node.role != "slow":
                 passed.append(node.id)
         trees.append(sources)
     return {node: (source, trees[1][node]) for node, source in trees[0].items()}
+
+
+def _tree(nodes: list[Node], tree: int) -> dict[NodeId, NodeId]:
+    racks = [[node.id for node in rack] for _, rack in groupby(nodes, lambda node: (node.rack, node.rack or node.id))]
+    exits = _nested(len(racks))
+    if tree:
+        return _parents([rack[::-1] for rack in racks[::-1]], [2 - each for each in exits[::-1]])
+    return _parents(racks, exits)
 
 
 def _nested(count: int) -> list[int]:

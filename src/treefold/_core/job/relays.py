@@ -14,6 +14,7 @@ class Relays:
         self._members, self._touched = roster.members, roster.touched
         self._watch = LinkWatch(admit.chunk_bytes)
         self.outdated = False
+        self._ready: set[NodeId] = set()
 
     @property
     def link_rate(self) -> float:
@@ -31,9 +32,14 @@ class Relays:
                 if not member.live:
                     self._watch.forget(member.id)
         if any(member.state != "ready" for member in live):
+            before, self._ready = self._ready, {member.id for member in live if member.state == "ready"}
+            # The first to be ready relieves the driver of late nodes, and one that has forgotten the job cannot.
+            self.outdated |= not before <= self._ready or bool(self._ready and not before)
             self._find_slow_links(live)
             if self.outdated:
                 self._route(live)
+        else:
+            self._ready = set()
         self.outdated = False
 
     def _find_slow_links(self, live: list[Member]) -> None:
