@@ -1,6 +1,7 @@
 """Runs a soak on the test bed, and checks its record."""
 
 import argparse
+import contextlib
 import sys
 import tempfile
 import time
@@ -20,10 +21,21 @@ COUNTERS_S = 0.1
 
 
 def soak(
-    folder: Path, minutes: float, seed: int, nodes: int, drivers: int, mbit: int, memory: str, only: Sequence[str] = ()
+    folder: Path,
+    minutes: float,
+    seed: int,
+    nodes: int,
+    drivers: int,
+    mbit: int,
+    memory: float = 1,
+    rack_size: int = 0,
+    only: Sequence[str] = (),
 ) -> None:
-    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(1) as pool, Testbed(drivers + nodes, mbit) as bed:
-        site = Site(bed, drivers, folder, seed, memory, scratch)
+    with contextlib.ExitStack() as stack:
+        scratch, pool = stack.enter_context(tempfile.TemporaryDirectory()), stack.enter_context(ThreadPoolExecutor(1))
+        bed = stack.enter_context(Testbed(drivers + nodes, mbit, rack_size, uplink_mbit=2 * mbit))
+        site = Site(bed, drivers, folder, seed, round(memory * 10**9), scratch)
+        stack.enter_context(site.recording_memory())
         nemesis = Nemesis(site, seed, only)
         site.start_clients(range(drivers), 60 * minutes * (1 - METERED_SHARE))
         nemesis.run()
@@ -48,9 +60,10 @@ if __name__ == "__main__":
     parser.add_argument("--minutes", type=float, required=True)
     parser.add_argument("--seed", type=int, required=True, help="fixes the jobs and the faults, but not their timing")
     parser.add_argument("--nodes", type=int, default=8)
-    parser.add_argument("--drivers", type=int, default=4)
+    parser.add_argument("--drivers", type=int, default=6, help="from three on, each gets a share of the nodes")
     parser.add_argument("--mbit", type=int, default=400, help="slower links put more faults into transfers")
-    parser.add_argument("--memory", default="1GB", help="of each node")
+    parser.add_argument("--memory", type=float, default=1, metavar="GB", help="of each node but the small ones")
+    parser.add_argument("--rack-size", type=int, default=3, help="hosts that share an uplink; 0 for no racks")
     parser.add_argument("--only", nargs="+", default=(), choices=KINDS, metavar="FAULT", help=f"of: {', '.join(KINDS)}")
     parser.add_argument("--out", type=Path, metavar="FOLDER", help="a new folder for the records and logs")
     options = parser.parse_args()

@@ -7,30 +7,32 @@ import tempfile
 import time
 from pathlib import Path
 
+from soak.jobs import item_s
 from soak.record import Recorder
 from testbed.sickness import fail_if_sick
 
 PULSE_S = 0.05
-STRAGGLER_S = 3.0
+MOST_RECORDED_ITEMS = 5000
 
 
 def attempt(folder, spec, fn, item):
     """A killed attempt records no end, so a long one keeps saying that it is alive. No `folder`: no record."""
     index, host = item[0] if isinstance(item, tuple) else item, socket.gethostname()
     name = [spec["seed"], index, host, os.getpid(), time.time()]
+    is_recorded = folder and (spec["count"] <= MOST_RECORDED_ITEMS or index % 16 == 15 or index == spec["straggler"])
 
     def pulse(state):
-        if folder:
+        if is_recorded:
             Recorder(Path(folder, f"attempts-{host}.jsonl"))("attempt", name=name, state=state)
-            if state != "ended":
-                fail_if_sick(folder)
+        if folder and state != "ended":
+            fail_if_sick(folder)
 
     try:
         pulse("began")
         with tempfile.TemporaryDirectory() as scratch:
             spill = Path(scratch, f"shot{index}.bin")
             spill.write_bytes(pickle.dumps(item))
-            done_at = time.monotonic() + _seconds(spec, index)
+            done_at = time.monotonic() + item_s(spec, index)
             while done_at - time.monotonic() > PULSE_S:
                 time.sleep(PULSE_S)
                 pulse("alive")
@@ -38,9 +40,3 @@ def attempt(folder, spec, fn, item):
             return fn(pickle.loads(spill.read_bytes()))
     finally:
         pulse("ended")
-
-
-def _seconds(spec, index):
-    if index == spec["straggler"]:
-        return STRAGGLER_S
-    return spec["item_s"] * (spec["slow_factor"] if index % 16 == 15 else 1)

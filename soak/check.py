@@ -8,7 +8,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from soak.history import History
+from soak.history import Call, History
+from soak.jobs import DENSE_ELEMENTS
 from soak.promises import PROMISES
 from soak.record import read
 
@@ -47,6 +48,8 @@ def describe(history: History, verdict: Verdict) -> str:
         f"Results by kind: {_tally(call.spec['kind'] for call in history.succeeded)}",
         f"Results by reduction: {_tally(call.report['reduction'] for call in history.succeeded if call.report)}",
         f"Results of jobs that a fault hit, by their reports: {sum(call.was_hit for call in history.succeeded)}",
+        f"Results by feature: {_tally(name for call in history.succeeded for name in _features(call))}",
+        f"Seconds in which a node had spilled: {sum(each['disk_bytes'] > 0 for each in history.events['memory'])}",
         f"Faults: {_tally(fault['kind'] for fault in history.faults) or 'not recorded'}",
     ]
     if times := [call.stop - call.start for call in history.succeeded]:
@@ -66,6 +69,20 @@ def check(paths: Iterable[Path]) -> bool:
     verdict = judge(history)
     print(describe(history, verdict))
     return verdict.passed
+
+
+def _features(call: Call) -> list[str]:
+    spec = call.spec
+    features = {
+        spec["habit"]: spec["habit"],
+        f"{spec['hint']} hint": spec["hint"],
+        "model that compresses": spec["model"]["texture"] != "noise",
+        "records": spec["records"],
+        "long list": spec["records"] and spec["count"] > 8192,
+        "dense": spec["size"] >= DENSE_ELEMENTS[0],
+        "turned away by a node": any(node["waited"] for node in call.nodes),
+    }
+    return [name for name, has in features.items() if has]
 
 
 def _tally(names: Iterable[str]) -> str:

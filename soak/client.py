@@ -12,6 +12,7 @@ import socket
 import threading
 import time
 import traceback
+import warnings
 from collections.abc import Callable
 from concurrent.futures import wait
 from pathlib import Path
@@ -40,6 +41,8 @@ class Client:
         self._numbers = itertools.count()
         self._recipe: jobs.Spec | None = None
         self._model = np.empty(0, np.uint64)
+        self._records_recipe: jobs.Spec | None = None
+        self._records: list[tuple[int, np.ndarray]] = []
         self._largest_node_bytes = 0
         while not self._largest_node_bytes:
             self.record_status()
@@ -50,17 +53,29 @@ class Client:
         self._record("status", asked_at=asked_at, nodes=nodes)
 
     def run_batch(self) -> None:
-        """Start a few jobs, changing the model in place between them, and wait for all."""
+        """Start a few jobs, changing the model and the records in place between them, and wait for all."""
         waiters = []
         for _ in range(1 if self._metered else self._rng.randint(1, MOST_AT_ONCE)):
-            spec = (jobs.draw_metered if self._metered else jobs.draw)(self._rng, self._recipe)
+            spec = (jobs.draw_metered if self._metered else jobs.draw)(self._rng, self._recipe, self._records_recipe)
             self._change_model(spec["model"])
+            self._change_records(spec["records"] or self._records_recipe)
             waiters += self._call(spec)
-        np.invert(self._model, out=self._model)  # jobs that are still running have to use their snapshots
+        self._invert_inputs()  # jobs that are still running have to use their snapshots
         for waiter in waiters:
             waiter.join()
-        np.invert(self._model, out=self._model)
+        self._invert_inputs()
         time.sleep(METERED_GAP_S if self._metered else self._rng.uniform(0, 0.3))
+
+    def _invert_inputs(self) -> None:
+        for array in [self._model, *(record for _, record in self._records)]:
+            np.invert(array, out=array)
+
+    def _change_records(self, recipe: jobs.Spec | None) -> None:
+        if recipe is not self._records_recipe and recipe["edits"]:
+            jobs.edit_record(self._records, recipe["edits"][-1])
+        elif recipe is not self._records_recipe:
+            self._records = jobs.make_records(recipe)
+        self._records_recipe = recipe
 
     def _change_model(self, recipe: jobs.Spec) -> None:
         if recipe is not self._recipe and recipe["edits"]:
@@ -71,23 +86,24 @@ class Client:
 
     def _call(self, spec: jobs.Spec) -> list[threading.Thread]:
         """Returns the thread that waits for the job, if it is still running."""
-        fn, op, items, initial = jobs.build(spec, self._model, add=treefold.add, window=treefold.Window)
+        built = jobs.build(spec, self._model, self._records, add=treefold.add, window=treefold.Window)
+        fn, op, items, initial, scratch = built
         fn = functools.partial(attempt, self._folder, spec, fn)
         if spec["trouble"] == "too large":  # pages that are never written cost this process nothing
             ballast = [np.zeros(BALLAST_BYTES, np.uint8) for _ in range(self._largest_node_bytes // BALLAST_BYTES + 1)]
             fn = functools.partial(work.hold, ballast, fn)
         timeout = spec["stop_after_s"] if spec["trouble"] == "timeout" else None
         options = {**initial, "timeout": timeout, "rebalance": spec["rebalance"]}
-        options["check_op"] = op not in work.GROUPING_OPS
+        options |= {"check_op": op not in work.GROUPING_OPS, "costs": jobs.costs(spec), "scratch": scratch}
         number = next(self._numbers)
         self._record("call", call=number, spec=spec)
         if spec["blocking"]:
             updates: list[treefold.Progress] = []
             call = functools.partial(self._cluster.map_reduce, fn, op, items, progress=updates.append, **options)
-            self._record_ending(number, call)
+            self._record_ending(number, spec, call)
             self._record("progress", call=number, updates=[(each.phase, each.items_done) for each in updates])
             if spec["trouble"] != "too large":
-                self._record("report", call=number, report=dataclasses.asdict(self._cluster.last_report))
+                self._record_report(number, self._cluster.last_report)
             return []
         try:
             job = self._cluster.submit(fn, op, items, **options)
@@ -102,16 +118,22 @@ class Client:
         if spec["trouble"] == "cancel":
             wait([job], timeout=spec["stop_after_s"])
             self._record("cancel", call=number, accepted=job.cancel())
-        self._record_ending(number, job.result)
-        self._record("report", call=number, report=dataclasses.asdict(job.report))
+        self._record_ending(number, spec, job.result)
+        self._record_report(number, job.report)
 
-    def _record_ending(self, number: int, result: Callable[[], Any]) -> None:
+    def _record_report(self, number: int, report: "treefold.Report") -> None:
+        fields = dataclasses.asdict(dataclasses.replace(report, item_costs=()))
+        self._record("report", call=number, report=fields | {"item_costs": len(report.item_costs)})
+
+    def _record_ending(self, number: int, spec: jobs.Spec, result: Callable[[], Any]) -> None:
         try:
             value = result()
         except Exception as error:
             self._record("end", call=number, error=_describe(error))
         else:
-            self._record("end", call=number, result=fingerprint(value), writable=_is_writable(value))
+            at, writable = time.time(), _is_writable(value)
+            value, draws = work.without_draws(value) if spec["kind"] == "unseeded" else (value, 0)
+            self._record("end", call=number, at=at, result=fingerprint(value), writable=writable, draws=draws)
 
 
 def _describe(error: Exception) -> dict[str, Any]:
@@ -148,6 +170,7 @@ def main() -> None:
     options = parser.parse_args()
     record = Recorder(options.record, driver=f"{options.seed}-{secrets.token_hex(2)}")
     record("start", host=socket.gethostname(), pid=os.getpid())
+    warnings.showwarning = lambda message, *_: record("warning", text=str(message))
     with treefold.Cluster(options.cluster, min_nodes=options.min_nodes) as cluster:
         deadline, stop = time.monotonic() + options.seconds, threading.Event()
         faulthandler.dump_traceback_later(options.seconds + options.grace, exit=True)

@@ -1,6 +1,6 @@
 """The records of all drivers, and of the faults if there is one, joined into calls."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -9,7 +9,7 @@ from itertools import pairwise
 from operator import itemgetter
 from typing import NamedTuple
 
-from soak.jobs import Spec
+from soak.jobs import Spec, state_name
 from soak.record import Event
 
 HARMLESS_NOTES = ("", "its link was slow")  # load alone can cause these
@@ -86,7 +86,7 @@ class History:
                 continue
             self.events[event["event"]].append(event)
             if "driver" in event:
-                self._times[event["driver"]].append(event["at"])
+                insort(self._times[event["driver"]], event["at"])
             if event["event"] == "call":
                 call = Call(event["driver"], event["call"], event["spec"], event["at"])
                 calls[call.driver, call.number] = call
@@ -114,6 +114,10 @@ class History:
     def was_killed(self, driver: str) -> bool:
         pid = self.start_of(driver)["pid"]
         return any(fault["kind"] == "driver killed" and fault["pid"] == pid for fault in self.faults)
+
+    def warning(self, call: Call) -> str:
+        """The one that names the variable which its `fn` changes, if there was any."""
+        return next((event["text"] for event in self.events["warning"] if state_name(call.spec) in event["text"]), "")
 
     def stalled_s(self, driver: str, start: float, stop: float) -> float:
         """For how much of this time the driver's process was not running."""

@@ -4,6 +4,7 @@ import functools
 import math
 import operator
 import random
+import types
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
@@ -15,10 +16,16 @@ Spec = dict[str, Any]
 
 MIB = 1 << 20
 KINDS = {"hash": 5, "list": 1, "striped": 4, "maximum": 1, "whole": 2, "in place": 2, "container": 2, "window": 3}
+KINDS |= {"unseeded": 2}
+ARRAY_KINDS = {"striped": "f4", "maximum": "f4", "whole": "f8", "in place": "f4"}
+HABITS = {"": 75, "work array": 12, "listed work array": 6, "impure": 7}
+RECORD_SHAPES = [(60, 20_000), (700, 1000), (150, 2), (9000, 1), (17_000, 100)]  # items, and words in each
 TROUBLES = {"": 80, "cancel": 5, "timeout": 4, "raises": 4, "crashes": 4, "too large": 3}
 METERED_MODEL_BYTES = 64 * MIB
+STRAGGLER_S = 3.0
 MOST_RESULT_ELEMENTS = 1_000_000
 MOST_ELEMENTS_A_JOB = 12_000_000
+DENSE_ELEMENTS = (1_100_000, 2_500_000)  # from 4 MiB on, leaves are made in shared memory and folded by the node
 
 
 class Built(NamedTuple):
@@ -27,9 +34,12 @@ class Built(NamedTuple):
     items: Iterable[Any]
     initial: dict[str, Any]
     """Empty, or the keyword argument."""
+    scratch: list[Any]
 
 
-def build(spec: Spec, model: np.ndarray, *, add: Callable[..., Any], window: Callable[..., Any]) -> Built:
+def build(
+    spec: Spec, model: np.ndarray, records: list[Any], *, add: Callable[..., Any], window: Callable[..., Any]
+) -> Built:
     """`add` and `window` are treefold's in the client, and the checker's own in the checker."""
     value_of, op = {
         "hash": (work.digest, work.hash_pair),
@@ -40,16 +50,43 @@ def build(spec: Spec, model: np.ndarray, *, add: Callable[..., Any], window: Cal
         "in place": (work.singles, work.damp_in_place),
         "container": (work.container, add),
         "window": (functools.partial(work.window, window), add),
+        "unseeded": (work.with_a_draw, operator.add),
     }[spec["kind"]]
     items: Iterable[Any] = range(spec["count"])
-    if spec["item_words"]:
+    if spec["records"]:
+        items = records
+    elif spec["item_words"]:
         items = ((index, work.words([spec["seed"], index], spec["item_words"])) for index in range(spec["count"]))
     initial = {"initial": value_of(spec["seed"], spec["size"])} if spec["initial"] else {}
-    return Built(functools.partial(work.map_item, value_of, spec, model), op, items, initial)
+    scratch = []
+    if habit := spec["habit"]:
+        array = np.zeros(1, int) if habit == "impure" else np.zeros(spec["size"], ARRAY_KINDS[spec["kind"]])
+        state = types.SimpleNamespace(**{state_name(spec): array})
+        value_of = functools.partial(work.counting if habit == "impure" else work.refilling, state, value_of)
+        scratch = [array] if habit == "listed work array" else []
+    return Built(functools.partial(work.map_item, value_of, spec, model), op, items, initial, scratch)
+
+
+def state_name(spec: Spec) -> str:
+    """Of the variable that `fn` changes. It tells which call a warning is about."""
+    return f"state{spec['seed']}"
+
+
+def item_s(spec: Spec, index: int) -> float:
+    if index == spec["straggler"]:
+        return STRAGGLER_S
+    return spec["item_s"] * (spec["slow_factor"] if index % 16 == 15 else 1)
+
+
+def costs(spec: Spec) -> list[float] | None:
+    rng, indices = random.Random(spec["seed"]), range(spec["count"])
+    if spec["hint"] == "wrong":
+        return [rng.choice([0, 1, rng.paretovariate(0.5)]) for _ in indices]
+    return [item_s(spec, index) for index in indices] if spec["hint"] else None
 
 
 def make_model(recipe: Spec) -> np.ndarray:
-    model = work.words(recipe["seed"], recipe["bytes"] // 8)
+    model = work.TEXTURES[recipe["texture"]](recipe["seed"], recipe["bytes"] // 8)
     for seed in recipe["edits"]:
         edit(model, seed)
     return model
@@ -62,6 +99,29 @@ def edit(model: np.ndarray, seed: int) -> None:
     model[start : start + length] = work.words(seed, length)
 
 
+def make_records(recipe: Spec | None) -> list[tuple[int, np.ndarray]]:
+    if not recipe:
+        return []
+    count, length = recipe["shape"]
+    records = list(enumerate(map(np.copy, work.words(recipe["seed"], count * length).reshape(count, length))))
+    for seed in recipe["edits"]:
+        edit_record(records, seed)
+    return records
+
+
+def edit_record(records: list[tuple[int, np.ndarray]], seed: int) -> None:
+    """Overwrite one word of one record."""
+    _, record = records[seed % len(records)]
+    record[(seed >> 16) % len(record)] = seed
+
+
+def draw_records(rng: random.Random, last: Spec | None) -> Spec:
+    change = rng.choice(["none", "edit", "new"]) if last else "new"
+    if change == "new":
+        return {"seed": rng.getrandbits(48), "shape": rng.choice(RECORD_SHAPES), "edits": []}
+    return last if change == "none" else {**last, "edits": [*last["edits"], rng.getrandbits(48)]}
+
+
 def draw_model(rng: random.Random, last: Spec | None) -> Spec:
     change = rng.choices(["none", "edit", "new", "common"], [3, 3, 3, 1])[0] if last else "new"
     if change == "none":
@@ -69,25 +129,36 @@ def draw_model(rng: random.Random, last: Spec | None) -> Spec:
     if change == "edit":
         return {**last, "edits": [*last["edits"], rng.getrandbits(48)]}
     if change == "common":  # other drivers draw the same ones, so that jobs share blocks and fetches
-        return {"seed": rng.randrange(2), "bytes": 16 * MIB, "edits": []}
-    return {"seed": rng.getrandbits(48), "bytes": rng.choice([8000, MIB + 8, 5_000_000, 16 * MIB]), "edits": []}
+        seed = rng.randrange(2)
+        return {"seed": seed, "bytes": 16 * MIB, "texture": ["noise", "smooth"][seed], "edits": []}
+    nbytes, texture = rng.choice([8000, MIB + 8, 5_000_000, 16 * MIB]), rng.choice([*work.TEXTURES])
+    return {"seed": rng.getrandbits(48), "bytes": nbytes, "texture": texture, "edits": []}
 
 
-def draw(rng: random.Random, last_model: Spec | None) -> Spec:
-    kind, trouble = _pick(rng, KINDS), _pick(rng, TROUBLES)
+def draw(rng: random.Random, last_model: Spec | None, last_records: Spec | None = None) -> Spec:
+    kind, trouble, habit = _pick(rng, KINDS), _pick(rng, TROUBLES), _pick(rng, HABITS)
     most_items = {"hash": 5000, "list": 2000, "window": 600}.get(kind, 200)
     count = rng.choice([_log_uniform(rng, 1, most_items), rng.randint(8, 100), 2 ** rng.randint(2, 7) + 1])
+    records = draw_records(rng, last_records) if kind not in ("window", "unseeded") and rng.random() < 0.15 else None
+    count = records["shape"][0] if records else count
     most_size = MOST_RESULT_ELEMENTS if kind == "window" else min(MOST_RESULT_ELEMENTS, MOST_ELEMENTS_A_JOB // count)
+    size = rng.choice([_log_uniform(rng, 1, most_size), most_size])
+    if kind not in ("hash", "list", "window") and not records and rng.random() < 0.2:
+        count, size = rng.randint(8, 70), rng.randint(*DENSE_ELEMENTS)
+    may_have_habit = not trouble and count > 1 and kind != "unseeded" if habit == "impure" else kind in ARRAY_KINDS
     serial_s = rng.uniform(10, 30) if trouble in ("cancel", "timeout") else rng.choice([0, 0.5, 2, 6])
-    item_s = min(serial_s / count, 0.5)
+    seconds = min(serial_s / count, 0.5)
     return {
         "seed": rng.getrandbits(48),
         "kind": kind,
         "count": count,
-        "size": rng.choice([_log_uniform(rng, 1, most_size), most_size]),
+        "size": size,
+        "habit": habit if may_have_habit else "",
+        "hint": rng.choice(["", "", "", "right", "wrong"]),
+        "records": records,
         "item_words": min(_log_uniform(rng, 1000, 100_000), MIB // count) if rng.random() < 0.2 else 0,
-        "item_s": item_s,
-        "slow_factor": 8 if item_s < 0.1 and rng.random() < 0.3 else 1,
+        "item_s": seconds,
+        "slow_factor": 8 if seconds < 0.1 and rng.random() < 0.3 else 1,
         "model": draw_model(rng, last_model),
         "initial": rng.random() < 0.15,
         "rebalance": rng.random() < 0.7,
@@ -100,12 +171,12 @@ def draw(rng: random.Random, last_model: Spec | None) -> Spec:
     }
 
 
-def draw_metered(rng: random.Random, last_model: Spec | None) -> Spec:
+def draw_metered(rng: random.Random, *_last: Spec | None) -> Spec:
     """A job whose traffic is nearly all a new model, so that a host's byte counter shows how often that arrived."""
-    model = {"seed": rng.getrandbits(48), "bytes": METERED_MODEL_BYTES, "edits": []}
-    calm = {"trouble": "", "bad_item": None, "stop_after_s": None, "blocking": True}
+    model = {"seed": rng.getrandbits(48), "bytes": METERED_MODEL_BYTES, "texture": "noise", "edits": []}
+    calm = {"trouble": "", "bad_item": None, "stop_after_s": None, "blocking": True, "habit": "", "records": None}
     small = {"kind": "hash", "count": 64, "item_words": 0, "item_s": 0.1, "slow_factor": 1, "straggler": None}
-    return draw(rng, last_model) | calm | small | {"model": model, "metered": True}
+    return draw(rng, None) | calm | small | {"model": model, "metered": True}
 
 
 def _pick(rng: random.Random, weights: dict[str, int]) -> str:

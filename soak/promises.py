@@ -7,7 +7,7 @@ from itertools import combinations, pairwise
 
 from soak import reference
 from soak.history import AFTERMATH_S, Attempt, Call, History
-from soak.jobs import METERED_MODEL_BYTES, MIB
+from soak.jobs import ARRAY_KINDS, METERED_MODEL_BYTES, MIB, state_name
 from soak.record import Event
 from testbed.sickness import IN_FN, SICKNESSES
 
@@ -21,12 +21,12 @@ NOTICED_S = 3.0  # silence is suspected after at most 2.5 s
 LASTING_S = 8.0
 NODE_LOSSES = ("killed", "many killed", "powered off", "terminated", "paused", "isolated", *SICKNESSES)
 WORKER_FAULTS = ("worker killed", *IN_FN)  # under these a node still answers
-STRIPED_KINDS = ("striped", "maximum", "container", "window")
+STRIPED_KINDS = ("striped", "maximum", "container", "window", "unseeded")
 LEAST_UPDATES_A_SECOND = 3
 CODE_BYTES = 64 << 10  # fn and op, which differ from job to job
 IN_FLIGHT_BYTES = 2 * MIB
 ROOM_FOR_ALL_MODELS_BYTES = 10**9  # a smaller node may rightly evict one driver's model for the others'
-CHECKING_PROCESSES = 4
+CHECKING_PROCESSES = 8
 IDLE_PROCESSES = 2  # the node, and the one that forks its workers
 IDLE_DESCRIPTORS = 64
 IDLE_BYTES = 200 * MIB
@@ -59,10 +59,37 @@ def _running_s(history: History, call: Call, since: float) -> float:
 
 
 def same_bits(history: History) -> Findings:
-    calls = [call for call in history.succeeded if call.spec["bad_item"] is None]
+    calls = [call for call in history.succeeded if call.spec["bad_item"] is None and call.spec["habit"] != "impure"]
     with ProcessPoolExecutor(CHECKING_PROCESSES) as pool:
         for call, right in zip(calls, pool.map(reference.expected, [call.spec for call in calls]), strict=True):
             yield _unless(call.result == right, call, f"the result is {call.result}, but the tree gives {right}")
+
+
+def one_attempt_in_every_cell(history: History) -> Findings:
+    for call in (call for call in history.succeeded if call.spec["kind"] == "unseeded"):
+        draws = call.later["end"]["draws"]
+        yield _unless(draws == 1, call, f"its cells hold {draws} different sums of draws")
+
+
+def impure_fn_is_caught(history: History) -> Findings:
+    """Every item depends on those before it, so no sample can miss that."""
+    for call in (call for call in _ended_with(history, "") if call.spec["habit"] == "impure"):
+        if not call.result:
+            named = call.raised("ImpureFunction") and state_name(call.spec) in call.error["message"]
+            yield _unless(named, call, _ending(call))
+            continue
+        may_have_raised = any(fault["kind"] == "raising" for fault in history.faults_during(call.start, call.stop))
+        facts = {
+            "it gave a result, and no word that a loop may differ": "another answer" in history.warning(call),
+            "its result follows the schedule": may_have_raised or call.result == reference.expected(call.spec),
+        }
+        yield _all_hold(facts, call)
+
+
+def lost_update_is_named(history: History) -> Findings:
+    for call in (call for call in history.succeeded if call.spec["habit"].endswith("work array")):
+        text = history.warning(call)
+        yield _unless(bool(text) == (call.spec["habit"] == "work array"), call, text or "there was no warning")
 
 
 def writable_result(history: History) -> Findings:
@@ -84,7 +111,7 @@ def no_hang(history: History) -> Findings:
 
 def finishes(history: History) -> Findings:
     for call in _ended_with(history, ""):
-        if not _blames_an_item(call):
+        if not _blames_an_item(call) and call.spec["habit"] != "impure":
             yield _unless(call.result, call, _ending(call))
 
 
@@ -252,8 +279,7 @@ def striped_if_elementwise(history: History) -> Findings:
 def only_changes_travel(history: History) -> Findings:
     """Needs the faults, because a restart between two calls shows in neither's report."""
     nodes = (node for status in history.events["status"] for node in status["nodes"] if "error" not in node)
-    if any(node["memory_bytes"] < ROOM_FOR_ALL_MODELS_BYTES for node in nodes):
-        return
+    small = {node["address"] for node in nodes if node["memory_bytes"] < ROOM_FOR_ALL_MODELS_BYTES}
     for before, call in (pair for calls in history.by_driver.values() for pair in pairwise(calls)):
         old, new = before.spec["model"], call.spec["model"]
         edits = len(new["edits"]) - len(old["edits"])
@@ -264,9 +290,10 @@ def only_changes_travel(history: History) -> Findings:
                 node["address"]
                 for node in before.nodes
                 if node["model_bytes_received"] + node["model_bytes_cached"] >= before.report["model_bytes"]
-            }
+            } - small
+            own_bytes = CODE_BYTES + 8 * call.spec["size"] * call.spec["habit"].endswith("work array")
             for node in (node for node in call.nodes if node["address"] in had_it and before.stop < call.start):
-                received, limit = node["model_bytes_received"], CODE_BYTES + 0.05 * edits * new["bytes"]
+                received, limit = node["model_bytes_received"], own_bytes + 0.05 * edits * new["bytes"]
                 yield _unless(received <= limit, call, f"{node['address']} received {received} after {edits} edits")
 
 
@@ -276,7 +303,7 @@ def one_partial(history: History) -> Findings:
         if not call.spec["rebalance"] and not waited and history.was_healthy(call):
             for node in call.nodes:
                 yield _unless(node["partials"] <= 1, call, f"{node['address']} gave {node['partials']} partials")
-                if call.spec["kind"] in ("striped", "maximum", "whole", "in place"):
+                if call.spec["kind"] in ARRAY_KINDS:
                     sent, limit = node["partial_bytes_sent"], 1.1 * call.report["result_bytes"] + 4096
                     yield _unless(sent <= limit, call, f"{node['address']} sent {sent} bytes, over {limit:.0f}")
 
@@ -300,6 +327,7 @@ def report_adds_up(history: History) -> Findings:
             f"its wall time is {report['wall_s']}": 0 < report["wall_s"] <= call.stop - call.start + 0.1,
             f"its nodes mapped {mapped} of {count} items": mapped >= count or not history.was_healthy(call),
             "a node dropped out with no note": all(node["note"] for node in call.nodes if node["outcome"] != "ok"),
+            f"it has {report['item_costs']} items' costs": report["item_costs"] == count,
             "no node gave a partial": any(node["partials"] for node in call.nodes),
         }
         yield _all_hold(facts, call)
@@ -332,6 +360,12 @@ def within_memory(history: History) -> Findings:
         for node in (node for node in call.nodes if node["address"] in limits):
             peak = node["peak_memory_bytes"]
             yield _unless(peak <= limits[node["address"]], call, f"{node['address']} peaked at {peak} bytes")
+
+
+def within_memory_by_kernel(history: History) -> Findings:
+    for event in history.events["memory"]:
+        peak, limit = event["peak_bytes"], event["limit_bytes"]
+        yield _unless(peak <= limit, f"{event['address']} at {event['at']}", f"it had {peak} bytes of {limit}")
 
 
 def _may_delay_news(fault: Event, address: str, at: float) -> bool:
@@ -381,6 +415,9 @@ def nothing_left(history: History) -> Findings:
 
 PROMISES: list[Callable[[History], Findings]] = [
     same_bits,
+    one_attempt_in_every_cell,
+    impure_fn_is_caught,
+    lost_update_is_named,
     writable_result,
     no_hang,
     finishes,
@@ -406,6 +443,7 @@ PROMISES: list[Callable[[History], Findings]] = [
     progress_ends,
     progress_flows,
     within_memory,
+    within_memory_by_kernel,
     ended_jobs_are_freed,
     nothing_left,
 ]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from soak import jobs
+from soak import jobs, work
 from soak.record import fingerprint
 
 
@@ -31,7 +31,9 @@ def dense_window(data, offset, shape):
 
 
 def expected(spec: jobs.Spec) -> str:
-    """The fingerprint of the job's result."""
-    job = jobs.build(spec, jobs.make_model(spec["model"]), add=add_leaves, window=dense_window)
+    """The fingerprint of the job's result, with every item starting from the caller's state, and without any draws."""
+    inputs = jobs.make_model(spec["model"]), jobs.make_records(spec["records"])
+    job = jobs.build(spec | {"habit": ""}, *inputs, add=add_leaves, window=dense_window)
     root = tree(job.fn, job.op, list(job.items))
-    return fingerprint(job.op(job.initial["initial"], root) if job.initial else root)
+    value = job.op(job.initial["initial"], root) if job.initial else root
+    return fingerprint(value % work.DRAW_UNIT if spec["kind"] == "unseeded" else value)

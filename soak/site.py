@@ -1,10 +1,14 @@
 """The nodes and drivers of a soak, on the test bed. Drivers have the first hosts, and nodes the rest."""
 
+import contextlib
 import itertools
 import os
 import subprocess
 import sys
+import threading
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -13,17 +17,31 @@ from soak.record import Recorder
 from testbed import Testbed
 from testbed.cluster import BedCluster, connection
 from testbed.driver import start_logged
+from tests.memory.gauge import Gauge
 
 WORKERS = 2
 SEED_NODES = 2
+SMALL_BYTES = 250 * 10**6  # room for a few dense partials, so that those which wait go to disk
+SAMPLE_S = 0.05
+
+
+class Nodes(BedCluster):
+    """Every fourth is small, from the third on."""
+
+    def memory_bytes(self, host: int) -> int:
+        return SMALL_BYTES if self.hosts.index(host) % 4 == 2 else self.memory
+
+    def start_node(self, host: int) -> None:
+        super().start_node(host, memory=self.memory_bytes(host))
 
 
 class Site:
-    def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: str, scratch: str) -> None:
+    def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: int, scratch: str) -> None:
         self.bed, self.folder = bed, folder
         self.record = Recorder(folder / "faults.jsonl")
         hosts = range(drivers, bed.hosts)
-        self.nodes = BedCluster(bed, folder, workers=WORKERS, memory=memory, hosts=hosts, env={"TMPDIR": scratch})
+        options = {"workers": WORKERS, "memory": memory, "hosts": hosts, "tell_racks": bool(bed.rack_size)}
+        self.nodes = Nodes(bed, folder, **options, env={"TMPDIR": scratch})
         self.record("hosts", addresses={bed.hostname(host): self.nodes.address(host) for host in hosts})
         self.nodes.driver.process.kill()  # it has seen every node join, and its host is a client's
         self.clients: dict[int, subprocess.Popen[bytes]] = {}
@@ -60,6 +78,32 @@ class Site:
             if process.poll() is not None:
                 self.record("node died", address=self.nodes.address(host), status=process.returncode)
                 self.nodes.start_node(host)
+
+    @contextlib.contextmanager
+    def recording_memory(self) -> Iterator[None]:
+        stop = threading.Event()
+        with ThreadPoolExecutor(len(self.nodes.hosts)) as pool:
+            watchers = [pool.submit(self._record_memory, host, stop) for host in self.nodes.hosts]
+            try:
+                yield
+            finally:
+                stop.set()
+        for watcher in watchers:
+            watcher.result()
+
+    def _record_memory(self, host: int, stop: threading.Event) -> None:
+        """Each second's peak, by the kernel. Large nodes are far from their limit, and are sampled less often."""
+        limit = self.nodes.memory_bytes(host)
+        while not stop.is_set():
+            peak, disk, due = 0, 0, time.monotonic() + 1
+            while time.monotonic() < due and not stop.wait(SAMPLE_S * limit / SMALL_BYTES):
+                gauge = Gauge(self.nodes.processes[host].pid)
+                with contextlib.suppress(OSError):  # the node is dead
+                    # A sample takes time, in which memory can move between processes and be counted twice.
+                    if (sample := gauge.memory_bytes()) > peak:
+                        peak = max(peak, min(sample, gauge.memory_bytes()))
+                    disk = max(disk, gauge.disk_bytes())
+            self.record("memory", address=self.nodes.address(host), peak_bytes=peak, limit_bytes=limit, disk_bytes=disk)
 
     def record_counters(self) -> None:
         self.record("counters", received={self.nodes.address(h): self.bed.bytes(h)[0] for h in self.nodes.hosts})

@@ -10,6 +10,8 @@ import signal
 import numpy as np
 
 IMAGE_ROWS = 256
+PERIOD = 65_537  # a prime, so that no chunk of an array looks like another
+DRAW_UNIT = 1 << 32
 
 
 class BadShot(ValueError):
@@ -22,8 +24,32 @@ def words(seed, count):
 
 def floats(seed, count, dtype):
     """Magnitudes spread over 16 octaves, so that any other grouping rounds differently."""
-    bits = words(seed, -(-count // 2)).view(np.int32)[:count]
-    return np.ldexp((bits >> 8).astype(dtype), (bits & 15) - 30)
+    bits = words(seed, -(-min(count, PERIOD) // 2)).view(np.int32)[: min(count, PERIOD)]
+    period, values = np.ldexp((bits >> 8).astype(dtype), (bits & 15) - 30), np.empty(count, dtype)
+    for start in range(0, count, PERIOD):
+        values[start : start + PERIOD] = period[: count - start]
+    return values
+
+
+def smooth(seed, count):
+    """As many words, of single floats that vary as a velocity model does, and so compress."""
+    row = 200 + seed % 800
+    steps = (words(seed, count // 4 + row).view(np.int8)[: -(-2 * count // row) * row] >> 6).reshape(-1, row)
+    field = (1 << 21) + steps.cumsum(axis=0, dtype=np.int32).cumsum(axis=1, dtype=np.int32)
+    model = (field.ravel()[: 2 * count].astype(np.float32) / 1024).view(np.uint64)
+    return model ^ (words(seed, count) & np.uint64(0x00000FFF_00000FFF * (seed % 2)))  # half have noisy last bits
+
+
+def patchy(seed, count):
+    """Smooth, but for patches of zeros, NaNs and noise, which begin in mid-chunk."""
+    model, marks = smooth(seed, count), sorted(map(int, words(seed + 1, 6) % np.uint64(count)))
+    model[marks[0] : marks[1]] = 0
+    model[marks[2] : marks[3]] |= np.uint64(0x7FC00000_FFC00000)
+    model[marks[4] : marks[5]] = words(seed, marks[5] - marks[4])
+    return model
+
+
+TEXTURES = {"noise": words, "smooth": smooth, "patchy": patchy}
 
 
 def map_item(value_of, spec, model, item):
@@ -64,6 +90,30 @@ def window(make_window, seed, size):
     rows, columns = 1 + seed % 64, 1 + (seed >> 8) % (shape[1] // 2)
     offset = ((seed >> 24) % (shape[0] - rows + 1), (seed >> 40) % (shape[1] - columns + 1))
     return make_window(singles(seed, rows * columns).reshape(rows, columns), offset, shape)
+
+
+def with_a_draw(seed, size):
+    """The low half of each cell follows from the seed. The high half is one draw, which each attempt makes anew."""
+    return (singles(seed, size).view(np.uint32) >> 12).astype(np.int64) + DRAW_UNIT * int.from_bytes(os.urandom(2))
+
+
+def without_draws(total):
+    """And how many different sums of draws its cells hold."""
+    return total % DRAW_UNIT, len(np.unique(total // DRAW_UNIT))
+
+
+def refilling(state, value_of, seed, size):
+    """Returns one work array for every item."""
+    (array,) = vars(state).values()
+    array[:] = value_of(seed, size)
+    return array
+
+
+def counting(state, value_of, seed, size):
+    """Impure: the value depends on how many items this process has mapped before."""
+    (calls,) = vars(state).values()
+    calls += 1
+    return value_of(seed + int(calls[0]) - 1, size)
 
 
 def hash_pair(left, right):

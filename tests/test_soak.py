@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from soak import jobs, reference
+from soak import jobs, reference, work
 from soak.__main__ import soak
 from soak.attempts import PULSE_S, attempt
 from soak.check import describe, judge
@@ -20,6 +20,7 @@ from soak.history import History
 from soak.promises import PROMISES
 from soak.record import fingerprint, read
 from tests.memory.gauge import wait_until
+from treefold._wire.codec import Encoder
 
 ROOT = Path(__file__).parent.parent
 NODE = "10.0.0.1:7420"
@@ -29,7 +30,8 @@ SPEC = {
     **jobs.draw(random.Random(0), None),
     **{"kind": "striped", "count": 7, "size": 1000, "item_words": 0, "item_s": 0, "initial": False},
     **{"trouble": "", "bad_item": None, "stop_after_s": None, "rebalance": False, "metered": False},
-    "model": {"seed": 1, "bytes": MODEL_BYTES, "edits": []},
+    **{"habit": "", "hint": "", "records": None},
+    "model": {"seed": 1, "bytes": MODEL_BYTES, "texture": "noise", "edits": []},
 }
 RIGHT = reference.expected(SPEC)
 BASES = {"WorkerCrashed": ["JobError"], "InputTooLarge": ["JobError"], "JobTimeout": ["JobError", "TimeoutError"]}
@@ -37,7 +39,7 @@ BASES = {"WorkerCrashed": ["JobError"], "InputTooLarge": ["JobError"], "JobTimeo
 
 @pytest.mark.timeout(600)
 def test_a_short_soak_keeps_every_promise(tmp_path):
-    soak(tmp_path, minutes=1, seed=1, nodes=4, drivers=2, mbit=1000, memory="1GB")
+    soak(tmp_path, minutes=1, seed=1, nodes=4, drivers=3, mbit=1000)
     history = History(event for path in tmp_path.glob("*.jsonl") for event in read(path))
     verdict = judge(history)
     assert verdict.passed, describe(history, verdict)
@@ -61,8 +63,30 @@ def test_each_promise_is_listed():
 def test_one_wrong_bit_in_the_model_changes_the_result(kind):
     spec, model = {**SPEC, "kind": kind}, jobs.make_model(SPEC["model"])
     model[-1] ^= np.uint64(1)
-    job = jobs.build(spec, model, add=reference.add_leaves, window=reference.dense_window)
-    assert fingerprint(reference.tree(job.fn, job.op, job.items)) != reference.expected(spec)
+    job = jobs.build(spec, model, [], add=reference.add_leaves, window=reference.dense_window)
+    value = reference.tree(job.fn, job.op, job.items)
+    assert fingerprint(work.without_draws(value)[0] if kind == "unseeded" else value) != reference.expected(spec)
+
+
+def test_one_stale_word_in_a_long_list_changes_the_result():
+    records = {"seed": 1, "shape": (9000, 2), "edits": []}
+    spec = SPEC | {"kind": "hash", "count": 9000, "records": records}
+    assert reference.expected(spec) != reference.expected(spec | {"records": records | {"edits": [123_456]}})
+
+
+def test_cells_of_two_attempts_differ_only_in_their_draws():
+    first = work.with_a_draw(1, 100)
+    mixed = np.concatenate([first[:50], first[50:] + work.DRAW_UNIT])
+    (kept, one), (same, two) = map(work.without_draws, (first, mixed))
+    assert (one, two) == (1, 2) and np.array_equal(kept, same)
+
+
+@pytest.mark.parametrize(("texture", "compresses"), [("noise", False), ("smooth", True), ("patchy", True)])
+@pytest.mark.parametrize("seed", [2, 3])
+def test_some_models_compress(texture, compresses, seed):
+    model = jobs.make_model({"seed": seed, "bytes": jobs.MIB + 8, "texture": texture, "edits": []})
+    assert model.nbytes == jobs.MIB + 8
+    assert bool(Encoder().encode(model.data.cast("B")[: jobs.MIB])) == compresses
 
 
 def error(name, message="", traceback=""):
@@ -92,8 +116,15 @@ class SoundRecord:
         self.now += 1
         self.metered = self.call(metered=True)
         self.counters = self.add("counters", received={NODE: MODEL_BYTES})
-        for _ in range(20):
-            self.call(count=1, model={"seed": 2, "bytes": 800, "edits": []})
+        tiny = {"count": 1, "model": {"seed": 2, "bytes": 800, "texture": "noise", "edits": []}}
+        self.unseeded = self.call(kind="unseeded", **tiny)
+        self.impure = self.call(error("ImpureFunction", "fn changes `state5`"), habit="impure", seed=5, **tiny)
+        self.unchecked, self.refilled = self.call(habit="impure", **tiny), self.call(habit="work array", seed=6, **tiny)
+        self.doubt = self.add("warning", text=f"fn changed `{jobs.state_name(SPEC)}`; a loop may give another answer")
+        self.warning = self.add("warning", text="fn changed `state6`")
+        self.memory = self.add("memory", address=NODE, peak_bytes=10**9, limit_bytes=10**9, disk_bytes=0)
+        for _ in range(16):
+            self.call(**tiny)
         empty = {"address": NODE, "workers": 2, "memory_bytes": 10**9, "memory_used_bytes": 0, "cache_bytes": 0}
         self.node = {**empty, "jobs": [{"id": "a", "owner": "me@host0, pid 7", "items": 1}]}
         self.add("status", asked_at=self.now, nodes=[self.node])
@@ -124,7 +155,7 @@ class SoundRecord:
             events["end"] = self.add("end", call=number, error=raised)
         else:
             result = reference.expected(spec) if "count" in changes else RIGHT
-            events["end"] = self.add("end", call=number, result=result, writable=True)
+            events["end"] = self.add("end", call=number, result=result, writable=True, draws=1)
             events["progress"] = self.add("progress", call=number, updates=[["map", 0], ["done", spec["count"]]])
             events["node"] = {
                 **{"address": NODE, "outcome": "ok", "note": "", "worker_crashes": 0, "timeline": [{"kind": "map"}]},
@@ -135,7 +166,7 @@ class SoundRecord:
             report = {"items": spec["count"], "wall_s": 0.5, "phases_s": {"map": 0.5}, "nodes": [events["node"]]}
             sizes = {"model_bytes": MODEL_BYTES, "result_bytes": 4000, "reduction": "striped", "rounds": 1}
             link = {"driver_model_bytes_sent": received, "driver_partial_bytes_received": 4000}
-            events["report"] = report | sizes | link | {"driver_bytes_relayed": 0}
+            events["report"] = report | sizes | link | {"driver_bytes_relayed": 0, "item_costs": spec["count"]}
             self.add("report", call=number, report=events["report"])
         self.now += 0.5
         return events
@@ -166,7 +197,7 @@ class SoundRecord:
 
 
 def result_of(items, tree=reference.tree):
-    job = jobs.build(SPEC, jobs.make_model(SPEC["model"]), add=None, window=None)
+    job = jobs.build(SPEC, jobs.make_model(SPEC["model"]), [], add=None, window=None)
     return fingerprint(tree(job.fn, job.op, items))
 
 
@@ -179,6 +210,17 @@ PLANTED = {
     "an item twice": ("same_bits", lambda r: r.plain["end"].update(result=result_of([*range(7), 6]))),
     "another grouping": ("same_bits", lambda r: r.plain["end"].update(result=result_of(range(7), left_fold))),
     "a stale model": ("same_bits", lambda r: r.first["call"]["spec"]["model"]["edits"].append(5)),
+    "halves of two attempts": ("one_attempt_in_every_cell", lambda r: r.unseeded["end"].update(draws=2)),
+    "an impure fn passed in silence": ("impure_fn_is_caught", lambda r: r.without(r.doubt)),
+    "bits that follow the schedule": ("impure_fn_is_caught", lambda r: r.unchecked["end"].update(result="other")),
+    "an impure variable not named": ("impure_fn_is_caught", lambda r: r.impure["end"]["error"].update(message="")),
+    "a work array refused": ("finishes", lambda r: r.fail(r.refilled, "ImpureFunction", "JobError")),
+    "a lost update": ("lost_update_is_named", lambda r: r.without(r.warning)),
+    "a warning of scratch": (
+        "lost_update_is_named",
+        lambda r: r.refilled["call"]["spec"].update(habit="listed work array"),
+    ),
+    "memory that a node did not count": ("within_memory_by_kernel", lambda r: r.memory.update(peak_bytes=10**9 + 1)),
     "a read-only result": ("writable_result", lambda r: r.plain["end"].update(writable=False)),
     "no ending": ("no_hang", lambda r: r.without(r.raises["end"])),
     "a very late ending": ("no_hang", lambda r: r.delay_ending(r.raises, 200)),
@@ -317,7 +359,7 @@ def test_a_run_where_little_succeeded_is_refused():
     for _ in range(30):
         record.call(error("JobTimeout", "0 of 7 items"), trouble="timeout", stop_after_s=0.4)
     verdict = record.verdict()
-    assert (verdict.broken, verdict.refusals) == ({}, ["only 26 of 61 calls gave a result"])
+    assert (verdict.broken, verdict.refusals) == ({}, ["only 25 of 61 calls gave a result"])
 
 
 @pytest.mark.parametrize(("result", "status"), [(RIGHT, 0), ("wrong", 1)], ids=["right", "wrong"])
