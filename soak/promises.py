@@ -17,6 +17,7 @@ LONGEST_CALL_S = 150.0
 PROMPT_S = 2.0
 FREED_S = 10.0
 REJOIN_S = 10.0
+TRIMMED_S = 90.0  # a cache shrinks when a job ends on its node, which a long fault can put off
 NOTICED_S = 3.0  # silence is suspected after at most 2.5 s
 LASTING_S = 8.0
 NODE_LOSSES = ("killed", "many killed", "powered off", "terminated", "paused", "isolated", *SICKNESSES)
@@ -173,7 +174,7 @@ def nodes_come_back(history: History) -> Findings:
 def errors_explain(history: History) -> Findings:
     for call in history.calls:
         wording = {
-            "JobTimeout": rf"\d+ of {call.spec['count']} items",
+            "JobTimeout": rf"\d+ of {call.spec['count']} items" + r"|yielded \d+ items" * bool(call.spec["item_words"]),
             "InputTooLarge": r"[\d.]+ [kMG]B.*[\d.]+ [kMG]B",
             "WorkerCrashed": r"signal 9",
         }
@@ -349,11 +350,13 @@ def progress_flows(history: History) -> Findings:
 
 def within_memory(history: History) -> Findings:
     limits = {}
+    lives = [(start["at"], history.last_seen(start["driver"])) for start in history.events["start"]]
     for status in history.events["status"]:
+        callers = sum(first <= status["at"] <= last + TRIMMED_S for first, last in lives)
         for node in (node for node in status["nodes"] if "error" not in node):
             used, cache, limit = node["memory_used_bytes"], node["cache_bytes"], node["memory_bytes"]
             limits[node["address"]] = max(limit, limits.get(node["address"], 0))
-            most_cached = max(limit / 4, METERED_MODEL_BYTES + CODE_BYTES)  # the last job's inputs always stay
+            most_cached = max(callers * limit / 4, METERED_MODEL_BYTES + CODE_BYTES)  # the last inputs always stay
             facts = {f"uses {used} bytes": used <= limit, f"caches {cache} bytes": cache <= most_cached}
             yield _all_hold(facts, f"{node['address']} at {status['at']}")
     for call in history.succeeded:
