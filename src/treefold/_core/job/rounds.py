@@ -155,11 +155,9 @@ class _Planner:
         not fill as soon: that link is the bottleneck, and it is busy from the start."""
         chunk_bytes = self.parts[DRIVER].chunk_bytes
         results = max(*self._received.values(), *self._to_send.values())
-        sent_phases = max(sum(flow.phases.bit_count() for flow in part.outbound) for part in self.parts.values())
-        wanted = chunk_bytes * max(results**2, sent_phases / self._period)
         most = min(self._dense_bytes / max(self._period, LEAST_CHUNKS), MOST_CHUNK_BYTES)
         for part in self.parts.values():
-            part.chunk_bytes = chunk_bytes and max(floor_power_of_two(min(wanted, most)), chunk_bytes)
+            part.chunk_bytes = chunk_bytes and max(floor_power_of_two(min(chunk_bytes * results**2, most)), chunk_bytes)
 
     def _rightwards(
         self, shared: int, left: _Value, left_node: NodeId, right: _Value, right_node: NodeId, holder: NodeId | None
