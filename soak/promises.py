@@ -25,6 +25,7 @@ WORKER_FAULTS = ("worker killed", *IN_FN)  # under these a node still answers
 STRIPED_KINDS = ("striped", "maximum", "container", "window", "unseeded")
 LEAST_UPDATES_A_SECOND = 3
 CODE_BYTES = 64 << 10  # fn and op, which differ from job to job
+LINE_BYTES = 64  # stripes are padded to this
 IN_FLIGHT_BYTES = 2 * MIB
 ROOM_FOR_ALL_MODELS_BYTES = 10**9  # a smaller node may rightly evict one driver's model for the others'
 CHECKING_PROCESSES = 8
@@ -263,9 +264,11 @@ def driver_link_spared(history: History) -> Findings:
         # A new driver's first calls begin before it has found every node.
         settled = call.start > history.by_driver[call.driver][0].start + AFTERMATH_S
         if call.report and settled and history.was_healthy(call) and not any(node["note"] for node in call.nodes):
+            # A node that is admitted late, while no other has the inputs yet, may be the first of one tree.
+            late = sum(node["waited"] and node["model_bytes_received"] > 0 for node in call.nodes)
             limits = {
-                "driver_model_bytes_sent": call.report["model_bytes"],
-                "driver_partial_bytes_received": call.report["result_bytes"],
+                "driver_model_bytes_sent": call.report["model_bytes"] * (1 + late / 2) + late * CODE_BYTES,
+                "driver_partial_bytes_received": -(-call.report["result_bytes"] // LINE_BYTES) * LINE_BYTES,
                 "driver_bytes_relayed": 0,
             }
             yield _all_hold({f"{key} is {call.report[key]}": call.report[key] <= limits[key] for key in limits}, call)

@@ -250,6 +250,7 @@ PLANTED = {
     "a reported resend": ("model_once_by_report", lambda r: r.hit["node"].update(model_bytes_received=2 * MODEL_BYTES)),
     "a hidden resend": ("model_once_by_kernel", lambda r: r.counters.update(received={NODE: 1.2 * MODEL_BYTES})),
     "a needless relay": ("driver_link_spared", lambda r: r.last["report"].update(driver_bytes_relayed=1)),
+    "a second model sent": ("driver_link_spared", lambda r: r.last["report"].update(driver_model_bytes_sent=2 << 24)),
     "a sum merged whole": ("striped_if_elementwise", lambda r: r.plain["report"].update(reduction="whole")),
     "a cache miss": ("only_changes_travel", lambda r: r.plain["node"].update(model_bytes_received=MODEL_BYTES)),
     "two partials": ("one_partial", lambda r: r.plain["node"].update(partials=2)),
