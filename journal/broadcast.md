@@ -17,7 +17,7 @@ The design had only a dead relay's children move, each finding a source that can
 - Moving two orphans up gives their grandparent three children, and everyone below it runs at two thirds of the rate.
 - Two jobs share one fetch of a block. If their trees differ, A can wait for B in one job while B waits for A in the other.
 
-Instead the trees are a pure function of the healthy nodes: two heaps, in rising and in falling order of node id. After a loss the
+Instead the trees are a pure function of the healthy nodes, in rising and in falling order ([racks.md](racks.md) has their shape). After a loss the
 driver computes them again and tells whoever has a new source. A source always precedes its receiver in an order that all jobs share, so
 no cycle can form, and nobody has more than two children. Many nodes move, but moving is cheap: a node reads what it has asked for and
 directs its next request elsewhere. The design's fear, 300 nodes running to the driver, cannot happen, because nodes do not choose.
@@ -48,3 +48,46 @@ changed nothing at 1 or 10 Gbit/s. The price is that a link with a long round tr
 Arrival times showed the last node 50 to 70 ms behind the driver, about 15 ms a hop. We guessed that the driver's two flows drift apart, since a
 relay cannot make up for a late tree. Keeping them in step (commit 2fc57e1) gave 1.77 to 1.79 s against 1.76 to 1.78 s, so we removed it. The lag
 builds in the first tenth of the transfer and then stays, which fits the links' 20 ms queues.
+
+## Chunks chosen by the job
+
+Chunk k used to go down tree k mod 2, so a chunk's size had to follow from its block, or two jobs could not share a fetch. A model of many small arrays then
+travelled in 32 KiB chunks, at a tenth of a fast link's rate. Blocks of 2 MiB in two chunks mended that in a prototype, but would have put 18 MB of pipeline in
+front of a 50 MB model on 64 nodes, and sent 10% of a 40 MB model for a 1% edit.
+
+Now a block's first half goes down one tree and its second half down the other, and a node keeps a bit for each 32 KiB. Any job can ask for any run of those,
+so the driver picks the size: the inputs over 128 times the hops, at least 2 ms of the link, and at most 2 MiB. In a prototype at 10 Gbit/s, chunks of 256 KiB,
+1 MiB and 2 MiB took 2.7, 0.91 and 0.73 s. For 16 MB on 12 nodes at 500 Mbit/s, 32, 64 and 128 KiB all took 0.34 s, and cost the busiest node 0.23, 0.18 and 0.16 s of processor.
+
+A least block of 512 KiB for all arrays broke the 5% for edits of a 16 MiB model, which the soak noticed. Only arrays of up to 8 MiB have larger blocks now.
+
+## Lanes
+
+One thread cannot decrypt, decode and hash half of 3.5 GB/s. For 2 GB to three nodes of 8 cores, in three alternating runs:
+
+| Lanes to a tree | Smooth, 10 Gbit/s | Noise | Smooth, 25 Gbit/s | Noise |
+|---|---|---|---|---|
+| 1 | 1.48-1.79 s | 2.00-2.03 | 1.53-1.72 | 1.49-1.81 |
+| Up to 3, added by each tree's rate | 1.08-1.16 | 2.09-2.31 | 1.26-1.52 | 1.33-1.72 |
+
+So lanes pay only where a thread is the limit. A trace showed that the tree with more lanes also took most of a node's link, and the other fell a second behind.
+Now a lane that spends 40% of its time on the processor adds one to both trees. A node with two cores never does, nor one whose link or cores many jobs share.
+
+## Pages
+
+Lanes waited for new huge pages a third of their time. `MADV_COLLAPSE` needs a page in each range, and ours was mapped, so the kernel interrupted every core to unmap it.
+Making that page with `fallocate` gives a GB in 0.08 s for 0.15, on two threads. Stretches of 64 or 256 MB gave 0.10 s, and delay the first chunk. Small pages took 0.69 s.
+A prototype that reused an evicted model's pages gained another 0.06 s of 0.72. We have not built that.
+
+## The window, and loss
+
+Six chunks a round trip gave 6.5 times the floor with the caller 40 ms away. The window is now the larger of two amounts. One is six chunks, plus the shortest round trip
+at 500 Mbit/s, so a distant source is busy at once. The other is what came in the last two round trips and 10 ms, so it doubles while it is the limit, and shrinks on a slow source.
+
+We first took both from TCP's shortest round trip. Zones 20 ms apart then cost 0.08 s on the test bed but 0.45 on separate machines. Our guess is that pooled connections
+there remembered the time before the delay was set, so the second amount now uses the smoothed one.
+
+A source that has said "later" gets one request at a time. With many, each would hold its chunks for 0.1 s in turn, and the first chunk would be asked for last.
+
+One per cent of loss tripled a small job, because requests and last chunks have no packet behind them, and wait 200 ms for TCP's timer. Linux 6.15 lets a socket shorten that.
+For 16 MB on 12 nodes, medians of seven: 0.34 s with no loss; with it 0.60 s (1.21 at worst), and 0.41 and 0.38 with timers of 20 and 8 ms.
