@@ -69,12 +69,6 @@ class JobSpec:
         need = sum(self.buffer_sizes) + in_worker + 2 * self.page_bytes + 3 * self.partial_bytes
         return math.ceil((need + DAEMON_BYTES + KB) / (1 - HEADROOM))
 
-    @property
-    def ample_memory(self) -> int:
-        """Enough for any merge. The operands of gathered values may hold a partial for each item."""
-        further = max(self.count - 2, 0) * self.partial_bytes if self.kind == "gathered" else 0
-        return self.enough_memory + math.ceil(further / (1 - HEADROOM))
-
 
 @dataclass(frozen=True)
 class Fault:
@@ -135,7 +129,7 @@ def draw(seed: int) -> Scenario:
     largest = max(max(sum(job.buffer_sizes), job.partial_bytes, job.item_bytes / 10) for job in jobs)
     return Scenario(
         seed,
-        _draw_nodes(random, workers, max(job.ample_memory for job in jobs), healthy),
+        _draw_nodes(random, workers, max(job.enough_memory for job in jobs), healthy),
         jobs,
         link_rate=largest / _between(random, 0.005, 1.5),
         latency_s=_between(random, 5e-5, 0.02),
