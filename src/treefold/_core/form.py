@@ -32,3 +32,14 @@ class Form(Struct, frozen=True, array_like=True):
     """It is None under `treefold.add`, so a merge with it is the other operand, unchanged."""
     side_bytes: int = 0
     """What rides behind its arrays, for a worker or the caller to combine. It is part of `nbytes`."""
+
+
+class Checking(Struct, frozen=True, array_like=True):
+    """What the check of `fn` took of a task's time. That says nothing of what its items cost."""
+
+    seconds: float = 0.0
+    look_s: float = 0.0
+    """The part that every further task will take too."""
+
+
+NOT_CHECKED = Checking()

@@ -201,7 +201,7 @@ class Tasks:
                 self._scheduler.retire(process.id)
         else:
             result = result or Segment(memoryview(message.inline or b""))
-            self._values.task_done(task, process.id, result, message.form, message.seconds)
+            self._values.task_done(task, process.id, result, message.form, message.seconds, message.checking)
             process.task = self._scheduler.remainder(process.id)
             if message.output_is_taken:
                 self._scheduler.retire(process.id)

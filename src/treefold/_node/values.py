@@ -2,7 +2,7 @@
 
 import time
 
-from .._core.form import Form
+from .._core.form import NOT_CHECKED, Checking, Form
 from .._core.messages import JobId
 from .._core.node.commands import Spill, Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
@@ -26,8 +26,16 @@ class Values:
         """`Scheduler.place_fetched`, for another thread."""
         return self._owners.ask(job, lambda: self._scheduler.place_fetched(job, value, nbytes))
 
-    def task_done(self, task: Task, worker: WorkerId | None, result: Segment, form: Form, seconds: float) -> None:
-        if self._scheduler.task_done(task, worker, form, seconds, time.monotonic()):
+    def task_done(
+        self,
+        task: Task,
+        worker: WorkerId | None,
+        result: Segment,
+        form: Form,
+        seconds: float,
+        checking: Checking = NOT_CHECKED,
+    ) -> None:
+        if self._scheduler.task_done(task, worker, form, seconds, time.monotonic(), checking):
             self.segments[task.id] = result
 
     def add(self, task: Task, storage: Storage) -> None:

@@ -4,7 +4,7 @@ import struct
 
 import msgspec
 
-from .._core.form import Form
+from .._core.form import NOT_CHECKED, Checking, Form
 from .._core.messages import JobId, Message
 from .._core.tree import Span
 from .._wire.protocol import ClearCache
@@ -108,6 +108,7 @@ class Computed(Message):
     inline: bytearray | None
     output_is_taken: bool = False
     """Whether an array still lives in the task's `output`. The worker must then end before that is used again."""
+    checking: Checking = NOT_CHECKED
 
 
 class Raised(Message):

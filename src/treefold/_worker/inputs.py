@@ -11,7 +11,6 @@ import re
 import resource
 import struct
 import sys
-import time
 import weakref
 
 import numpy as np
@@ -32,7 +31,6 @@ _BYTES_A_READ = 1 << 20
 _HELD_ONLY_HERE = 2
 _GAP = -1  # in the place of a descriptor
 _PAGEMAP_SCAN, _IS_FILE, _IS_PRESENT, _IS_SWAPPED = 0xC0606610, 4, 8, 16
-_SCANS_SHARE = 0.02
 _PAGEMAP = "/proc/self/pagemap"
 _PRIVATE_KB = re.compile(rb"^(\w+)-(\w+) .*?^Anonymous: +(\d+).*?^Swap: +(\d+)", re.MULTILINE | re.DOTALL)
 _MOST_RUNS = 50_000  # Linux allows a process 65,530 mappings
@@ -152,8 +150,7 @@ class Inputs:
             at += gap + whole_pages(nbytes)
         self.mappings: list[Mapping] = []
         """One for all the buffers, once one is viewed."""
-        self._faults = self._private_pages = -1
-        self._scan_at = 0.0
+        self._faults = -1
 
     def view(self, number: int) -> memoryview:
         self.mappings = self.mappings or [Mapping(self._extents)]
@@ -163,27 +160,14 @@ class Inputs:
         """For a buffer that `fn` cannot reach."""
         return Mapping(self._buffers[number]).view()
 
-    def scan(self, *, only_if_cheap: bool = False) -> bool:
-        """Find the written pages, which takes up to 15 ms a GB. True if there are new ones.
+    def scan(self) -> None:
+        """Find the written pages, which takes up to 15 ms a GB.
 
         The first write to a page is a page fault, and makes a private copy of the page.
         """
-        began = time.perf_counter()
-        if self.mappings and not _has_pagemap():
+        if self.mappings and (self._faults != _page_faults() or not _has_pagemap()):
             self.mappings[0].scan()
-            return True
-        if (
-            not self.mappings
-            or self._faults == _page_faults()
-            or (only_if_cheap and (began < self._scan_at or self._private_pages == _private_pages()))
-        ):
-            return False
-        before = sum(len(each.written) for each in self.mappings)
-        for mapping in self.mappings:
-            mapping.scan()
-        self._faults, self._private_pages = _page_faults(), _private_pages()
-        self._scan_at = began + (time.perf_counter() - began) / _SCANS_SHARE
-        return sum(len(each.written) for each in self.mappings) > before
+            self._faults = _page_faults()
 
     def digest(self, array: Array) -> bytes:
         """A value that changes when the array does. It reads an input only where the last scan found writes."""
@@ -219,12 +203,6 @@ def _has_private_pages(address: int, nbytes: int) -> bool:
         found = _PRIVATE_KB.findall(smaps.read())
     inside = [each[2:] for each in found if int(each[0], 16) < address + nbytes and address < int(each[1], 16)]
     return not inside or any(int(kb) for sizes in inside for kb in sizes)
-
-
-def _private_pages() -> int:
-    with open("/proc/self/statm", "rb", buffering=0) as statm:
-        _, resident, shared, *_ = statm.read(256).split()
-    return int(resident) - int(shared)
 
 
 def _page_faults() -> int:

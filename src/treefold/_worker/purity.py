@@ -19,13 +19,14 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._core import ranges
+from treefold._core.form import Checking
 from treefold._core.tree import Span, children, length
 from treefold._errors import ImpureFunction
 from treefold._ops.fold import Hold
 from treefold._ops.trial import is_all_zeros
 from treefold._pack.manifest import Finding
 from treefold._pack.variables import Change, quoted
-from treefold._python.objects import ATOMS
+from treefold._partials.plain_data import plain_bytes
 from treefold._worker import generators
 from treefold._worker.loaded import SHARED, Ask, LoadedJob
 from treefold._worker.replays import Outcome, Replay, Replayer, ReplayRaised
@@ -35,7 +36,7 @@ _ITEMS_A_REPLAY = 100
 """Beyond its first two, a worker replays one item in so many."""
 _CHEAP_ITEM_S = 1.0
 """The first items are mapped again as a `Pair` only if shorter than this. With a worker for each item that would
-multiply the call's time. No bits depend on it, since there every item starts from the caller's state."""
+multiply the call's time. No bits depend on it: a replay has its own copy of the state, and can only refuse."""
 _Observers = dict[int, Callable[[Any], object]]
 
 
@@ -65,6 +66,7 @@ class Guard:
         self._due: list[int] = []
         """Which of the items to come are to be replayed, counting the next one as 0."""
         self._awaits_nonzero = self._has_mapped = self._has_raised = self._has_waited = False
+        self._check_s = 0.0
         self._begin()
         manifest = self.job.manifest
         self._share = -(-manifest.item_count // manifest.workers)
@@ -78,6 +80,7 @@ class Guard:
 
     def _enter(self, span: Span | None = None) -> None:
         """Make the job's state the process's. An item is never mapped twice on one copy of it."""
+        self._check_s = 0.0
         is_unchecked = self._share == 1 and self._watch.changed and self.job.manifest.check_fn
         if self.job.has_lost_its_setup or (span and (is_unchecked or ranges.intersect([span], self._mapped))):
             self._replayer.discard(self.job)
@@ -91,7 +94,7 @@ class Guard:
         self._enter(span)
         if not self.job.manifest.check_fn:
             values = self._fold(span, page, observers, hold)
-            self._report(self._watch.look(length(span)))
+            self._report(self._look())
             return values
         if self._share == 1 or not self._has_mapped:  # so that a change shows before another item has seen it
             span, self._has_mapped = (span[0], span[0] + 1), True
@@ -100,7 +103,7 @@ class Guard:
         began = time.perf_counter()
         values = self._fold(span, page, observers, hold)
         is_cheap, span = time.perf_counter() - began < _CHEAP_ITEM_S, (span[0], max(values)[1])
-        draws, new = generators.unseeded_draws(length(span)), self._watch.look(length(span))
+        draws, new = generators.unseeded_draws(length(span)), self._look()
         self._due = [ahead - length(span) for ahead in self._due if ahead >= length(span)]
         new = self._report(new | {name: Change(is_generator=True, is_shown=False) for name in draws})
         if not self._changes and length(span) == 1:
@@ -134,12 +137,23 @@ class Guard:
         """If `op` changes something, a merge must give the same value twice in a row. `merge` may set `pair`."""
         self._enter()
         value = merge(self.job)
-        is_plain_sum = self.job.folder.op_name and type(value) in ATOMS
-        if not is_plain_sum and (new := self._report(self._watch.look(1))) and self.job.manifest.check_fn:
+        is_plain_sum = self.job.folder.op_name and plain_bytes(value) is not None
+        if not is_plain_sum and (new := self._report(self._look())) and self.job.manifest.check_fn:
             self._check(merge, lambda job: [merge(job), merge(job)][1], [*new])
         if (pair := self.pair) and span[0] <= min(pair[:2]) < children(span)[0][1] <= max(pair[:2]) < span[1]:
             self._check_pair(pair, None)
         return value
+
+    def take_times(self) -> Checking:
+        """Since the last call."""
+        times, self._check_s = Checking(self._check_s, self._watch.look_s), 0.0
+        return times
+
+    def _look(self) -> dict[str, Change]:
+        began = time.perf_counter()
+        new = self._watch.look()
+        self._check_s += time.perf_counter() - began
+        return new
 
     def _report(self, changes: dict[str, Change]) -> dict[str, Change]:
         """Tell the caller of those that are new, and give them."""
@@ -241,6 +255,7 @@ class Guard:
         """Raises if they differ. Otherwise the caller remembers the pass by `key`, if there is one."""
         if self._has_raised:
             return
+        began = time.perf_counter()
         try:
             actual = first if isinstance(first, Outcome) else self._replayer.run(first)
             if self._replayer.differs(actual, second):
@@ -252,6 +267,7 @@ class Guard:
             self._say(Finding("raised"))
         finally:
             self.job.enter()
+            self._check_s += time.perf_counter() - began
 
     def _refusal(self, names: list[str]) -> ImpureFunction:
         if drawn := [name for name in names if name in self._changes and self._changes[name].is_generator]:

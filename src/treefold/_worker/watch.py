@@ -11,15 +11,11 @@ from treefold._pack.variables import Change, Mark, Variables, changes, quoted, t
 from treefold._values.arrays import Array
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 
-_LOOKS_S, _LOOKS_SHARE, _QUICK_LOOK_S = 0.05, 0.02, 0.005
-"""Looks that are not quick may take so many seconds, and after that this share of the time. Their cost is taken in
-processor time, which the machine's load does not change."""
 _A_FILE = "a memory map of a file"
-_LOOKS_GROWTH = 16
 
 
 class Watch:
-    """It looks after every task, unless that would slow the job. Under `scratch=True` it sees only writes to files."""
+    """It looks after every task, before the value counts. Under `scratch=True` it sees only writes to files."""
 
     def __init__(self, job: LoadedJob) -> None:
         self._job, self._scratch = job, job.roots["scratch"]
@@ -31,29 +27,24 @@ class Watch:
         self._marks = self._take(job.variables()) if job.manifest.check_fn else {}
         self._files = self._digests(job.files)
         self._page: tuple[list[bytes], list[bytes]] = [], []
-        self._items = self._items_at_look = 0
-        self._look_at = self._spent_s = 0.0
+        self.look_s = 0.0
+        """The processor time of the last look."""
         job.on_new_variables = self._add
 
     def before_first_item(self) -> None:
         self._page = self._digests(self._job.page_files), self._digests(self._job.page_overlaps)
 
-    def look(self, items: int) -> dict[str, Change]:
-        """The variables that have newly changed, after so many more items."""
-        job, began, used_s = self._job, time.perf_counter(), time.thread_time()
+    def look(self) -> dict[str, Change]:
+        """The variables that have newly changed."""
+        job, used_s = self._job, time.thread_time()
         if not job.manifest.check_fn:
             if not (job.files or job.page_files):
                 return {}
             job.inputs.scan()
             return {_A_FILE: Change()} if self._wrote_to_a_file() else {}
-        self._items += items
-        is_due = began >= self._look_at or self._items >= _LOOKS_GROWTH * self._items_at_look
-        new: dict[str, Change] = {}
-        if job.inputs.scan(only_if_cheap=not (is_due or job.files)) or is_due or self._wrote_to_a_file():
-            new = changes(self._marks, self._take(job.variables()), self.changed)
-            self._spent_s += (seconds := time.thread_time() - used_s)
-            self._items_at_look = self._items
-            self._look_at = began + seconds / _LOOKS_SHARE * (seconds > _QUICK_LOOK_S and self._spent_s > _LOOKS_S)
+        job.inputs.scan()
+        new = changes(self._marks, self._take(job.variables()), self.changed)
+        self.look_s = time.thread_time() - used_s
         if self._wrote_to_a_file():
             raise ImpureFunction(
                 f"fn or op wrote to {quoted(new) or 'an item'}, {_A_FILE} or a very large array "

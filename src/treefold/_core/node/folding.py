@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from .. import ranges
-from ..form import Form
+from ..form import Checking, Form
 from ..joining import join_siblings
 from ..messages import Admit, Copy, FailedAttempt, Orders, Round, Work, WorkKind
 from ..ranges import Ranges
@@ -85,7 +85,7 @@ class Folding:
         self._rethink()
         return replace(task, span=span)
 
-    def finished(self, task: Task, form: Form, seconds: float, now: float) -> Task | None:
+    def finished(self, task: Task, form: Form, seconds: float, now: float, checking: Checking) -> Task | None:
         """Gives its remainder, which has begun in the same worker."""
         step, remainder = self.running.pop(task.id), None
         self.work.busy_s += seconds
@@ -95,8 +95,8 @@ class Folding:
         self.work.dense_bytes = max(self.work.dense_bytes, form.dense_bytes)
         if step.kind == "map":
             if not step.is_remainder:
-                self.sizing.measure(step.span, form, seconds)
-                self.timings += [] if step.is_probe else [(*step.span, seconds)]
+                self.sizing.measure(step.span, form, seconds, checking)
+                self.timings += [] if step.is_probe else [(*step.span, seconds - checking.seconds)]
                 self.work.last_mapped = max(self.work.last_mapped, task.id)
             if self.has_a_remainder(task):
                 step = replace(step, span=self._first_span(task))

@@ -5,7 +5,7 @@ from itertools import count
 from math import inf
 
 from ..blocks import all_block_sizes
-from ..form import Form
+from ..form import NOT_CHECKED, Checking, Form
 from ..messages import (
     Admit,
     Broken,
@@ -173,7 +173,15 @@ class Scheduler:
         worker = self.workers.all[worker_id]
         return None if worker.ending else worker.task
 
-    def task_done(self, task: Task, worker_id: WorkerId | None, form: Form, seconds: float, now: float) -> bool:
+    def task_done(
+        self,
+        task: Task,
+        worker_id: WorkerId | None,
+        form: Form,
+        seconds: float,
+        now: float,
+        checking: Checking = NOT_CHECKED,
+    ) -> bool:
         """False if its result is not to be kept."""
         worker = None if worker_id is None else self.workers.all[worker_id]
         if worker and worker.ending:
@@ -182,7 +190,7 @@ class Scheduler:
         is_kept = job is not None and task.id in job.folding.running
         if job and is_kept:
             job.progress_at = now
-            remainder = job.folding.finished(task, form, seconds, now)
+            remainder = job.folding.finished(task, form, seconds, now, checking)
         if worker and remainder:
             worker.task, worker.waits_until = remainder, None
         elif worker:

@@ -2,7 +2,7 @@
 
 from math import inf, sqrt
 
-from ..form import Form
+from ..form import Checking, Form
 from ..messages import Admit, Work
 from ..tree import Span, floor_power_of_two, length
 from .commands import Task
@@ -13,6 +13,7 @@ LONG_TASK_S = 2.0  # hides the rest of that cost, and is still little to lose in
 LONG_TASKS_LEFT = 16  # for each worker, so that nobody could want the items of a long task before it ends
 TURN_S = 0.05  # instead, while others wait for a core or for items
 NODE_S = 0.003  # about what a map and its merge take of the node's one thread, while workers have all the cores
+LOOK_SHARE = 0.02  # of a task, for the look at what fn has changed
 OVERRUN = 3  # a map that takes so many times as long as foreseen hands back the items that it has not begun
 LONG_PAGE_ITEMS = 4096
 LEAST_LONG_PAGE_TASK_S = 0.125  # several times what it takes to unpickle such a page
@@ -26,7 +27,7 @@ HELD_COSTLY_LEAVES = 8
 class Sizing:
     def __init__(self, admit: Admit, slots: int, spare_bytes: int, work: Work) -> None:
         self._admit, self._slots, self._spare_bytes, self._work = admit, slots, spare_bytes, work
-        self.item_s = 0.0
+        self.item_s = self._look_s = 0.0
         self.mapped_bytes = 0
         """What the result of a map has lately taken."""
         self.leaf_bytes = 0
@@ -35,8 +36,8 @@ class Sizing:
         self._copied_leaves = 0
         """How many of those in a row `fn` has not made in their place."""
 
-    def measure(self, span: Span, form: Form, seconds: float) -> None:
-        item_s = max(seconds / length(span), 1e-9)
+    def measure(self, span: Span, form: Form, seconds: float, checking: Checking) -> None:
+        item_s, self._look_s = max((seconds - checking.seconds) / length(span), 1e-9), checking.look_s
         weight = min(1.0, max(0.3, length(span) / (self._longest_span or 1) - 1)) if self.item_s else 1.0
         self.item_s += weight * (item_s - self.item_s)
         self._longest_span = max(self._longest_span, length(span))
@@ -45,7 +46,7 @@ class Sizing:
         is_dense = not form.sparse and 2 * form.leaf_bytes > form.nbytes >= SMALL_PARTIAL_BYTES
         self._dense_leaf_bytes = form.nbytes if is_dense else 0
         self._copied_leaves = 0 if form.made_in_place else self._copied_leaves + is_dense
-        self._work.longest_item_s = max(self._work.longest_item_s, item_s)
+        self._work.longest_item_s = max(self._work.longest_item_s, seconds / length(span))
 
     def output_bytes(self, span: Span) -> int:
         """What a map gets beforehand, so that `fn` can make a dense leaf in its place. A worker's first is copied."""
@@ -59,7 +60,7 @@ class Sizing:
     def most_items(self, task_s: float, unstarted: int) -> int:
         if self.output_bytes((0, 1)):
             return 1
-        items = self._items_in(task_s, unstarted)
+        items = max(self._items_in(task_s, unstarted), self._items_for_a_look(unstarted))
         if self.leaf_bytes:
             if self.leaf_bytes > COSTLY_RATE * self.item_s:
                 items = max(items, min(HELD_COSTLY_LEAVES, unstarted / self._slots + 1))
@@ -85,6 +86,11 @@ class Sizing:
 
     def has_large_leaves(self) -> bool:
         return bool(self.leaf_bytes) and self._work.dense_bytes >= SMALL_PARTIAL_BYTES
+
+    def _items_for_a_look(self, unstarted: int) -> float:
+        """Every task ends with one. So tasks are long enough to hide it, but for the last, which even out the end."""
+        items = self._look_s / (self.item_s or inf)
+        return min(max(min(items / LOOK_SHARE, unstarted / self._slots / 2), items), self._admit.count / self._slots)
 
     def _items_in(self, task_s: float, unstarted: int) -> float:
         left_s = unstarted * self.item_s
