@@ -350,6 +350,36 @@ def test_with_a_worker_for_each_long_item_all_start_from_the_callers_state(clust
         assert Check(clusters(LAYOUTS[1]), 3, "script", tmp_path).by_cluster(Program(LONG_ITEMS)) == plain([1, 1, 1])
 
 
+SLOW_TO_READ = {
+    "table": ("state = {i: (i, 2.0 * i) for i in range(300_000)}", "state[7] = 1"),
+    "objects": ("state = [Shot(i) for i in range(30_000)]", "state[7].x = -1"),
+    "objects with arrays": ("state = [Shot(np.zeros(2)) for i in range(30_000)]", "state[7].x[1] = -1"),
+    "objects with lists": ("state = [Shot([i]) for i in range(30_000)]", "state[7].x.append(state[8].x.pop())"),
+    "objects with a deque": ("state = [Shot(collections.deque()) for i in range(30_000)]", "state[7].x.append(1)"),
+    "model": ("state = np.ones(40_000_000)", "state[7] = 0"),
+}
+LATE_CHANGE = """
+@dataclasses.dataclass
+class Shot:
+    x: object
+{}
+items = range(300)
+def fn(i):
+    if i == 290:
+        {}
+    return i + len(state)
+"""
+
+
+@table({name: LATE_CHANGE.format(*row) for name, row in SLOW_TO_READ.items()})
+def test_one_late_change_is_seen_in_state_that_is_slow_to_read(clusters, tmp_path, program):
+    with pytest.warns(Warning, match="fn changed `state`"):
+        Check(clusters(LAYOUTS[1]), 12, "script", tmp_path).same(program)
+    with warnings.catch_warnings(action="error"):
+        unchanged = program._replace(text=program.text.replace("i == 290", "i < 0"))
+        Check(clusters(LAYOUTS[1]), 12, "script", tmp_path).same(unchanged)
+
+
 @table(LOST_UPDATES, "program, name")
 def test_a_lost_update_is_never_silent(clusters, tmp_path, program, name):
     with warnings.catch_warnings(record=True) as seen:

@@ -197,5 +197,5 @@ def test_overlapping_items_stream_if_their_array_fits_no_node():
     windows = [trace[start : start + 1_000_100] for start in range(0, len(trace), 1_000_000)]
     with treefold.Cluster.local(1, 2, "400MB") as cluster:
         assert cluster.map_reduce(np.sum, operator.add, windows) == sum(map(np.sum, windows))
-        with pytest.raises(treefold.ImpureFunction, match="in which items overlap"):
+        with pytest.raises(treefold.ImpureFunction, match="in memory that other items share"):
             cluster.map_reduce(lambda window: np.negative(window, out=window)[0], operator.add, windows)

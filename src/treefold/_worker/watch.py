@@ -1,15 +1,19 @@
 """Notices changes to one copy of a job's state."""
 
+import contextlib
 import time
 
 import numpy as np
 
 from treefold._errors import ImpureFunction
 from treefold._pack.arrays import extent_of
+from treefold._pack.bundles import arrays_in
 from treefold._pack.snapshot import Snapshot
 from treefold._pack.variables import Change, Mark, Variables, changes, quoted, take_marks
 from treefold._values.arrays import Array
+from treefold._python.collector import no_collections
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
+from treefold._worker.records import LEAST_RECORDS, Records
 
 _A_FILE = "a memory map of a file"
 
@@ -23,6 +27,12 @@ class Watch:
         self._scratch_arrays = [each for each, _ in arrays if isinstance(each, np.ndarray)]
         exempt = set(map(id, self._scratch))
         self._tables = [each for _, each in job.tables if not exempt or exempt.isdisjoint(map(id, each.containers))]
+        self._records: list[Records] = []
+        exempt |= {id(each.containers[0]) for each in self._tables}
+        for value in {id(each): each for _, each in job.leaves()}.values() if job.manifest.check_fn else ():
+            if type(value) in (list, tuple, dict) and len(value) >= LEAST_RECORDS and not arrays_in(value):
+                with contextlib.suppress(TypeError), no_collections():
+                    self._records.append(Records(value, exempt, self._digests))
         self.changed: dict[str, Change] = {}
         self._marks = self._take(job.variables()) if job.manifest.check_fn else {}
         self._files = self._digests(job.files)
@@ -71,6 +81,7 @@ class Watch:
     def _take(self, variables: Variables) -> dict[str, Mark]:
         # A table that has changed is marked as anything else is. The others keep their places in the list.
         unchanged = [each.containers[0] if each.is_unchanged() else each for each in self._tables]
+        unchanged += [each.root if each.is_unchanged() else each for each in self._records]
         of_array = self._digest if self._scratch_arrays else self._job.inputs.digest
         return take_marks(variables, self._scratch + unchanged, of_array, self.changed, self._digests)
 
