@@ -126,3 +126,22 @@ so only items under a second get them; the others start from the caller's state 
 
 **What it costs.** During a replay a worker holds two copies of what `fn` has written, and in a first call all workers replay at about the same time.
 Carrying on in the replay's copy would avoid that, but the value in hand still refers to the first copy's classes and identities.
+
+## A look after every task
+
+The second clock lost warnings: one write by item 290 of 300 to a large table was seen or not by the machine's load. A rule in items and bytes would lose
+the same write, only always, and a worker cannot know which task is its last. So every task now ends with a look, and the worker tells the node
+what the look and the replays took. The node takes that out of the items' times, which had made replayed items look long in the next call, and makes tasks
+50 times as long as a look, halving them towards the end.
+
+Seconds for a first and a second call on 4 workers, on a machine under other load, so only the large differences count:
+
+| `fn` captures | For 2% of the time | Every task | Every task, objects compared by identity |
+|---|---|---|---|
+| 200,000 dataclasses; 4,000 items of 2 ms | 12.0, 8.2 and 14.3, 8.0 | 16.5, 14.9 | 6.4, 5.9 |
+| The same; 32 items of 0.2 s that give 100 MB, so that tasks cannot grow | 8.4, 6.6 and 9.5, 12.3 | 15.5, 17.7 | 18.9, 13.1 |
+| A dict of a million tuples; 4,000 items | 7.3, 6.1 and 4.2, 2.7 | 7.3, 7.0 | 5.2, 3.4 |
+| A model of 2 GB; 200 items of 10 ms | 1.6, 1.5 and 2.4, 3.6 | 1.3, 1.3 | 2.5, 2.8 |
+
+The price is paid where tasks cannot grow, and in merges under an `op` of the user's, which also end with a look. A scan of a 2 GB model that has small pages took 80 ms.
+The clock that is left, of one second, only adds a replay, which has its own copy of the state. It can turn a warning into a refusal, and cannot change a value.

@@ -1,6 +1,8 @@
 """A job's nodes are alike: the same arithmetic, and all with or all without the caller's working folder."""
 
 import contextlib
+import glob
+import inspect
 import operator
 import os
 import re
@@ -8,7 +10,9 @@ import secrets
 import shlex
 import subprocess
 import sys
+import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -42,7 +46,7 @@ def unlike(request, tmp_path, monkeypatch):
         if not DISPATCHED:
             pytest.skip("numpy has no choice on this processor")
         return OLDER, lambda _: time.sleep(0.05) or {not os.getenv("NPY_DISABLE_CPU_FEATURES")}
-    return request.getfixturevalue("without_folder"), lambda _: time.sleep(0.05) or {os.path.exists("statics")}
+    return request.getfixturevalue("without_folder"), lambda _: time.sleep(0.05) or {os.getcwd().endswith("line7")}
 
 
 @pytest.fixture
@@ -97,3 +101,33 @@ def test_where_no_node_has_the_folder_a_relative_path_names_it(without_folder):
         assert cluster.map_reduce(abs, operator.add, range(4)) == 6
         with pytest.raises(OSError, match="line7"):
             cluster.map_reduce(lambda shot: np.save(f"gather_{shot}", shot), max, range(1))
+
+
+LOOKS = [
+    lambda _: os.path.exists("statics"),
+    lambda _: os.path.isdir(os.path.abspath("statics")),
+    lambda _: os.access("../line7", os.R_OK),
+    lambda _: glob.glob("stat*"),
+    lambda _: glob.glob("statics"),
+    lambda _: os.listdir(),
+    lambda _, listdir=os.listdir: listdir("."),
+    lambda _: [*os.walk("statics")],
+    lambda _: Path("statics").exists(),
+    lambda _: [*Path.cwd().glob("*")],
+    lambda _: [*Path().iterdir()],
+]
+
+
+def test_where_no_node_has_the_folder_a_look_for_a_relative_path_names_it(without_folder):
+    def elsewhere(_):
+        inspect.getsourcefile(eval("lambda: 0"))
+        with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
+            Path("gather").touch()
+            return glob.glob("*")
+
+    with nodes(without_folder) as (cluster, _):
+        for look in LOOKS:
+            assert look(0)
+            with pytest.raises(treefold.EnvironmentMismatch, match="line7"):
+                cluster.map_reduce(look, max, range(1))
+        assert cluster.map_reduce(elsewhere, operator.add, range(2)) == ["gather", "gather"]

@@ -30,6 +30,13 @@ def test_one_write_to_a_shared_input_is_named(remotely, writer, nbytes):
         remotely(fn, operator.add, range(8))
 
 
+def wait_for_both_workers(folder):
+    folder.mkdir(exist_ok=True)
+    (folder / str(os.getpid())).touch()
+    while len(os.listdir(folder)) < 2:
+        time.sleep(0.01)
+
+
 def test_a_write_is_named_when_another_worker_maps_all_the_other_items(cluster, tmp_path):
     velocity, second_is_done = np.zeros(1 << 17), tmp_path / "done"
 
@@ -42,7 +49,7 @@ def test_a_write_is_named_when_another_worker_maps_all_the_other_items(cluster, 
         return velocity[-1]
 
     with pytest.raises(ImpureFunction, match="changes `velocity`"):
-        cluster.map_reduce(fn, operator.add, range(2))
+        cluster.map_reduce(fn, operator.add, range(2), setup=lambda: wait_for_both_workers(tmp_path / "workers"))
 
 
 @pytest.mark.parametrize("nbytes", SIZES)
@@ -135,13 +142,8 @@ def test_small_state_that_changes_answers_is_named(remotely, name):
 def test_also_when_a_worker_gets_a_single_item(cluster, tmp_path, name):
     stateful = stateful_functions()[name]
 
-    def wait_for_both_workers():
-        (tmp_path / str(os.getpid())).touch()
-        while len(os.listdir(tmp_path)) < 2:
-            time.sleep(0.01)
-
     with pytest.raises(ImpureFunction, match=name):
-        cluster.map_reduce(stateful, operator.add, [2, 5], setup=wait_for_both_workers)
+        cluster.map_reduce(stateful, operator.add, [2, 5], setup=lambda: wait_for_both_workers(tmp_path))
 
 
 @pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])

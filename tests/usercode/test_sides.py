@@ -62,7 +62,8 @@ STRIPED = {
     "a key for each item": (lambda i: {"image": image(i), "misfit": i / 3, "rms": {i: i / 7}}, add),
     "keys beside the array": (lambda i: {f"shot {i}": 1, "image": image(i)}, add),
     "a rare key": (lambda i: {"image": image(i)} | ({"warning": "dead"} if i == 17 else {}), add),
-    "an array for each item": (lambda i: {"image": image(i), "traces": {i: image(i)[:500]}}, add),
+    "a collected array for each item": (lambda i: {"image": image(i), "traces": Collect(image(i)[:50_000])}, add),
+    "a small array for each item": (lambda i: {"image": image(i), "traces": {i: image(i)[:500]}}, add),
     "more than the image": (lambda i: (image(i), Collect(image(-i % 5))), add),
     "text, counts or None": (lambda i: (image(i), f"{i},", collections.Counter([i % 3]), "x" if i > 9 else None), add),
     "Windows": (lambda i: {"image": Window(image(i)[:99], 999 * i, 300_000), "ids": Collect(i)}, add),
@@ -77,6 +78,7 @@ WHOLE = {
     "the same under keys that seldom recur": (lambda i: {i % 42: image(i), "count": Tally(1)}, add),
     "the user's own op in chunks": (lambda i: (image(i), Tally(1)), elementwise(lambda a, b: a + b)),
     "a pickling hook": (lambda i: Checked(image(i), Collect(i)), add),
+    "an array for each item": (lambda i: {"image": image(i), "traces": {i: image(i)[:50_000]}}, add),
     "much to sum": (lambda i: (image(i), collections.Counter(range(20_000))), add),
 }
 
@@ -86,6 +88,12 @@ def test_the_caller_runs_no_user_code_and_gets_no_flood(nodes, name):
     fn, op = WHOLE[name]
     assert_same(nodes.map_reduce(fn, op, range(43)), treefold.serial_map_reduce(fn, op, range(43)))
     assert nodes.last_report.reduction == "whole"
+
+
+def test_a_python_float_under_a_ufunc_is_as_in_the_serial_call(nodes):
+    """Its first merge makes it numpy's, so the partials travel whole if a lone leaf is among them."""
+    call = (lambda i: [i / 3, image(i)], elementwise(np.hypot), range(43))
+    assert_same(nodes.map_reduce(*call), treefold.serial_map_reduce(*call))
 
 
 @pytest.mark.parametrize("name", STRIPED)

@@ -69,7 +69,8 @@ def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | No
     iterator = iter(items)
     runs_no_code = type(items) in _STORED or _runs_no_code(iterator)
     if deadline is not None and type(items) not in _STORED:
-        iterator = itertools.takewhile(lambda _: _is_in_time(deadline), iterator)
+        drawn = itertools.count(1)
+        iterator = itertools.takewhile(lambda _: _is_in_time(deadline, next(drawn)), iterator)
     if runs_no_code:
         with no_collections():
             return list(iterator)
@@ -95,9 +96,9 @@ class _Drawn(Sequence[Any]):
         return item.rebuild() if type(item := self._items[at]) is _Stored else item
 
 
-def _is_in_time(deadline: float) -> bool:
+def _is_in_time(deadline: float, drawn: int) -> bool:
     if time.monotonic() > deadline:
-        raise JobTimeout("the job timed out while its iterator was still yielding items")
+        raise JobTimeout(f"the job timed out after its iterator had yielded {drawn:,} item{'s' * (drawn > 1)}")
     return True
 
 

@@ -31,9 +31,9 @@ _NODES_OWN_VARIABLES = re.compile(
     "|".join(THREAD_VARIABLES + BINDING_VARIABLES)
     + r"|TREEFOLD_.*|TMPDIR|PYTHONHASHSEED|HOSTNAME|SLURM_(PROCID|NODEID|LOCALID)|SLURMD_.*|.*_VISIBLE_DEVICES"
 )
-_NOWHERE = "/proc/self/task"
+NOWHERE = "/proc/self/task"
 """Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
-_missing_folder: list[str] = []
+missing_folder: list[str] = []
 
 
 class _CategoryNamed(type):
@@ -81,18 +81,18 @@ def current_folder() -> str | None:
 
 
 def _set_folder(_: Any, path: str | None) -> None:
-    _missing_folder.clear()
+    missing_folder.clear()
     try:
         os.chdir(path or "")
     except OSError:
-        os.chdir(_NOWHERE)
-        _missing_folder.append(path or "which has been removed")
+        os.chdir(NOWHERE)
+        missing_folder.append(path or "which has been removed")
 
 
 def explain_missing_folder(error: BaseException) -> None:
     """In a worker."""
-    if _missing_folder and isinstance(error, OSError):
-        add_note(error, f"This node lacks the caller's working folder, {_missing_folder[0]}, so relative paths fail.")
+    if missing_folder and isinstance(error, OSError):
+        add_note(error, f"This node lacks the caller's working folder, {missing_folder[0]}, so relative paths fail.")
 
 
 def _set_locale(_: Any, name: str) -> None:

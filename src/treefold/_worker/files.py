@@ -22,7 +22,7 @@ class _Open:
     """An object, because a function would become a method if a class kept it."""
 
     def __call__(self, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
-        if os.open is not _os_open and "w" in mode:
+        if is_protected() and "w" in mode:
             options["opener"] = options.get("opener") or (lambda path, flags: os.open(path, flags, 0o666))
         opened = _open(file, mode, *arguments, **options)
         if opened.writable():
@@ -32,6 +32,11 @@ class _Open:
 
 def install() -> None:
     builtins.open = io.open = functools.update_wrapper(_Open(), _open)
+
+
+def is_protected() -> bool:
+    """Whether one of the user's modules is being imported."""
+    return os.open is not _os_open
 
 
 def flush_all() -> None:

@@ -27,7 +27,7 @@ from treefold._pack.manifest import Manifest
 from treefold._pack.packet import Packet, Page, Piece, copy_memory, split
 from treefold._pack.pickling import Loader, complete_classes
 from treefold._pack.reach import Setting, label
-from treefold._pack.settings import LIBRARIES, apply_settings, swap_variables
+from treefold._pack.settings import LIBRARIES, apply_settings, missing_folder, swap_variables
 from treefold._pack.tables import KeptTables, Table
 from treefold._pack.variables import Variables, leaves
 from treefold._python.notes import note_place
@@ -36,6 +36,7 @@ from treefold._worker import namespaces
 from treefold._worker.caches import KeptCaches, State
 from treefold._worker.importer import finder
 from treefold._worker.inputs import Extent, Inputs
+from treefold._worker.missing_folder import guard_looks
 from treefold._worker.namespaces import ABSENT, Namespaces
 from treefold._worker.page_writes import PageWrites
 
@@ -120,6 +121,8 @@ class LoadedJob(Originals):
             swap_variables(LoadedJob._undo_variables)
             LoadedJob._in_force, LoadedJob._undo_variables = self.manifest, swap_variables(self._variables)
             apply_settings(self.manifest.settings, [name for name in LIBRARIES if with_warnings or name != "warnings"])
+            if missing_folder:
+                guard_looks()
             if with_warnings:
                 np.seterrcall(self.roots["error_callback"])
         if not with_warnings:

@@ -8,7 +8,6 @@ be on two workers waits for the merge in which they meet. `journal/impure-functi
 """
 
 import functools
-import marshal
 import pickle
 import time
 import types
@@ -294,10 +293,15 @@ def _values_with_other_draws(
 
 def _key_of(job: LoadedJob, names: list[str]) -> bytes:
     """Switches count as code: `if clear: work[:] = 0` passes with one setting only."""
-    # Later versions of marshal write what the reference counts happen to be.
-    code = {marshal.dumps(each.__code__, 2) for each in job.objects.values() if type(each) is types.FunctionType}
+    code = {_text_of(each.__code__) for each in job.objects.values() if type(each) is types.FunctionType}
     switches = sorted((name, _as_a_switch(value)) for name, value in job.leaves() if name not in names)
-    return blake3(b"".join(sorted(code)) + repr((names, switches)).encode()).digest(16)
+    return blake3(ascii((sorted(code), names, switches)).encode()).digest(16)
+
+
+def _text_of(code: types.CodeType) -> str:
+    """marshal's text would follow the reference counts."""
+    constants = [_text_of(each) if type(each) is types.CodeType else each for each in code.co_consts]
+    return repr((code.co_qualname, code.co_code, code.co_names, code.co_freevars, code.co_exceptiontable, constants))
 
 
 def _as_a_switch(value: Any) -> str:

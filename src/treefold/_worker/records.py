@@ -8,8 +8,8 @@ from typing import Any
 
 import numpy as np
 
-from treefold._python.objects import ATOMS, CONSTANTS, shows_all_its_state
 from treefold._pack.variables import is_plain_user_class
+from treefold._python.objects import ATOMS, CONSTANTS, shows_all_its_state
 from treefold._values.arrays import Array
 
 LEAST_RECORDS = 1024

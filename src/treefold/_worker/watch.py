@@ -10,8 +10,8 @@ from treefold._pack.arrays import extent_of
 from treefold._pack.bundles import arrays_in
 from treefold._pack.snapshot import Snapshot
 from treefold._pack.variables import Change, Mark, Variables, changes, quoted, take_marks
-from treefold._values.arrays import Array
 from treefold._python.collector import no_collections
+from treefold._values.arrays import Array
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 from treefold._worker.records import LEAST_RECORDS, Records
 
