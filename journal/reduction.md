@@ -11,10 +11,8 @@ flows 1.24 to 1.63; striped with each node's flows in step 1.10. We built the la
 
 ## Where we differ from the design
 
-- The bit that picks a merge's node is the merge's *depth* modulo b, not its level. Along any path depths are consecutive, so an irregular tiling
-  never uses one bit twice in a row.
-- There is no scratch partial. A flow's thread computes each chunk as it sends it, and Windows are rendered chunk by chunk.
-- A round that is planned again skips the chunks that the driver has. They are the same bits whichever pieces made them.
+- There is no scratch partial. A stream's thread computes each chunk as it sends it, and Windows are rendered chunk by chunk.
+- A round that is planned again skips the chunks that the driver has, but only if the very same pieces make the root (below).
 
 ## Chunks and periods
 
@@ -36,4 +34,37 @@ were lost in the same queue, and 4 runs of 7 suspected healthy nodes. Linear ret
 receive buffer helped at an MTU of 9,000. The driver now hands out turns: a flow says that its chunk is ready and sends it when told, with 2 MB or
 three chunks in flight. Turns go only to chunks that are ready, so they cannot deadlock with the rule that keeps flows in step.
 
-A single piece also travels in four flows, because one connection moves less than a fast link or loopback can.
+A large flow travels in up to four lanes, because one connection moves less than a fast link or loopback can.
+[streams.md](streams.md) has what became of flows and of pacing.
+
+## One attempt in every cell
+
+We had argued that collected chunks are the same bits whichever pieces made them. That holds only for an `fn` that repeats itself. With unseeded
+draws and a node killed in mid-round, the result's halves came from different attempts. Chunks are now kept only while each piece has the same
+holder, and that node has not forgotten the job in between. A value that is pulled whole carries its number, so a resumed pull cannot splice two makings.
+
+A loss in the round now costs the part that had come, at most one transfer. To keep it we would need a digest of every piece before it is lost.
+On 300 machines such a round took 14.9 s, where a healthy one took 7.6. Earlier versions took 22 to 39, with two more machines lost before the round.
+
+## Where each merge happens
+
+874b21c split every merge in half, by one bit of the chunk's number. That is right for one dense piece a node, and wasteful otherwise. Two rules now come first:
+
+- A node that lost the end of its span holds A, B and C of `op(A, op(B, op(C, x)))`. It gets `x`, and sends one value.
+  It does so only while it has more to send than to receive, or two nodes with alternate operands would load one link.
+- A sliver of a Window is not split, until its receiver has a sixteenth of a result to take in.
+
+Counted from the plans, in results over the busiest node's link, out and in:
+
+| Layout | Halves everywhere | With the two rules |
+|---|---|---|
+| 300 nodes, one dense piece each | 1.00, 1.12 | 1.00, 1.09 |
+| 48 nodes, half of them robbed of a sixteenth | 2.88, 3.03 | 2.00, 2.00 |
+| 300 nodes with Windows of 5%, three of them redone in 256 slivers each | 0.69, 1.00 | 0.51, 0.50 |
+
+**What failed.** We also gave a whole merge to whichever node had received less so far. It looked good on our first layouts. But that node then has
+more to merge at the next level too, and with spans of two lengths it received 1.3 to 1.6 results. Halves give at most 1.16.
+
+**Racks.** The planner does not know them. Spans follow the racks, so the lower levels stay inside one. By count, dense even layouts put 1.8 results on the
+busiest uplink in racks of 12, 2.4 to 2.9 in racks of 20, and 5.4 to 5.8 in racks of 30 to 50. An uplink of 4 to 1 carries 3, 5 and 7.5 or more in the same time, so
+a rule for racks could gain nothing. Moves across racks change that: dense pieces stolen at random put over 20 on one uplink.

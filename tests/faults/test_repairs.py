@@ -78,6 +78,7 @@ def test_a_striped_round_that_lost_no_piece_resumes_where_it_broke(stage):
     report = stage.finish()
     assert report.rounds > 1
     assert report.driver_partial_bytes_received < 1.2 * BULK
+    assert stage.received()[DRIVER] < 1.2 * BULK + 1.1 * report.driver_bytes_relayed
 
 
 def test_every_cell_holds_the_same_attempt_after_a_loss_in_mid_round(stage):
