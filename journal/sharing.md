@@ -43,7 +43,17 @@ Without the cap, a newcomer would take every core of a wave of long items. The u
 
 Letting a node with less than the mean weight take further users gave 3.9 on real nodes, so it was dropped. Ranks in place of hashes would be even, but every caller that connects would move all others off their warm workers; that was not built.
 
-The slowest calls are now the first ones, when all 40 callers start in the same instant: each node fetches up to nine new models at once, and nobody has a head start.
+On 16 real nodes of 8 workers at 400 Mbit/s, on a quiet 32-core machine, one run each:
+
+| Load | Workers busy | Slowest 1% over an equal share | Shots run twice | False notes | A node's threads; connections |
+|---|---|---|---|---|---|
+| 40 callers, before | 79% | 31 | 585 | over 1,000 | 762; 1,599 |
+| 40 callers, 30 s | 97.8% | 3.7 (3.2 in a run on a busy machine) | 0 | 0 | 23; 87 |
+| 80 callers, 20 s | 98.2% | 2.1 | 0 | 0 | 22; 132 |
+| 40, with a kill, a pause, a cut and a restart | 91.9% | 3.5; in seconds, 64.3 for 59.3 | 700 | | 25; 94 |
+
+So the head start gained less than in the simulator, and the aim of 2.5 is missed. In the run that we examined, the ten slowest short calls were all first calls: 40 callers start in the same instant,
+each node fetches up to nine new models at once, and nobody has a head start. Those took 3.1 to 4.9 s, and the median 1.7. The faults strike four neighbouring nodes in turn, which is the order in which a user's places move, so one short call met three of them and took 13 s.
 
 ## How many jobs fit
 

@@ -53,18 +53,18 @@ def test_partials_that_wait_for_stragglers_keep_to_that_peak_if_there_is_no_more
 
 
 @either_op
-@pytest.mark.parametrize("memory", [20_000 * MB, 1500 * MB])
+@pytest.mark.parametrize("memory", [20_000 * MB, 2300 * MB])
 def test_stragglers_hold_up_no_item_and_keep_only_the_partials_beside_their_paths(op, memory, tmp_path):
     def fn(item):
         (tmp_path / str(item)).touch()
         while item % 16 == 13 and not (tmp_path / "95").exists():
             time.sleep(0.01)
-        return np.full(64 * MB // 8, float(item))
+        return np.full(100 * MB // 8, float(item))
 
     with WatchedNode(workers=7, memory=memory) as node, node.watching():
         assert node.cluster.map_reduce(fn, op, range(96), timeout=100)[1] == sum(range(96))
-    waiting_bytes = 6 * 4 * 64 * MB  # Each of six stragglers has four siblings on its way up to 16 items.
-    assert node.peak_bytes <= min(promised_peak(0, 64 * MB, 7, 96) + waiting_bytes, memory)
+    waiting_bytes = 6 * 4 * 100 * MB  # Each of six stragglers has four siblings on its way up to 16 items.
+    assert node.peak_bytes <= min(promised_peak(0, 100 * MB, 7, 96) + waiting_bytes, memory)
 
 
 @either_op
