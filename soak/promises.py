@@ -287,15 +287,23 @@ def only_changes_travel(history: History) -> Findings:
     for before, call in (pair for calls in history.by_driver.values() for pair in pairwise(calls)):
         old, new = before.spec["model"], call.spec["model"]
         edits = len(new["edits"]) - len(old["edits"])
-        if not (history.faults and before.result and call.result and new["seed"] == old["seed"] and edits in (0, 1)):
+        if not (
+            history.faults
+            and before.result
+            and call.result
+            and call.report
+            and new["seed"] == old["seed"]
+            and edits in (0, 1)
+        ):
             continue
-        if history.was_healthy(before) and history.was_healthy(call) and (not edits or new["bytes"] >= 16 * MIB):
+        least_bytes = 16 * MIB if edits else MIB  # a tiny model is part of the pickle of fn
+        if history.was_healthy(before) and history.was_healthy(call) and new["bytes"] >= least_bytes:
             had_it = {
                 node["address"]
                 for node in before.nodes
                 if node["model_bytes_received"] + node["model_bytes_cached"] >= before.report["model_bytes"]
             } - small
-            own_bytes = CODE_BYTES + 8 * call.spec["size"] * call.spec["habit"].endswith("work array")
+            own_bytes = call.report["model_bytes"] - new["bytes"]  # fn, op and a work array
             for node in (node for node in call.nodes if node["address"] in had_it and before.stop < call.start):
                 received, limit = node["model_bytes_received"], own_bytes + 0.05 * edits * new["bytes"]
                 yield _unless(received <= limit, call, f"{node['address']} received {received} after {edits} edits")
