@@ -3,6 +3,7 @@
 import ast
 import graphlib
 import importlib.util
+import re
 from pathlib import Path
 
 import treefold
@@ -98,3 +99,18 @@ def test_a_node_imports_nothing_that_loads_or_runs_users_code():
     assert "treefold._partials.stripes" in imported
     assert {"_call", "_ops", "_pack", "_worker"}.isdisjoint(map(folder_of, imported))
     assert {"cloudpickle", "marshal", "pickle"}.isdisjoint(imported)
+
+
+def test_only_one_folder_reads_the_interpreters_insides():
+    """A new Python can change any of these. A code object's name, file and parameters are stable."""
+    insides = re.compile(
+        r"co_(code|consts|exceptiontable|flags|names)|f_(back|code|globals|lasti|locals)|gi_\w+"
+        r"|get(weak)?refcount|_getframe|currentframe|walk_stack"
+    )
+    readers = set()
+    for module, path in MODULES.items():
+        nodes = [node for node in ast.walk(ast.parse(path.read_text())) if isinstance(node, ast.Attribute | ast.alias)]
+        names = (node.attr if isinstance(node, ast.Attribute) else node.name for node in nodes)
+        if IMPORTS[module] & {"dis", "gc", "opcode"} or any(map(insides.fullmatch, names)):
+            readers.add(module)
+    assert readers == {module for module in readers if folder_of(module) == "_python"} != set()

@@ -1,7 +1,6 @@
 """Finds the objects that several items hold, without pickling those. They travel with `fn`, once to each node."""
 
 import collections
-import gc
 import sys
 import types
 from collections.abc import Container, Sequence
@@ -14,7 +13,7 @@ from treefold._core import ranges
 from treefold._pack.arrays import any_share_memory, extent_of
 from treefold._pack.pickling import STAND_IN
 from treefold._pack.snapshot import Snapshot
-from treefold._python.objects import ATOMS, CONSTANTS, is_immutable, is_larger
+from treefold._python.objects import ATOMS, CONSTANTS, TEXTS, is_immutable, is_larger, walk
 
 _SAMPLED_PAIRS = 128
 _MOST_SEARCHED_BYTES = 32 << 20
@@ -22,7 +21,6 @@ _WORTH_SHARING_BYTES = 4096
 _SEARCHED_EACH_WAY, _SEARCHED_TOGETHER = 32_768, 64
 _SHORT_TUPLE = 64
 NEAR_OBJECTS = 4096
-_TEXTS = {str, bytes}
 
 
 class Common(NamedTuple):
@@ -109,21 +107,11 @@ def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:
 
 def objects_in(level: list[Any], most: int = sys.maxsize) -> dict[int, Any]:
     """Some values and what they hold, by id, nearest first, until there are so many."""
-    found: dict[int, Any] = {}
-    while level and len(found) < most:
-        parts = (
-            each
-            for each in level[:most]
-            if type(each) not in ATOMS or (type(each) in _TEXTS and len(each) > _WORTH_SHARING_BYTES)
-        )
-        new = {id(each): each for each in parts if id(each) not in found and not issubclass(type(each), CONSTANTS)}
-        found |= new
-        level = gc.get_referents(*new.values())
-    return found
+    return {id(each): each for each in walk(level, long_text=_WORTH_SHARING_BYTES, most=most)}
 
 
 def _is_slight(obj: Any) -> bool:
-    return type(obj) in ATOMS and (type(obj) not in _TEXTS or len(obj) <= _WORTH_SHARING_BYTES)
+    return type(obj) in ATOMS and (type(obj) not in TEXTS or len(obj) <= _WORTH_SHARING_BYTES)
 
 
 def _holds_nothing_to_share(item: Any) -> bool:

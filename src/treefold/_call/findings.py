@@ -1,16 +1,13 @@
 """The caller's side of the check of `fn`: the warnings for what workers have found, and the passes that it keeps."""
 
-import collections
-import gc
 import pickle
-import sys
 import threading
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 from treefold._pack.manifest import Finding
 from treefold._pack.variables import is_a_generator, quoted
-from treefold._values.ownership import ONE_HOLDER
+from treefold._python.references import held_only_through
 
 _MOST_PASSES = 64
 _PACKAGING = (list, tuple, dict, Iterator)
@@ -61,12 +58,7 @@ def holds_a_generator(originals: dict[int, Any], packaging: list[Any], exempt: I
     kinds = {kind for kind in {*map(type, originals.values())} if is_a_generator(kind)}
     if not kinds:
         return False
-    ours, level, references = {*map(id, exempt)}, [originals, *packaging, *exempt], collections.Counter[int]()
-    while level:  # as the collector does: an object is ours once all the references to it are from objects of ours
-        references.update(map(id, gc.get_referents(*level)))
-        found = {id(each): each for each in gc.get_referents(*level) if id(each) not in ours}
-        new = [key for key in found if sys.getrefcount(found[key]) - ONE_HOLDER <= references[key]]
-        ours.update(new)
-        level = [found[key] for key in new if isinstance(found[key], _PACKAGING) or type(found[key]) not in kinds]
-        del found
+    ours = held_only_through(
+        [originals, *packaging, *exempt], exempt, lambda each: isinstance(each, _PACKAGING) or type(each) not in kinds
+    )
     return next(id(each) for each in originals.values() if type(each) in kinds) not in ours

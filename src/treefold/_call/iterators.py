@@ -4,17 +4,11 @@ An item that anything else can reach is saved as it is drawn. If it has changed 
 Large items that nothing else can reach move to a temporary file, so a generator may yield more than memory holds.
 """
 
-import collections
-import dis
 import functools
-import gc
 import itertools
-import re
-import sys
 import tempfile
 import threading
 import time
-import types
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -24,26 +18,17 @@ import numpy as np
 
 from treefold._call.common import NEAR_OBJECTS, SharedParts, objects_in
 from treefold._errors import InputChanged, InputTooLarge, JobTimeout
-from treefold._libraries.table import TABLE
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.code import Shipment
-from treefold._pack.packages import top_of
 from treefold._pack.snapshot import Snapshot, digest_of
 from treefold._pack.variables import changes, take_marks
 from treefold._python.collector import no_collections
+from treefold._python.iterators import STORED, runs_no_code
 from treefold._python.objects import ATOMS, is_immutable, is_larger
+from treefold._python.references import other_references
 from treefold._values.arrays import Array, array_over, bases_of, memory_order
-from treefold._values.ownership import ONE_HOLDER, holds_only_private_parts
+from treefold._values.ownership import holds_only_private_parts
 
-_STORED = (list, tuple, set, frozenset, dict, str, bytes, range, collections.deque, np.ndarray, np.memmap)
-_READERS: set[type] = {type(iter(each)) for each in ([0], (0,), {0}, {0: 0}, {0: 0}.values(), {0: 0}.items(), range(0))}
-_READERS |= {itertools.count, itertools.repeat, itertools.product, itertools.combinations}
-_INDEXER = type(iter(np.zeros(1)))
-_PACKING_STEPS = re.compile(
-    "LOAD_(FAST.*|DEREF|GLOBAL|CONST|COMMON_CONSTANT|SMALL_INT)|STORE_FAST.*|BUILD_(TUPLE|LIST|MAP|CONST_KEY_MAP)"
-    "|UNPACK_SEQUENCE|COPY_FREE_VARS|RETURN_.*|RESUME|POP_(TOP|ITER)|YIELD_VALUE|JUMP_BACKWARD|END_FOR"
-    "|CALL_INTRINSIC_1|RERAISE"
-)
 _SPOOLED_IN_MEMORY_BYTES = 32 << 20
 MOST_REREAD_BYTES = 8 << 30
 """How much may be read, without a change, of a large object that many items hold. That takes a few seconds."""
@@ -67,11 +52,11 @@ def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | No
     ):
         return stored  # type: ignore[no-any-return]
     iterator = iter(items)
-    runs_no_code = type(items) in _STORED or _runs_no_code(iterator)
-    if deadline is not None and type(items) not in _STORED:
+    is_stored = type(items) in STORED or runs_no_code(iterator)
+    if deadline is not None and type(items) not in STORED:
         drawn = itertools.count(1)
         iterator = itertools.takewhile(lambda _: _is_in_time(deadline, next(drawn)), iterator)
-    if runs_no_code:
+    if is_stored:
         with no_collections():
             return list(iterator)
     return _Drawing(_Spool()).draw(iterator, code)
@@ -100,27 +85,6 @@ def _is_in_time(deadline: float, drawn: int) -> bool:
     if time.monotonic() > deadline:
         raise JobTimeout(f"the job timed out after its iterator had yielded {drawn:,} item{'s' * (drawn > 1)}")
     return True
-
-
-def _runs_no_code(iterator: Any) -> bool:
-    if type(iterator) in (zip, enumerate, itertools.islice):
-        parts = [part for each in gc.get_referents(iterator) for part in (each if type(each) is tuple else [each])]
-        return all(_runs_no_code(part) for part in parts if isinstance(part, Iterator))
-    if type(iterator) is _INDEXER:
-        return all(type(each) in _STORED for each in gc.get_referents(iterator))
-    if type(iterator) is types.GeneratorType and iterator.gi_code.co_name == "<genexpr>" and iterator.gi_frame:
-        # Such as `((shot, model) for shot in shots)`, which only packs what it is given.
-        steps = [each.opname for each in dis.get_instructions(iterator.gi_code)]
-        only_packs = [*itertools.filterfalse(_PACKING_STEPS.fullmatch, steps)] in (
-            ["FOR_ITER"],
-            ["GET_ITER", "FOR_ITER"],
-        )
-        source = iterator.gi_frame.f_locals.get(".0")  # an iterator, or from Python 3.15 on the iterable itself
-        return only_packs and (type(source) in _STORED or _runs_no_code(source))
-    if type(iterator) is types.GeneratorType and iterator.gi_frame:
-        library = TABLE.get(top_of(str(iterator.gi_frame.f_globals.get("__name__"))))
-        return bool(library and iterator.gi_code.co_qualname in library.readers)
-    return type(iterator) in _READERS
 
 
 @dataclass
@@ -272,13 +236,13 @@ class _Drawing:
 
     def _can_change(self, items: list[Any], is_flat: bool) -> bool:
         """Whether anything else can reach a part of the last item that is not constant."""
-        if sys.getrefcount(items[-1]) > ONE_HOLDER:
+        if other_references(items, -1):
             return not self._is_constant(items[-1])
         return not (is_flat or self._is_constant(items[-1]) or holds_only_private_parts(items[-1]))
 
     def _let_go(self, items: list[Any], index: int) -> bool:
         """Count a record that only the list holds, or move it to the file. False for any other item."""
-        if sys.getrefcount(items[index]) > ONE_HOLDER or not is_larger([items[index]], _RECORD_BYTES):
+        if other_references(items, index) or not is_larger([items[index]], _RECORD_BYTES):
             return False
         pickled = SharedParts(items[index], objects_in(items[index + 1 : index + 2], NEAR_OBJECTS), ())
         if pickled.common:

@@ -38,6 +38,7 @@ from treefold._pack.packages import is_library_module, requirements
 from treefold._pack.packet import Packet, copy_memory, join, piece_for
 from treefold._pack.settings import apply_settings, capture_settings, capture_variables, current_folder
 from treefold._pack.snapshot import freeze
+from treefold._python.frames import callers
 from treefold._python.notes import show_place
 from treefold._python.objects import is_larger, is_tensor, reachable
 from treefold._values.compare import digest
@@ -271,10 +272,8 @@ class PackedJob:
 
 def warn(text: str) -> None:
     """From the line that called treefold."""
-    frame, level = sys._getframe(), 1
-    while frame.f_back and frame.f_globals.get("__name__", "").startswith("treefold."):
-        frame, level = frame.f_back, level + 1
-    warnings.warn(text, stacklevel=level)
+    are_ours = [module.startswith("treefold.") for module, _ in callers()]
+    warnings.warn(text, stacklevel=2 + [*are_ours[:-1], False].index(False))
 
 
 def _sketch(initial: Any, most_bytes: int) -> Any:

@@ -3,10 +3,8 @@
 import copy
 import functools
 import itertools
-import operator
 import random
 import statistics
-import sys
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -26,9 +24,9 @@ from treefold._pack.packet import Packet, Page, join
 from treefold._pack.pickling import dump
 from treefold._python.collector import no_collections
 from treefold._python.objects import is_tensor
+from treefold._python.references import have_other_references, other_references, other_references_to_attribute
 from treefold._sizes import format_size
 from treefold._values.arrays import Array
-from treefold._values.ownership import ONE_HOLDER
 
 PAGE_BYTES = 1 << 20
 MOST_SURVEYED_ITEMS = 8192
@@ -190,7 +188,7 @@ class Pages:
         self._are_aliases &= not pickler.has_frames
         del pickler, items
         # What pickling made must not be kept, since it may be a copy of all that an item holds.
-        self.originals |= {key: noted[key] for key in noted if sys.getrefcount(noted[key]) > ONE_HOLDER}
+        self.originals |= {key: noted[key] for key in noted if other_references(noted, key)}
         return frames, arrays
 
     def _few_tiny_items(self) -> bytes | None:
@@ -298,8 +296,10 @@ def _with_slack(nbytes: int) -> int:
 
 
 def _are_held_elsewhere(beside: list[tuple[Array, Any]]) -> Array:
-    held = np.fromiter(map(sys.getrefcount, map(operator.itemgetter(0), beside)), int, len(beside)) > ONE_HOLDER
+    held = have_other_references(beside, 0)
     for index in np.flatnonzero(~held).tolist():
         array = beside[index][0]
-        held[index] = array.base is not None and (sys.getrefcount(array.base) > ONE_HOLDER or is_tensor(array.base))
+        held[index] = array.base is not None and (
+            other_references_to_attribute(array, "base") > 0 or is_tensor(array.base)
+        )
     return held

@@ -11,7 +11,7 @@ from treefold._core.form import Joinable
 from treefold._core.joining import LEAST_BYTES, MOST_WASTE, SAMPLE_LEAVES
 from treefold._partials.plain_data import plain_bytes
 from treefold._python.containers import summed_kind, take_apart
-from treefold._python.objects import ATOMS, is_immutable, reachable, shows_all_its_state, sizes
+from treefold._python.objects import ATOMS, TEXTS, is_immutable, reachable, shows_all_its_state, sizes
 from treefold._values.collect import Collect
 
 Gathering = Literal["in order", "by key", "leaf by leaf", "end to end"]
@@ -22,7 +22,6 @@ _CONTAINERS: dict[Gathering | None, tuple[type, ...]] = {
     "end to end": (np.ndarray,),
 }
 _LEAF_BYTES = 8
-_TEXTS = (str, bytes)
 
 
 def only_gathers(how: Gathering | None, value: Any) -> bool:
@@ -73,7 +72,7 @@ class _Leaves:
         paths = [*map(crc32, names, repeat(path))]
         self._keys += paths
         self._sizes += map(len, names)
-        if not ATOMS.issuperset(kinds := set(map(type, children))) or not kinds.isdisjoint(_TEXTS):
+        if not ATOMS.issuperset(kinds := set(map(type, children))) or not kinds.isdisjoint(TEXTS):
             for child, longer in zip(children, paths, strict=False):
                 take(child, crc32(b"/", longer))
 
@@ -82,7 +81,7 @@ class _Leaves:
         if type(value) is np.ndarray and not value.dtype.hasobject:
             self._sizes.append(value.nbytes)
         elif type(value) in ATOMS:
-            self._sizes.append(len(value) if type(value) in _TEXTS else 0)
+            self._sizes.append(len(value) if type(value) in TEXTS else 0)
         else:
             if not all(type(part) is np.ndarray or shows_all_its_state(part) for part in reachable(value)):
                 self._opaque.append(len(self._sizes))

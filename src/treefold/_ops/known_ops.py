@@ -2,11 +2,11 @@
 
 import operator
 from collections.abc import Callable
-from types import FunctionType
 from typing import Any, NamedTuple
 
 from treefold._ops.gathering import Gathering
 from treefold._ops.stacking import stacker_of
+from treefold._python.closed_code import body_of
 from treefold._values.add import add
 from treefold._values.operators import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD
 
@@ -42,14 +42,7 @@ def _update(a: Any, b: Any) -> Any:
 
 def _identity(op: Any) -> object:
     """A body that uses no constant, global or closure does all that its bytecode says."""
-    if (
-        type(op) is FunctionType
-        and op is not add
-        and op.__code__.co_argcount == 2
-        and not op.__code__.co_kwonlyargcount
-    ):
-        return op.__code__.co_code, op.__code__.co_names
-    return id(op)
+    return (op is not add and body_of(op)) or id(op)
 
 
 _OPS: dict[Known, list[Any]] = {

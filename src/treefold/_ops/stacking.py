@@ -4,10 +4,12 @@ import functools
 import itertools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from types import CodeType, FunctionType
+from types import FunctionType
 from typing import Any, NoReturn
 
 import numpy as np
+
+from treefold._python.closed_code import names_in_a_simple_body
 
 _FUNCTIONS = {name: getattr(np, name) for name in ("concatenate", "vstack", "hstack")}
 _THREAD_BYTES, _MOST_THREADS = 32 << 20, 8
@@ -67,14 +69,9 @@ def _stack(function: Any, axis: int | None, arrays: list[Any]) -> Any:
 
 def _can_only_stack(op: FunctionType) -> bool:
     """Whether its body names nothing but one of the functions, so that a call with stand-ins shows all that it does."""
-    code = op.__code__
-    if code.co_argcount != 2 or code.co_kwonlyargcount or code.co_freevars or code.co_exceptiontable:
-        return False
-    match code.co_names:
+    match names_in_a_simple_body(op):
         case (name,):
-            is_known = any(op.__globals__.get(name) is function for function in _FUNCTIONS.values())
+            return any(op.__globals__.get(name) is function for function in _FUNCTIONS.values())
         case (module, name):
-            is_known = name in _FUNCTIONS and op.__globals__.get(module) is np
-        case _:
-            return False
-    return is_known and CodeType not in map(type, code.co_consts)
+            return name in _FUNCTIONS and op.__globals__.get(module) is np
+    return False

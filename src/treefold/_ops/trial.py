@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import gc
 import itertools
 import os
 import reprlib
@@ -14,7 +13,8 @@ import numpy as np
 from treefold._core.tree import children, floor_power_of_two
 from treefold._errors import NotAssociative
 from treefold._ops.initial import NO_INITIAL, numeric_leaves, numeric_parts
-from treefold._python.objects import is_tensor, reachable
+from treefold._python.mentions import own_names
+from treefold._python.objects import is_tensor, reachable, referents
 from treefold._values.compare import clear_differences, differences, summarize
 from treefold._values.ownership import Ownership
 
@@ -90,10 +90,9 @@ class Trial:
 
     def _may_write_files(self, value: Any) -> bool:
         """A copy of a value is no copy of a file that it stands for, and that `op` may change or remove."""
-        parts = (part for holder in reachable([value]) for part in gc.get_referents(holder))
+        parts = (part for holder in reachable([value]) for part in referents(holder))
         paths = itertools.islice((part for part in parts if isinstance(part, str | os.PathLike)), _PATHS_LOOKED_FOR)
-        names = getattr(getattr(self._op, "__code__", None), "co_names", ())
-        return not _FILE_CALLS.isdisjoint(names) or any(map(os.path.exists, paths))
+        return not _FILE_CALLS.isdisjoint(own_names(self._op)) or any(map(os.path.exists, paths))
 
     def _compare(self, serial: "_Outcome", grouped: Operand, values: list[Operand]) -> None:
         tree = _Outcome(grouped())

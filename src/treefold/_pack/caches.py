@@ -3,7 +3,6 @@
 import collections
 import enum
 import functools
-import gc
 import importlib
 import re
 import secrets
@@ -15,7 +14,7 @@ from typing import Any
 
 from treefold._pack.packages import is_library_module, top_of
 from treefold._python.containers import attributes
-from treefold._python.objects import ATOMS, CONSTANTS
+from treefold._python.objects import CONSTANTS, referents, walk
 
 ONE_COPY_ONLY = ""
 """The stamp of one that could point into a job's state, and so serves only the copy of that state that built it."""
@@ -116,20 +115,15 @@ class _ClearEverywhere:
 
 def within(level: list[Any], parts_of: Callable[[Any], Iterable[Any]]) -> Iterator[Any]:
     """Nearest first. A function's globals are left out, since they are always those of the copy that runs."""
-    seen: dict[int, Any] = {}
-    while level and len(seen) < _MOST_SEARCHED:
-        near, level = level[:_MOST_SEARCHED], []
-        for each in near:
-            if (kind := type(each)) in ATOMS or id(each) in seen or issubclass(kind, _ENDS):
-                continue
-            seen[id(each)] = each
-            yield each
-            if kind is types.FunctionType:
-                level += each.__closure__, each.__defaults__, *(each.__kwdefaults__ or {}).values()
-            elif kind is CACHE:
-                level.append(each.__wrapped__)
-            elif top_of(str(kind.__module__)) not in _COMPILERS:
-                level += parts_of(each)
+
+    def parts(obj: Any) -> Iterable[Any]:
+        if (kind := type(obj)) is types.FunctionType:
+            return obj.__closure__, obj.__defaults__, *(obj.__kwdefaults__ or {}).values()
+        if kind is CACHE:
+            return [obj.__wrapped__]
+        return () if top_of(str(kind.__module__)) in _COMPILERS else parts_of(obj)
+
+    return walk(level, parts, ends=_ENDS, most=_MOST_SEARCHED)
 
 
 def is_fixed(kind: Any) -> bool:
@@ -143,7 +137,7 @@ def is_fixed(kind: Any) -> bool:
 def users_parts(obj: Any) -> Iterable[Any]:
     """A library's object counts as a whole."""
     if issubclass(type(obj), (*_CONTAINERS, *_HOLDERS)):
-        return gc.get_referents(obj)
+        return referents(obj)
     return () if is_library_module(type(obj).__module__) else attributes(obj).values()
 
 

@@ -2,7 +2,6 @@
 
 import array
 import ctypes
-import gc
 import threading
 import types
 from collections.abc import Sequence
@@ -38,7 +37,7 @@ from treefold._pack.tables import KINDS, TableFinder
 from treefold._pack.variables import is_plain_user_class
 from treefold._python.containers import attributes
 from treefold._python.mentions import mentions
-from treefold._python.objects import compares_by_identity, reachable, shows_all_its_state
+from treefold._python.objects import compares_by_identity, reachable, referents, shows_all_its_state
 from treefold._values.arrays import Array, owner_of
 
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
@@ -356,8 +355,8 @@ def _can_be_unset(holder: Any) -> bool:
 
 
 def _functions_inside(obj: Any) -> list[types.FunctionType]:
-    near = [obj, *gc.get_referents(obj)]
-    near += gc.get_referents(*(each for each in near if type(each) is dict))
+    near = [obj, *referents(obj)]
+    near += referents(*(each for each in near if type(each) is dict))
     return [
         each for each in near if type(each) is types.FunctionType and is_user_module(each.__globals__.get("__name__"))
     ]

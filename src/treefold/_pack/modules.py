@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from treefold._pack.packages import SCRIPT_NAMES, is_library_module, is_user_module, is_user_spec
-from treefold._python.mentions import mentions, nested_code
+from treefold._python.mentions import all_code, mentions
 
 
 class ModuleFile(NamedTuple):
@@ -166,19 +166,13 @@ def _read(name: str, spec: ModuleSpec) -> _Known:
             file = file._replace(content=getattr(spec.loader, "get_data", lambda path: Path(path).read_bytes())(path))
         if path and not file.is_compiled:
             code = compile(file.content, path, "exec", dont_inherit=True)
-            imports, defined = mentions(code, False).absolute_imports(spec.parent), set(_all_code(code))
+            imports, defined = mentions(code, False).absolute_imports(spec.parent), set(all_code(code))
             if file.is_loaded:
                 file = file._replace(is_edited=not defined.issuperset(_loaded_code(sys.modules[name], path)))
     except (OSError, SyntaxError, ValueError):  # a worker's import reports these, if the caller's would
         file = file._replace(is_edited=file.is_loaded)
-    classes = frozenset(name for code in defined for name in code.co_names) if file.is_edited else None
+    classes = frozenset(name for code in defined for name in mentions(code, False).names) if file.is_edited else None
     return _Known(file, frozenset(imports), classes, getattr(sys.modules.get(name), "__spec__", None), stamp)
-
-
-def _all_code(code: types.CodeType) -> Iterator[types.CodeType]:
-    yield code
-    for inner in nested_code(code):
-        yield from _all_code(inner)
 
 
 def _loaded_code(module: types.ModuleType, path: str) -> Iterator[types.CodeType]:

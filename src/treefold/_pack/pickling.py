@@ -32,7 +32,7 @@ from treefold._libraries import table as libraries
 from treefold._pack import hints
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
 from treefold._python.collector import no_collections
-from treefold._python.mentions import mentions
+from treefold._python.mentions import mentions, own_names
 from treefold._python.objects import HEAP_TYPE, compares_by_identity
 from treefold._values.arrays import Array, Index
 
@@ -272,7 +272,9 @@ def _has_a_spent_hook(base: type) -> bool:
         return False
     _, *parameters = inspect.signature(hook).parameters.values()
     needs_a_keyword = any(each.default is each.empty and str(each)[0] != "*" for each in parameters)
-    return needs_a_keyword or not (is_library_module(base.__module__) or "register_" in str(hook.__code__.co_names))
+    return needs_a_keyword or not (
+        is_library_module(base.__module__) or any("register_" in name for name in own_names(hook))
+    )
 
 
 def _empty_class(spent: list[type], *arguments: Any) -> Any:

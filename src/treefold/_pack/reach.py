@@ -3,7 +3,6 @@
 import builtins
 import copy
 import enum
-import gc
 import inspect
 import sys
 import types
@@ -18,7 +17,7 @@ from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is
 from treefold._pack.pickling import Call, receive
 from treefold._pack.variables import Variables
 from treefold._python.mentions import mentions
-from treefold._python.objects import ATOMS, CONSTANTS, is_larger, reachable
+from treefold._python.objects import ATOMS, CONSTANTS, is_larger, reachable, referents
 from treefold._values.arrays import Array
 
 MADE_BY_IMPORT = frozenset(
@@ -100,7 +99,7 @@ class Reach:
         self.names |= facts.names | facts.strings
         self.strings |= facts.strings
         self.filled |= facts.filled
-        is_drawing = code.co_flags & inspect.CO_GENERATOR or code.co_name in _DRAWING_METHODS
+        is_drawing = inspect.isgeneratorfunction(function) or code.co_name in _DRAWING_METHODS
         (self.drawing_names if is_drawing else self.mapping_names).update(facts.names, facts.strings, code.co_freevars)
         for name in facts.absolute_imports(function.__globals__.get("__package__")):
             self.add_module(name, is_loaded=False)
@@ -194,7 +193,7 @@ def _holds_copied(value: Any) -> bool:
     """Whether a library keeps a function or a sentinel in it, as an enum's value or a field's default."""
     if type(value) in ATOMS or hasattr(type(value), "__get__") or is_larger(value, LARGE_BYTES):
         return False
-    parts = gc.get_referents(*(each for each in reachable(value) if not issubclass(type(each), CONSTANTS)))
+    parts = referents(*(each for each in reachable(value) if not issubclass(type(each), CONSTANTS)))
     functions = (each for each in parts if type(each) is types.FunctionType and "." not in each.__qualname__)
     return object in map(type, parts) or not all(is_library_module(each.__module__) for each in functions)
 

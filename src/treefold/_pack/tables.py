@@ -8,7 +8,6 @@ import collections
 import itertools
 import operator
 import pickle
-import sys
 import time
 from collections.abc import Iterable, Iterator
 from typing import Any
@@ -19,6 +18,7 @@ from treefold._core.blocks import digest
 from treefold._pack.packages import top_of
 from treefold._pack.pickling import Call, Loader, Pickler, dump, receive
 from treefold._python.objects import ATOMS
+from treefold._python.references import other_references
 
 _WITH_ATTRIBUTES = {collections.OrderedDict, collections.Counter}
 _MAPPINGS = {dict, collections.defaultdict, *_WITH_ATTRIBUTES}
@@ -29,7 +29,6 @@ _FACTORIES = (None, int, float, str, list, set, dict)
 _MODULES = {"abc", "builtins", "collections", "datetime", "decimal", "fractions", "numpy"}
 _LEAST_LENGTH, _LEAST_ENTRIES, _MOST_ENTRIES, _DEEPEST = 64, 8192, 100_000_000, 8
 _UNUSED_S = 3600.0
-_HELD_ONLY_HERE = 3
 
 
 class Table:
@@ -97,7 +96,7 @@ _pickled: dict[int, _Pickled] = {}
 def forget_tables(*, even_if_wanted: bool = False) -> None:
     """Let go of those that the program has let go of."""
     for key, table in list(_pickled.items()):
-        is_held = sys.getrefcount(table.containers[0]) > _HELD_ONLY_HERE
+        is_held = other_references(table.containers, 0) > 1  # The table also lists it by its kind.
         if even_if_wanted or not is_held or time.monotonic() - table.used_at > _UNUSED_S:
             _pickled.pop(key, None)
 

@@ -5,7 +5,7 @@ Instructions are listed by name, so one that a later Python adds makes code unpr
 
 import dis
 import functools
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import NamedTuple
 
 # Left out: imports, writes to globals, `try`, `with`, `match`, class bodies and all that is asynchronous.
@@ -67,3 +67,17 @@ def closed(code: CodeType) -> Closed | None:
                 return None
             names, used = names | inner.names, used | inner.globals
     return Closed(frozenset(used), frozenset(names))
+
+
+def body_of(op: object) -> tuple[bytes, tuple[str, ...]] | None:
+    """The instructions and names of a function of two arguments. None for any other callable."""
+    if type(op) is not FunctionType or op.__code__.co_argcount != 2 or op.__code__.co_kwonlyargcount:
+        return None
+    return op.__code__.co_code, op.__code__.co_names
+
+
+def names_in_a_simple_body(op: FunctionType) -> tuple[str, ...] | None:
+    """In the order of their use. None unless it takes two arguments, and has no closure, handler or nested code."""
+    code, body = op.__code__, body_of(op)
+    is_simple = not (code.co_freevars or code.co_exceptiontable or CodeType in map(type, code.co_consts))
+    return body[1] if body and is_simple else None

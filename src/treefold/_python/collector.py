@@ -1,13 +1,27 @@
-"""Keeps the cycle collector out of pickling, where it would walk the same live objects again and again."""
+"""Runs the cycle collector, holds it off, and cuts the references that it cannot."""
 
 import contextlib
+import ctypes
 import gc
+import inspect
+import sys
+import types
 from collections.abc import Iterator
+from typing import Any
+
+_HEAP_GROWTH, _OBJECT_BYTES = 1.25, 64
+_RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_due_at_bytes = 0
+_libc = ctypes.CDLL(None)
+_IS_WIDE = hasattr(_libc, "mallinfo2")  # before glibc 2.33 the counts wrap round at 4 GiB
 
 
 @contextlib.contextmanager
 def no_collections() -> Iterator[None]:
-    """Of several threads, only one that found the collector on turns it on again, so it is never left off."""
+    """For pickling, during which the collector would walk the same live objects again and again.
+
+    Of several threads, only one that found the collector on turns it on again, so it is never left off.
+    """
     if not gc.isenabled():
         yield
         return
@@ -16,3 +30,52 @@ def no_collections() -> Iterator[None]:
         yield
     finally:
         gc.enable()
+
+
+class _MallocCounts(ctypes.Structure):
+    _fields_ = (("counts", (ctypes.c_size_t if _IS_WIDE else ctypes.c_uint) * 10),)
+
+
+_mallinfo = _libc.mallinfo2 if _IS_WIDE else _libc.mallinfo
+_mallinfo.restype = _MallocCounts
+
+
+def _heap_bytes() -> int:
+    counts = _mallinfo().counts
+    in_mappings, in_the_heap = counts[4], counts[7]
+    return int(in_mappings + in_the_heap) + _OBJECT_BYTES * sys.getallocatedblocks()
+
+
+def collect() -> None:
+    global _due_at_bytes
+    gc.collect()
+    _due_at_bytes = int(_HEAP_GROWTH * _heap_bytes())
+
+
+def collect_if_due() -> None:
+    """Python seldom collects old objects, so each job would leave a model with cycles behind in its worker."""
+    if _heap_bytes() > _due_at_bytes:
+        collect()
+
+
+def exempt_all_objects() -> None:
+    """Call it before forking, or each child's first collection would copy every page."""
+    gc.freeze()
+
+
+def clear_finished_frames() -> None:
+    for obj in gc.get_objects():
+        if type(obj) is types.FrameType and not obj.f_code.co_flags & _RESUMABLE:
+            with contextlib.suppress(RuntimeError):  # It is still running.
+                obj.clear()
+
+
+def likeness(holder: Any) -> tuple[int, ...]:
+    """It finds a cell or a dict again without keeping it alive. Neither can have a weak reference."""
+    return id(holder), id(type(holder)), *map(id, gc.get_referents(holder))
+
+
+def empty_holders(likenesses: set[tuple[int, ...]]) -> None:
+    ids = {each[0] for each in likenesses}
+    for holder in [each for each in gc.get_objects() if id(each) in ids and likeness(each) in likenesses]:
+        holder.clear() if type(holder) is dict else delattr(holder, "cell_contents")

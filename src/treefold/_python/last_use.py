@@ -15,6 +15,8 @@ FOLDS: set[CodeType] = set()
 """The functions that make whatever their callee returns private before anything else runs."""
 _IS_TESTED = sys.implementation.name == "cpython" and sys.version_info < (3, 16) and "t" not in sys.abiflags
 """A wrong count would corrupt data, so on any other Python the patch is copied."""
+count_references = sys.getrefcount
+"""The constructor must call this itself and first, as `_Sample` does, or the counts could not be compared."""
 _ONLY_PACKING = ("LOAD_FAST", "LOAD_CONST", "LOAD_SMALL_INT", "BUILD_TUPLE", "BUILD_MAP", "BUILD_CONST_KEY_MAP", "NOP")
 
 
@@ -42,13 +44,13 @@ def _most_references(code: CodeType, offset: int) -> tuple[int, int]:
         return 0, 0
     named = object()
     if steps[at].opname == "CALL_KW" or any(step.opname == "KW_NAMES" for step in steps[at - 2 : at]):
-        return _Probe(object(), other=0).references, _Probe(named, other=0).references
-    return _Probe(object(), 0).references, _Probe(named, 0).references
+        return _Sample(object(), other=0).references, _Sample(named, other=0).references
+    return _Sample(object(), 0).references, _Sample(named, 0).references
 
 
-class _Probe:
+class _Sample:
     def __new__(cls, *_: Any, **__: Any) -> Self:  # as Window has, which changes how Python makes the call
         return object.__new__(cls)
 
     def __init__(self, data: object, other: object) -> None:
-        self.references = sys.getrefcount(data)
+        self.references = count_references(data)

@@ -6,6 +6,7 @@ import functools
 import importlib.util
 import re
 import types
+from collections.abc import Iterator
 from typing import NamedTuple
 
 
@@ -71,3 +72,15 @@ def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
 
 def _start(step: dis.Instruction) -> object:
     return step.positions and (step.positions.lineno, step.positions.col_offset)
+
+
+def own_names(function: object) -> frozenset[str]:
+    """The globals and attributes that a function's own body names. Any other callable has none."""
+    code = getattr(function, "__code__", None)
+    return frozenset(code.co_names if isinstance(code, types.CodeType) else ())
+
+
+def all_code(code: types.CodeType) -> Iterator[types.CodeType]:
+    yield code
+    for inner in nested_code(code):
+        yield from all_code(inner)

@@ -12,7 +12,7 @@ import math
 import pathlib
 import sys
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -24,6 +24,7 @@ ATOMS = frozenset(
 )
 """Types whose instances never change."""
 
+TEXTS = frozenset({str, bytes})
 CONSTANTS = (type, enum.Enum, np.dtype, pathlib.PurePath, types.FunctionType, types.ModuleType, np.ufunc)
 """Their instances are never copied."""
 
@@ -62,27 +63,55 @@ def _is_transparent(kind: type) -> bool:
     ) and bool(kind in _TRANSPARENT or kind.__flags__ & HEAP_TYPE)
 
 
+def referents(*values: Any) -> list[Any]:
+    """What the collector sees in them, which leaves out the elements of arrays and the insides of some extensions."""
+    return gc.get_referents(*values)
+
+
+def walk(
+    level: list[Any],
+    parts_of: Callable[[Any], Iterable[Any]] = gc.get_referents,
+    *,
+    ends: tuple[type, ...] = CONSTANTS,
+    long_text: int = sys.maxsize,
+    most: int = sys.maxsize,
+) -> Iterator[Any]:
+    """Some values and what they hold, each once and nearest first, but for atoms and instances of the `ends`.
+
+    Text that is longer than `long_text` counts as an object.
+    It takes the `most` first objects of each level, and begins no further level once it has given so many.
+    """
+    seen: dict[int, Any] = {}
+    while level and len(seen) < most:
+        near, level = level[:most], []
+        for each in near:
+            if (kind := type(each)) in ATOMS and not (kind in TEXTS and len(each) > long_text):
+                continue
+            if id(each) not in seen and not issubclass(kind, ends):
+                seen[id(each)] = each
+                yield each
+                level += parts_of(each)
+
+
 def reachable(value: Any) -> Iterator[Any]:
-    """`value` and the objects inside it, each once. Atoms and constants inside it are left out."""
-    pending, seen = [value], {id(value)}
-    while pending:
-        yield (value := pending.pop())
-        if not issubclass(type(value), CONSTANTS):
-            parts = value.ravel() if type(value) is np.ndarray and value.dtype == object else gc.get_referents(value)
-            found = {id(part): part for part in parts if type(part) not in ATOMS and id(part) not in seen}
-            seen.update(found)
-            pending += (part for part in found.values() if not issubclass(type(part), CONSTANTS))
+    """`value`, whatever it is, and the objects inside it that are neither atoms nor constants."""
+    return walk([value], _parts_but_atoms) if _has_parts(value) else iter([value])
+
+
+def _has_parts(value: Any) -> bool:
+    return type(value) not in ATOMS and not issubclass(type(value), CONSTANTS)
+
+
+def _parts_but_atoms(value: Any) -> list[Any]:
+    parts = value.ravel() if type(value) is np.ndarray and value.dtype == object else gc.get_referents(value)
+    return [part for part in parts if type(part) not in ATOMS]
 
 
 def first_large_array(value: Any) -> Any:
     """An array of a megabyte or more near the top of `value`, or None."""
-    parts = [value]
-    for part in itertools.islice(parts, _PARTS_LOOKED_AT):
-        if isinstance(part, np.ndarray) and part.nbytes >= 1 << 20:
-            return part
-        if not issubclass(type(part), CONSTANTS) and sys.getsizeof(part, 0) < 1 << 12:
-            parts += (each for each in gc.get_referents(part) if type(each) not in ATOMS)
-    return None
+    parts = walk([value], lambda part: gc.get_referents(part) if sys.getsizeof(part, 0) < 1 << 12 else ())
+    arrays = (part for part in itertools.islice(parts, _PARTS_LOOKED_AT) if isinstance(part, np.ndarray))
+    return next((array for array in arrays if array.nbytes >= 1 << 20), None)
 
 
 def sizes(value: Any) -> Iterator[int]:
@@ -92,7 +121,7 @@ def sizes(value: Any) -> Iterator[int]:
             yield part.itemsize * math.prod(part.shape)
         elif not issubclass(type(part), CONSTANTS):
             yield sys.getsizeof(part, 0)
-            yield sum(len(each) for each in gc.get_referents(part) if type(each) in (str, bytes))
+            yield sum(len(each) for each in gc.get_referents(part) if type(each) in TEXTS)
 
 
 def is_larger(value: Any, most_bytes: int) -> bool:

@@ -4,12 +4,12 @@ import copy
 import itertools
 from collections.abc import Callable, Iterator
 from math import prod
-from sys import getrefcount
 from typing import Any
 
 import numpy as np
 
 from treefold._python.containers import build, container_kind, replace_leaves, take_apart
+from treefold._python.references import other_references
 from treefold._values.arrays import Array, Index, memory_order
 from treefold._values.collect import Collect
 from treefold._values.window import Window
@@ -166,8 +166,8 @@ def _apply(op: Callable[[Any, Any], Any], left: Any, right: Any, length: int) ->
         found = f"shape {result[0].shape}" if type(result[0]) is np.ndarray else _name(result[0])
         raise ValueError(f"an elementwise op must return an array as long as its chunks, {length}, and not {found}")
     flags = result[0].flags.owndata and result[0].flags.writeable
-    is_private = result[0] is left or result[0] is right or (flags and getrefcount(result[0]) == 2)
-    return result[0] if is_private else result[0].copy()
+    is_own = result[0] is left or result[0] is right or (flags and not other_references(result, 0))
+    return result[0] if is_own else result[0].copy()
 
 
 def _name(value: Any) -> str:

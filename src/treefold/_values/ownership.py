@@ -1,7 +1,6 @@
 """Makes a value private, so that neither the next `fn` call nor an in-place `op` can change something else.
 
-Reference counts prove that a fresh value is private already; only what may be shared is copied. Values are passed
-as `container[key]`, because the count of a local variable depends on the interpreter's version.
+Reference counts prove that a fresh value is private already; only what may be shared is copied.
 
 A copy of an object that compares by identity would be another value. So such an object is not copied if it is a key, or
 if it holds only immutable attributes. In the second case it is *lent*: its attributes are saved, in case it changes.
@@ -10,11 +9,9 @@ if it holds only immutable attributes. In the second case it is *lent*: its attr
 import collections
 import contextlib
 import copy
-import gc
 import operator
 import weakref
 from collections.abc import Sequence
-from sys import getrefcount
 from typing import Any
 
 import numpy as np
@@ -28,8 +25,10 @@ from treefold._python.objects import (
     is_immutable,
     is_tensor,
     reachable,
+    referents,
     shows_all_its_state,
 )
+from treefold._python.references import is_private, is_private_attribute
 from treefold._values.add import add
 from treefold._values.arrays import owner_of
 from treefold._values.compare import digest
@@ -37,8 +36,6 @@ from treefold._values.elementwise import elementwise
 from treefold._values.window import Window
 
 _COLLECTIONS = {tuple, list, dict, collections.Counter}
-ONE_HOLDER = 2
-"""What `getrefcount(container[key])` gives when only the container holds the value."""
 _DEEPEST = 32
 _ANY_WIDTH = 1 << 62
 
@@ -78,7 +75,7 @@ class Ownership:
         The contents of collections with more than `widest` entries are taken to be private.
         """
         kind = type(container[key])
-        alone = getrefcount(container[key]) == ONE_HOLDER and not weakref.getweakrefcount(container[key])
+        alone = is_private(container, key)
         if kind is np.ndarray and not container[key].dtype.hasobject:
             if not (alone and _owns_its_memory(container[key], self.mappings)):
                 container[key] = container[key].copy(order="K")
@@ -191,8 +188,7 @@ def _owns_its_memory(array: Any, mappings: Sequence[Any] = ()) -> bool:
         or any(owner_of(array) is each for each in mappings)
         or (
             type(array.base) is np.ndarray
-            and getrefcount(array.base) == ONE_HOLDER
-            and not weakref.getweakrefcount(array.base)
+            and is_private_attribute(array, "base")
             and array.base.flags.owndata
             and array.base.nbytes <= 2 * array.nbytes
         )
@@ -203,9 +199,9 @@ def _is_fresh(window: Window) -> bool:
     """A quick proof that a Window of one box is private."""
     return (
         () in window._boxes
-        and getrefcount(window._boxes) == getrefcount(window._boxes[()]) == ONE_HOLDER
-        and getrefcount(window._boxes[()][2]) == ONE_HOLDER
-        and not weakref.getweakrefcount(window._boxes[()][2])
+        and is_private_attribute(window, "_boxes")
+        and is_private(window._boxes, ())
+        and is_private(window._boxes[()], 2)
         and _owns_its_memory(window._boxes[()][2])
     )
 
@@ -223,7 +219,7 @@ def holds_only_private_parts(value: Any, widest: int = _ANY_WIDTH, mappings: Seq
                 return False
             parts: list[Any] = [value.__dict__] if hasattr(value, "__dict__") else []
         elif shows_all_its_state(value):
-            parts = gc.get_referents(value)
+            parts = referents(value)
         else:
             return False
         if len(parts) > widest or ATOMS.issuperset(map(type, parts)):
@@ -231,7 +227,7 @@ def holds_only_private_parts(value: Any, widest: int = _ANY_WIDTH, mappings: Seq
         for index in range(len(parts)):
             if is_immutable(parts[index]):
                 continue
-            if getrefcount(parts[index]) > ONE_HOLDER + 1 or weakref.getweakrefcount(parts[index]):
+            if not is_private(parts, index, known=1):  # `value` holds it too.
                 return False
             pending.append(parts[index])
     return True

@@ -3,7 +3,6 @@
 import copy
 import operator
 from collections.abc import Sequence
-from sys import getrefcount
 from typing import Any, ClassVar, Self, SupportsIndex
 
 import numpy as np
@@ -12,7 +11,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from treefold._native.kernels import is_normal, normalize
 from treefold._python.containers import replace_leaves
-from treefold._python.last_use import is_last_use
+from treefold._python.last_use import count_references, is_last_use
 from treefold._values.arrays import PLAIN_CODES, Array, Index
 from treefold._values.boxes import Boxes, add_boxes, boxes_of, overlaps, paint, single
 
@@ -49,7 +48,7 @@ class Window(NDArrayOperatorsMixin):
         offset: Sequence[SupportsIndex] | SupportsIndex,
         shape: Sequence[SupportsIndex] | SupportsIndex,
     ) -> None:
-        references = getrefcount(data)
+        references = count_references(data)
         values = _numbers(data)
         low, self.shape = _indices("offset", offset), _indices("shape", shape)
         if not 0 < values.ndim == len(low) == len(self.shape):

@@ -4,7 +4,6 @@ Each copy of a job has its own objects. A cache that holds one, such as a view o
 copy's writes. So it serves only the copy that filled it.
 """
 
-import gc
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -14,6 +13,7 @@ import numpy as np
 from treefold._pack.arrays import extent_of
 from treefold._pack.caches import CACHE, ONE_COPY_ONLY, is_fixed, users_parts, within
 from treefold._pack.variables import Variables
+from treefold._python.objects import referents
 
 _MOST_KEPT = 1024
 
@@ -38,10 +38,8 @@ class State:
         return any(all(value is not each for each in self.bindings.get(name, ())) for name, value in leaves)
 
     def is_held_by(self, cache: Any) -> bool:
-        entries = [
-            each for each in gc.get_referents(cache) if each is not cache.__wrapped__ and each is not vars(cache)
-        ]
-        held = {id(each): each for each in within(entries, gc.get_referents)}
+        entries = [each for each in referents(cache) if each is not cache.__wrapped__ and each is not vars(cache)]
+        held = {id(each): each for each in within(entries, referents)}
         arrays = [each for each in held.values() if issubclass(type(each), np.ndarray)]
         starts = np.array([extent_of(each)[0] for each in arrays])
         extents = (extent_of(np.frombuffer(each, np.uint8)) for each in self.regions if arrays)

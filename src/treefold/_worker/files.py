@@ -6,13 +6,13 @@ import functools
 import io
 import os
 import sys
-import traceback
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._libc import flush_c_streams, memfd_create
 from treefold._pack.packages import is_library_module, top_of
+from treefold._python.frames import callers
 
 _open, _os_open = open, os.open
 _written: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -49,8 +49,7 @@ def flush_all() -> None:
 
 def _is_called_by_the_user() -> bool:
     """Libraries that the import loads manage their own files."""
-    modules = (str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(sys._getframe()))
-    outside = (name for name in modules if name != __name__ and top_of(name) not in sys.stdlib_module_names)
+    outside = (name for name, _ in callers() if name != __name__ and top_of(name) not in sys.stdlib_module_names)
     return not is_library_module(next(outside, ""))
 
 

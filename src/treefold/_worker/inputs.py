@@ -10,7 +10,6 @@ import os
 import re
 import resource
 import struct
-import sys
 import weakref
 
 import numpy as np
@@ -20,6 +19,7 @@ from treefold._libc import HUGE_PAGE_BYTES, map_over, reserve, whole_pages
 from treefold._native.kernels import describe
 from treefold._pack.arrays import extent_of
 from treefold._pack.snapshot import digest_of
+from treefold._python.references import other_references_to_attribute
 from treefold._values.arrays import Array
 
 Extent = tuple[int, int, int]
@@ -28,7 +28,6 @@ Extent = tuple[int, int, int]
 _PAGE = mmap.PAGESIZE
 _PAGES_A_READ = 8192
 _BYTES_A_READ = 1 << 20
-_HELD_ONLY_HERE = 2
 _GAP = -1  # in the place of a descriptor
 _PAGEMAP_SCAN, _IS_FILE, _IS_PRESENT, _IS_SWAPPED = 0xC0606610, 4, 8, 16
 _PAGEMAP = "/proc/self/pagemap"
@@ -131,7 +130,7 @@ class Mapping:
         return hasher.digest() if differs else b""
 
     def is_in_use(self) -> bool:
-        return sys.getrefcount(self._region) > _HELD_ONLY_HERE
+        return other_references_to_attribute(self, "_region") > 0
 
 
 class Inputs:

@@ -19,6 +19,7 @@ from treefold._pack.identity import Space, globals_of
 from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_user_module
 from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, is_users_member, label
 from treefold._pack.variables import Variables
+from treefold._python.frames import callers, callers_globals
 from treefold._python.mentions import mentions, nested_code
 
 ABSENT: Any = object()
@@ -46,8 +47,7 @@ class _Module(types.ModuleType):
 
     @property
     def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
-        caller = sys._getframe(1)
-        if not f"{caller.f_globals.get('__name__')}.{caller.f_code.co_name}".startswith(_WANT_NO_VALUES):
+        if not ".".join(next(callers())).startswith(_WANT_NO_VALUES):
             _missing(self, None)
         return globals_of(self)
 
@@ -66,7 +66,7 @@ class _Builtins(dict[str, Any]):
 
     def _globals(self) -> dict[str, Any]:
         _missing(self._module, None)
-        return sys._getframe(1).f_globals
+        return callers_globals()
 
 
 def _missing(module: types.ModuleType, name: str | None) -> Any:

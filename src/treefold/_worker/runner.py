@@ -1,12 +1,8 @@
 """Computes one job's spans and merges, as the caller's own process would."""
 
-import contextlib
 import functools
-import gc
-import inspect
 import pickle
 import reprlib
-import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -24,9 +20,9 @@ from treefold._pack.exceptions import capture
 from treefold._pack.identity import Originals
 from treefold._pack.manifest import Manifest
 from treefold._partials.encoding import Encoded, encode
+from treefold._python import collector
 from treefold._python.objects import is_larger
 from treefold._values.compare import digest
-from treefold._worker.garbage import garbage
 from treefold._worker.inputs import Extent, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
@@ -35,7 +31,6 @@ from treefold._worker.replays import Replayer
 
 _MOST_CARRIED_BYTES = 64 << 10
 """Larger values for the trial of `op` are tried as soon as there are enough, and so stay off the network."""
-_RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 Operands = dict[Span, Callable[[], list[memoryview]]]
 """Each gives copy-on-write views of a stored partial."""
@@ -49,11 +44,6 @@ class _WithTrials(NamedTuple):
     """For the trial of `op`."""
     pair: Pair | None
     """For the check of `fn`."""
-
-
-def _likeness(holder: Any) -> tuple[int, ...]:
-    """It finds a cell or a dict again without keeping it alive. Neither can have a weak reference."""
-    return id(holder), id(type(holder)), *map(id, gc.get_referents(holder))
 
 
 def _merge(operands: Operands, span: Span, guard: Guard, job: LoadedJob) -> Any:
@@ -129,7 +119,7 @@ class Runner:
         while self._jobs:
             self._discard(self._jobs[-1])
         libraries.let_go()
-        for step in (garbage.collect_if_due, garbage.collect, self._cut_leftovers):  # each is needed less often
+        for step in (collector.collect_if_due, collector.collect, self._cut_leftovers):  # each is needed less often
             step()
             if not any(mapping.is_in_use() for mapping in self._mappings):
                 return True
@@ -175,23 +165,18 @@ class Runner:
     def _discard(self, job: LoadedJob) -> None:
         self._jobs.remove(job)
         inputs, holders = job.close()
-        self._holders = set(map(_likeness, holders if inputs.mappings or self._mappings else ()))
+        self._holders = set(map(collector.likeness, holders if inputs.mappings or self._mappings else ()))
         del holders
         if self._jobs and any(mapping.is_in_use() for mapping in inputs.mappings):
             libraries.let_go()  # or a replay's work arrays would stay beside the job's own until it ends
-            garbage.collect()
+            collector.collect()
         self._mappings = [each for each in (*self._mappings, *inputs.mappings) if each.is_in_use()]
 
     def _cut_leftovers(self) -> None:
         """Many libraries keep an ImportError that they caught. Its traceback holds `fn`, and all that it captures."""
-        for obj in gc.get_objects():
-            if type(obj) is types.FrameType and not obj.f_code.co_flags & _RESUMABLE:
-                with contextlib.suppress(RuntimeError):  # it is still running
-                    obj.clear()
-        gc.collect()
+        collector.clear_finished_frames()
+        collector.collect()
         if any(mapping.is_in_use() for mapping in self._mappings):
             kept_caches.clear()
-            ids = {each[0] for each in self._holders}
-            for holder in [each for each in gc.get_objects() if id(each) in ids and _likeness(each) in self._holders]:
-                holder.clear() if type(holder) is dict else delattr(holder, "cell_contents")
-            gc.collect()
+            collector.empty_holders(self._holders)
+            collector.collect()

@@ -1,7 +1,6 @@
 """Forks workers. It has imported numpy but never runs user code, so forking it is safe and takes milliseconds."""
 
 import contextlib
-import gc
 import os
 import select
 import signal
@@ -15,6 +14,7 @@ import msgspec
 
 from .._cores import ignore_binding
 from .._libc import adopt_orphans, die_with_parent
+from .._python.collector import exempt_all_objects
 from .._supervision.orphans import end_all_children, end_orphans, mark_descendants
 from .._supervision.protocol import MOST_FILES, Exited, Fork, Forked, Kill, NotForked
 from .._supervision.tempfolder import sweep_all
@@ -36,7 +36,7 @@ class Zygote:
         signal.signal(signal.SIGCHLD, lambda *_: None)
         adopt_orphans()
         ignore_binding()
-        gc.freeze()  # or each worker's first collection would copy every page
+        exempt_all_objects()
         try:
             with contextlib.suppress(ConnectionError):
                 while self._step():
