@@ -4,9 +4,11 @@ import ast
 import graphlib
 import importlib.util
 import re
+import sys
 from pathlib import Path
 
 import treefold
+from treefold._libraries.table import TABLE
 
 PACKAGE = Path(treefold.__file__).parent
 PYTHON = {"_libraries", "_python"}
@@ -114,3 +116,14 @@ def test_only_one_folder_reads_the_interpreters_insides():
         if IMPORTS[module] & {"dis", "gc", "opcode"} or any(map(insides.fullmatch, names)):
             readers.add(module)
     assert readers == {module for module in readers if folder_of(module) == "_python"} != set()
+
+
+def test_only_the_table_of_libraries_names_them():
+    others = {name.partition(".")[0] for name in TABLE} - sys.stdlib_module_names
+    naming = {
+        folder_of(module)
+        for module, path in MODULES.items()
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.Constant) and str(node.value).partition(".")[0] in others
+    }
+    assert naming == {"_libraries"}

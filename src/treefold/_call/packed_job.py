@@ -19,6 +19,7 @@ from treefold._call.findings import Passes, conclude, holds_a_generator
 from treefold._call.iterators import as_sequence
 from treefold._call.pages import Pages
 from treefold._errors import ImpureFunction
+from treefold._libraries.torch import filled_with_first, is_tensor
 from treefold._ops import joins
 from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL
@@ -40,7 +41,7 @@ from treefold._pack.settings import apply_settings, capture_settings, capture_va
 from treefold._pack.snapshot import freeze
 from treefold._python.frames import callers
 from treefold._python.notes import show_place
-from treefold._python.objects import is_larger, is_tensor, reachable
+from treefold._python.objects import is_larger, reachable
 from treefold._values.compare import digest
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
@@ -287,5 +288,5 @@ def _sketch(initial: Any, most_bytes: int) -> Any:
         if type(part) is np.ndarray and part.size and not part.dtype.hasobject:
             flat[id(part)] = np.broadcast_to(part.flat[:1].reshape(()), part.shape)
         elif is_tensor(part) and part.numel():
-            flat[id(part)] = part[(0,) * part.ndim].detach().clone().expand(part.shape)
+            flat[id(part)] = filled_with_first(part)
     return Ownership().copy(initial, flat)

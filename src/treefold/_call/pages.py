@@ -17,13 +17,13 @@ from treefold._call.copies import Copies
 from treefold._call.overlaps import Overlaps, Uses, few_uses
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import ImpureFunction, InputChanged, InputTooLarge, NotSerializable
+from treefold._libraries.torch import is_tensor
 from treefold._pack.arrays import Layout
 from treefold._pack.code import ItemPickler, Part, Shipment
 from treefold._pack.left_behind import Culprit, culprits, refusal
 from treefold._pack.packet import Packet, Page, join
 from treefold._pack.pickling import dump
 from treefold._python.collector import no_collections
-from treefold._python.objects import is_tensor
 from treefold._python.references import have_other_references, other_references, other_references_to_attribute
 from treefold._sizes import format_size
 from treefold._values.arrays import Array

@@ -7,8 +7,8 @@ from typing import Any
 
 import numpy as np
 
+from treefold._libraries.torch import is_tensor, numpy_type, type_of_sum
 from treefold._python.containers import build, container_kind, summed_kind, take_apart
-from treefold._python.objects import is_tensor
 from treefold._values.collect import Collect, with_lists
 from treefold._values.window import Window, cast, densify
 
@@ -61,7 +61,7 @@ def _wider_type(initial: Any, value: Any) -> Any:
     if is_tensor(value):
         if not (is_tensor(initial) or type(initial) in PYTHON_NUMBERS):
             return None
-        wide = __import__("torch").result_type(initial, value)
+        wide = type_of_sum(initial, value)
         return None if wide == value.dtype else wide
     start, narrow = _number_type(initial), _number_type(value)
     if start is None or not isinstance(narrow, np.dtype) or not (hasattr(value, "astype") or type(value) is Window):
@@ -75,9 +75,9 @@ def _number_type(value: Any) -> Any:
     """The dtype of an array of numbers, or a zero of the type of a Python number."""
     if type(value) in PYTHON_NUMBERS:
         return type(value)()
+    if is_tensor(value):
+        return numpy_type(value)
     dtype = getattr(value, "dtype", None)
-    if is_tensor(value) and (name := str(dtype).removeprefix("torch.")) in np.sctypeDict:
-        return np.dtype(name)
     return dtype if isinstance(dtype, np.dtype) and dtype.kind in "biufc" else None
 
 

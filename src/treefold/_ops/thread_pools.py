@@ -9,6 +9,7 @@ from typing import Any
 
 from threadpoolctl import ThreadpoolController
 
+from treefold._libraries.table import imported
 from treefold._python.import_hooks import call_after_import, find_elsewhere
 
 
@@ -49,8 +50,8 @@ class _OneThread:
         return self._importing
 
     def _limit(self) -> None:
-        for library in filter(None, map(sys.modules.get, ("torch", "numba"))):  # threadpoolctl cannot see their pools
-            if hasattr(library, "set_num_threads"):
+        for library, row in imported():
+            if row.has_own_pool and hasattr(library, "set_num_threads"):
                 self._undo.callback(library.set_num_threads, library.get_num_threads())
                 library.set_num_threads(1)
         pools = _find_pools(len(sys.modules))

@@ -12,9 +12,10 @@ import numpy as np
 
 from treefold._core.tree import children, floor_power_of_two
 from treefold._errors import NotAssociative
+from treefold._libraries.torch import is_tensor
 from treefold._ops.initial import NO_INITIAL, numeric_leaves, numeric_parts
 from treefold._python.mentions import own_names
-from treefold._python.objects import is_tensor, reachable, referents
+from treefold._python.objects import reachable, referents
 from treefold._values.compare import clear_differences, differences, summarize
 from treefold._values.ownership import Ownership
 

@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from blake3 import blake3
 
-from treefold._libraries.table import pandas_managers, shared_blocks, with_shared_blocks
+from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
+from treefold._libraries.numba import may_hold_an_address, numba_overloads
 from treefold._pack import caches
 from treefold._pack.arrays import MOST_KEPT_BYTES, Layout, Sent, array_at, extent_of
 from treefold._pack.buffers import memory_of
@@ -92,7 +93,7 @@ class ItemPickler(Pickler):
         if is_library_function(function):
             self.reach.add_module(function.__module__)
             return NotImplemented
-        if (overloads := caches.numba_overloads(function)) and is_importable(function):  # numba knows the import's
+        if (overloads := numba_overloads(function)) and is_importable(function):  # numba knows the import's
             for each in (function, *overloads):
                 self.reach.pending += self.reach.add_code(each)[1]
             return NotImplemented
@@ -278,7 +279,7 @@ class Shipment:
             if not (
                 sum(layout.sizes) > MOST_KEPT_BYTES
                 or caches.can_reach_what_changes(cache, inner.reach.variables())
-                or caches.may_hold_an_address(inner.reach.originals.values(), layout.arrays)
+                or may_hold_an_address(inner.reach.originals.values(), layout.arrays)
             ):
                 self._kept += layout.rows["low"].tolist()
                 context = repr((layout.places, current_folder(), capture_variables(inner.reach.strings))).encode()

@@ -10,12 +10,13 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from treefold._errors import NotSerializable
-from treefold._libraries.table import TABLE
+from treefold._libraries.table import row_of
+from treefold._libraries.torch import is_tensor
 from treefold._pack.identity import globals_of, module_space
-from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, top_of
+from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
 from treefold._pack.variables import join_name, parts_of
 from treefold._python.mentions import mentions
-from treefold._python.objects import ATOMS, is_tensor
+from treefold._python.objects import ATOMS
 
 _REMEDY = (
     "Open files, locks and connections cannot travel to workers. Pass a path instead, and open it inside fn "
@@ -93,9 +94,9 @@ def resemblance(value: Any) -> object:
         return secrets.token_hex(8)  # nothing shows how far it has got
     names = [getattr(value, name, None) for name in _NAMING_ATTRIBUTES]
     names = [getattr(name, "filename", name) for name in names]  # an HDF5 dataset's `file`
-    if (library := TABLE.get(top_of(str(type(value).__module__)))) and library.file_of:
+    if file_of := row_of(type(value).__module__).file_of:
         with contextlib.suppress(Exception):  # it may be closed
-            names.append(library.file_of(value))
+            names.append(file_of(value))
     public = {key: each for key, each in getattr(value, "__dict__", {}).items() if not key.startswith("_")}
     settings = {
         key: repr(each) for key, each in public.items() if type(each) in (str, float, bool)

@@ -331,8 +331,8 @@ def _reduce_handle(handle: Any) -> Any:
 def _reduce_subclass(array: Array) -> Any:
     """As a plain array and its attributes, unless it has its own way to be pickled."""
     kind = type(array)
-    quantity = getattr(sys.modules.get("astropy.units"), "Quantity", np.ndarray)
-    usual = next(base for base in (np.ma.MaskedArray, quantity, np.ndarray) if issubclass(kind, base))
+    known = (getattr(module, row.array_class, np.ndarray) for module, row in libraries.imported() if row.array_class)
+    usual = next(base for base in (np.ma.MaskedArray, *known, np.ndarray) if issubclass(kind, base))
     if kind in copyreg.dispatch_table or any(getattr(kind, hook) is not getattr(usual, hook) for hook in _ARRAY_HOOKS):
         return NotImplemented
     held = getattr(array, "__dict__", {})

@@ -19,7 +19,7 @@ from treefold._cores import BINDING_VARIABLES
 from treefold._environment import VARIABLES_AT_START
 from treefold._errors import EnvironmentMismatch
 from treefold._libraries import table as libraries
-from treefold._libraries.table import Library
+from treefold._libraries.row import Library
 from treefold._machine import THREAD_VARIABLES
 from treefold._pack.pickling import Call
 from treefold._python.notes import add_note

@@ -4,7 +4,6 @@ import collections
 import contextlib
 import functools
 import random
-import sys
 import threading
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
@@ -12,6 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from treefold._libraries.torch import is_torch_generator
 from treefold._pack.bundles import arrays_in
 from treefold._pack.caches import recipe_of
 from treefold._pack.packages import is_library_module
@@ -173,4 +173,4 @@ class _Watched(Snapshot):
 
 
 def is_a_generator(kind: type) -> bool:
-    return issubclass(kind, _GENERATORS) or kind is getattr(sys.modules.get("torch"), "Generator", None)
+    return issubclass(kind, _GENERATORS) or is_torch_generator(kind)

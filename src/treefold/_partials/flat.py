@@ -8,6 +8,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._errors import OutOfMemory
+from treefold._libraries.torch import array_of, tensor_over
 from treefold._partials.float_flags import report_flags
 from treefold._partials.fused import Flat, FusedValue
 from treefold._partials.layout import (
@@ -24,7 +25,6 @@ from treefold._partials.operations import Operation
 from treefold._partials.pickled import Codec
 from treefold._partials.runs import Runs, order_for, read_array, runs_of_array, runs_of_window
 from treefold._partials.sides import Side
-from treefold._partials.tensors import array_of, tensor_over
 from treefold._python.containers import (
     STANDARD_CONTAINERS,
     Kind,

@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._libraries.table import TABLE
+from treefold._libraries.table import row_of
 
 STORED = (list, tuple, set, frozenset, dict, str, bytes, range, collections.deque, np.ndarray, np.memmap)
 _READERS: set[type] = {type(iter(each)) for each in ([0], (0,), {0}, {0: 0}, {0: 0}.values(), {0: 0}.items(), range(0))}
@@ -40,6 +40,5 @@ def runs_no_code(iterator: Any) -> bool:
         source = iterator.gi_frame.f_locals.get(".0")  # an iterator, or from Python 3.15 on the iterable itself
         return only_packs and (type(source) in STORED or runs_no_code(source))
     if type(iterator) is types.GeneratorType and iterator.gi_frame:
-        library = TABLE.get(str(iterator.gi_frame.f_globals.get("__name__")).partition(".")[0])
-        return bool(library and iterator.gi_code.co_qualname in library.readers)
+        return iterator.gi_code.co_qualname in row_of(iterator.gi_frame.f_globals.get("__name__")).readers
     return type(iterator) in _READERS

@@ -17,6 +17,8 @@ from typing import Any
 
 import numpy as np
 
+from treefold._libraries.torch import is_tensor
+
 ATOMS = frozenset(
     {int, float, complex, bool, str, bytes, range, type(None), decimal.Decimal, fractions.Fraction}
     | {datetime.date, datetime.datetime, datetime.time, datetime.timedelta}
@@ -43,10 +45,6 @@ def is_immutable(value: Any) -> bool:
     if type(value) in (tuple, frozenset):
         return all(map(is_immutable, value))
     return type(value) in ATOMS or issubclass(type(value), CONSTANTS)
-
-
-def is_tensor(value: Any) -> bool:
-    return issubclass(type(value), getattr(sys.modules.get("torch"), "Tensor", ()))
 
 
 def shows_all_its_state(value: Any) -> bool:

@@ -9,7 +9,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from blake3 import blake3
 
-from treefold._python.objects import ATOMS, CONSTANTS, is_tensor
+from treefold._libraries.torch import is_tensor, numbers_of
+from treefold._python.objects import ATOMS, CONSTANTS
 
 Summary = dict[str, Any]
 """A small description of a value: text or `_Numbers` for each of its parts, by path."""
@@ -95,9 +96,7 @@ def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order
         array = value.astype("f") if is_short else value
         summary[path] = _array(array, in_order, _SHORT_FLOAT_TOLERANCE if is_short else _tolerance(array))
     elif is_tensor(value):
-        dense = value.detach().cpu().to_dense()
-        is_short = dense.is_floating_point() and dense.itemsize < 4  # numpy lacks most of those types
-        array = (dense.float() if is_short else dense).numpy()
+        array, is_short = numbers_of(value)
         summary[path] = _array(array, in_order, _SHORT_FLOAT_TOLERANCE if is_short else _tolerance(array))
     elif isinstance(value, Set):
         summary[path] = _digest(repr(sorted(map(_text, value))).encode())

@@ -17,13 +17,13 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._libraries.torch import is_tensor, plain_copy
 from treefold._python.containers import attributes
 from treefold._python.objects import (
     ATOMS,
     CONSTANTS,
     compares_by_identity,
     is_immutable,
-    is_tensor,
     reachable,
     referents,
     shows_all_its_state,
@@ -107,9 +107,9 @@ class Ownership:
         for part in reachable(value):
             if issubclass(type(part), dict | set | frozenset) and not ATOMS.issuperset(map(type, part)):
                 kept |= {id(each): each for key in part for each in reachable(key) if compares_by_identity(each)}
-            elif is_tensor(part):  # a deep copy would take all the storage behind a view, and fail on a loss's graph
-                if not (vars(part) or (part.is_leaf and part.requires_grad)):
-                    kept[id(part)] = part.detach().clone()
+            elif is_tensor(part):
+                if (duplicate := plain_copy(part)) is not None:
+                    kept[id(part)] = duplicate
             elif compares_by_identity(part):
                 if self.lend(part):
                     kept[id(part)] = part

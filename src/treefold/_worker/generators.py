@@ -4,12 +4,12 @@ import ctypes
 import functools
 import pickle
 import random
-import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
 
+from treefold._libraries.row import GlobalGenerator
 from treefold._pack.variables import is_a_generator
 
 UNLIKE_SEEDS = (15106, 39583)
@@ -48,11 +48,8 @@ def install() -> None:
     _generators["numpy.random"] = _Generator([np.random], "seed", _numpy_state)
 
 
-def install_for_torch() -> None:
-    torch = sys.modules["torch"]
-    _generators["torch"] = _Generator(
-        [torch, torch.random], "manual_seed", lambda: torch.get_rng_state().numpy().tobytes()
-    )
+def add(library: str, generator: GlobalGenerator) -> None:
+    _generators[library] = _Generator(*generator)
 
 
 def begin_span() -> None:

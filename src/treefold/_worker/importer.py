@@ -13,6 +13,8 @@ from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoade
 from pathlib import Path
 from typing import Any
 
+from treefold._libraries.row import Host, Library
+from treefold._libraries.table import TABLE
 from treefold._pack.modules import ModuleFile
 from treefold._pack.packages import is_user_spec
 from treefold._pack.settings import LIBRARIES, Settings, apply_settings, swap_variables
@@ -93,36 +95,20 @@ class _Finder(importlib.abc.MetaPathFinder):
         spec.has_location, spec.submodule_search_locations = origin is not None, folders
         return spec
 
-    def _set_up(self, library: str) -> None:
-        apply_settings(self.settings, [library])
-        if library == "torch":
-            generators.install_for_torch()
-        elif library == "devito":  # it keeps compiled kernels in $TMPDIR, and a worker's own goes with the worker
-            sys.modules["devito.tools.os_helper"].gettempdir = lambda: self.nodes_temp_folder  # type: ignore[attr-defined]
-        elif library == "numba":  # its pool has the job's number of threads, and asking for more would raise
-            numba = sys.modules["numba"]
-            set_threads, most = numba.set_num_threads, numba.config.NUMBA_NUM_THREADS
-            numba.set_num_threads = lambda n: set_threads(min(n, most))  # type: ignore[attr-defined]
-            self._guard_numbas_disk_cache()
+    def _set_up(self, name: str) -> None:
+        apply_settings(self.settings, [name])
+        row = TABLE.get(name, Library())
+        if row.global_generator:
+            generators.add(name, row.global_generator(sys.modules[name]))
+        if row.on_import:
+            row.on_import(sys.modules[name], Host(self.nodes_temp_folder, self._is_as_sent))
 
-    def _guard_numbas_disk_cache(self) -> None:
-        """It goes by the file on disk. So it is left off where that is missing, or is not the text that was sent."""
-        caching = sys.modules["numba.core.caching"]
-        build = caching.Cache.__init__
-
-        def build_if_as_sent(cache: Any, function: types.FunctionType) -> None:
-            path = function.__code__.co_filename
-            sent = [file for file in self._files.values() if file.path == path]
-            with contextlib.suppress(RuntimeError, OSError):
-                build(cache, function)
-                if all(not file.is_edited and file.content == Path(path).read_bytes() for file in sent):
-                    return
-            cache.__class__, cache._cache_file = caching.NullCache, None
-
-        caching.Cache.__init__ = build_if_as_sent
+    def _is_as_sent(self, path: str) -> bool:
+        sent = [file for file in self._files.values() if file.path == path]
+        return all(not file.is_edited and file.content == Path(path).read_bytes() for file in sent)
 
 
-_SET_UP = {*LIBRARIES, "numba"}
+_SET_UP = {*LIBRARIES, *(name for name, row in TABLE.items() if row.on_import or row.global_generator)}
 finder = _Finder()
 
 

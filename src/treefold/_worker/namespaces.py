@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, ClassVar
 
 from treefold._errors import NotSerializable
+from treefold._libraries.table import TABLE
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_user_module
 from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, is_users_member, label
@@ -23,7 +24,11 @@ from treefold._python.frames import callers, callers_globals
 from treefold._python.mentions import mentions, nested_code
 
 ABSENT: Any = object()
-_WANT_NO_VALUES = ("dataclasses.", "numba.", "inspect.findsource")
+_WANT_NO_VALUES = (
+    "dataclasses.",
+    "inspect.findsource",
+    *(f"{name}." for name, row in TABLE.items() if row.only_peeks_at_modules),
+)
 """They ask for a module's `__dict__` only as a home for the functions that they make, or to find its file."""
 
 imported: dict[Space, dict[str, Any]] = {}

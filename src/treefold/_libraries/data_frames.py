@@ -1,0 +1,49 @@
+"""The frames of pandas and polars."""
+
+from collections.abc import Collection
+from typing import Any
+
+import numpy as np
+
+_FLAT_POLARS_TYPES = {"Float32", "Float64", "Date", "Datetime", "Duration"}
+_FLAT_POLARS_TYPES |= {f"{kind}{bits}" for kind in ("Int", "UInt") for bits in (8, 16, 32, 64)}
+
+
+def reduce_polars_frame(frame: Any) -> Any:
+    columns = {column.name: column for column in frame.get_columns()}
+    return (type(frame), (columns,)) if columns else NotImplemented
+
+
+def reduce_polars_series(series: Any) -> Any:
+    cells = series
+    while type(cells.dtype).__name__ == "Array" and not cells.null_count() and cells.dtype.size:
+        cells = cells.arr.explode()
+    if type(cells.dtype).__name__ not in _FLAT_POLARS_TYPES or cells.null_count() or cells.is_empty():
+        return NotImplemented
+    chunks = [chunk.to_numpy() for chunk in series.to_physical().get_chunks()]  # the bits of a sum depend on them
+    return _polars_series, (type(series), series.name, chunks, series.dtype, series.flags)
+
+
+def _polars_series(kind: Any, name: str, chunks: list[np.ndarray], dtype: Any, flags: dict[str, bool]) -> Any:
+    series, *others = (kind(name, chunk).cast(dtype) for chunk in chunks)
+    for each in others:
+        series.append(each)
+    return series.set_sorted(descending=flags["SORTED_DESC"]) if flags["SORTED_ASC"] or flags["SORTED_DESC"] else series
+
+
+def pandas_managers(objects: Collection[Any]) -> list[Any]:
+    """What holds the arrays of each frame or series."""
+    kinds = {kind for kind in {*map(type, objects)} if kind.__name__.endswith("BlockManager")}
+    return [each for each in objects if type(each) in kinds] if kinds else []
+
+
+def shared_blocks(managers: list[Any]) -> list[tuple[Any, int]]:
+    """Those that pandas would copy before a write. Its pickles forget that."""
+    blocks = ((manager, *each) for manager in managers for each in enumerate(getattr(manager, "blocks", ())))
+    return [(manager, at) for manager, at, block in blocks if hasattr(block, "refs") and block.refs.has_reference()]
+
+
+def with_shared_blocks(value: Any, blocks: list[tuple[Any, int]]) -> Any:
+    for manager, at in blocks:
+        manager.blocks[at].refs.add_index_reference(with_shared_blocks)  # a holder that never goes
+    return value

@@ -1,0 +1,94 @@
+"""numba's kernels, its thread pool and its cache on disk."""
+
+import contextlib
+import importlib
+import secrets
+import sys
+from collections.abc import Iterable
+from typing import Any
+
+from treefold._libraries.row import Host, Recipe
+
+_OTHER_NUMBA_MODULES = ("numba.stencils.stencil", "numba.core.ccallback", "numba.experimental.jitclass.base")
+_NUMBA_COPIES_BYTES = 10**6
+
+
+def _source_stamp(kernel: Any) -> object:
+    """Which text of its file a kernel's cache on disk is for, or None if it has no such cache."""
+    return getattr(getattr(getattr(kernel, "_cache", None), "_cache_file", None), "_source_stamp", None)
+
+
+def _other_numba_parts(kind: str, obj: Any) -> tuple[Any, ...]:
+    """Of the kernels that numba cannot pickle."""
+    if kind == "StencilFunc":
+        return obj.kernel_ir.func_id.func, obj.options
+    if kind == "CFunc":
+        return obj._pyfunc, {"sig": obj._sig, "locals": obj._compiler.locals, **obj._compiler.targetoptions}
+    return (obj.__base__, {"spec": obj.class_type.struct}) if kind == "JitClassType" else ()
+
+
+def _new_other_numba_kernel(kind: str, source: Any, options: dict[str, Any]) -> Any:
+    numba = importlib.import_module("numba")
+    decorators = {"StencilFunc": numba.stencil, "CFunc": numba.cfunc, "JitClassType": numba.experimental.jitclass}
+    return decorators[kind](**options)(source)
+
+
+def may_hold_an_address(reached: Iterable[Any], arrays: list[Any]) -> bool:
+    """numba compiles in a copy of a small contiguous array, and only the address of any other."""
+    has_a_kernel = any(str(type(each).__module__).startswith("numba.") for each in reached)
+    return has_a_kernel and any(each.nbytes > _NUMBA_COPIES_BYTES or not each.flags.forc for each in arrays)
+
+
+def numba_overloads(function: Any) -> list[Any]:
+    """The functions that tell numba how to compile this one, as `@overload` and `@register_jitable` make them."""
+    templates = sys.modules.get("numba.core.typing.templates")
+    kinds = [kind for known, kind in templates.builtin_registry.globals if known is function] if templates else []
+    return [each._overload_func for kind in kinds for each in kind.templates if hasattr(each, "_overload_func")]
+
+
+def _new_numba_kernel(kind: Any, states: dict[str, Any], source_stamp: object) -> Any:
+    """numba would find an earlier job's kernel by its uuid, and forgets `cache=True` when it pickles."""
+    states = states | {"uuid": secrets.token_hex(16)} if "uuid" in states else states
+    if "sigs" not in states:
+        return kind._rebuild(**states)
+    kernel = kind._rebuild(**states | {"sigs": [], "can_compile": True})
+    if source_stamp is not None:
+        kernel.enable_caching()
+        if _source_stamp(kernel) != source_stamp:  # the file here is not the text that the caller runs
+            kernel._cache.disable()
+    for signature in states["sigs"]:
+        with sys.modules["numba.core.typeinfer"].register_dispatcher(kernel):  # so that it can call itself
+            kernel.compile(signature)
+    kernel._can_compile = states["can_compile"]
+    return kernel
+
+
+def recipe_of_numba_kernel(obj: Any) -> Recipe | None:
+    kind = type(obj)
+    if kind.__module__ in _OTHER_NUMBA_MODULES and (parts := _other_numba_parts(kind.__name__, obj)):
+        return _new_other_numba_kernel, (kind.__name__, *parts)
+    if issubclass(kind, getattr(sys.modules.get("numba.core.serialize"), "ReduceMixin", ())):
+        states = obj._reduce_states()
+        states = states | {"uuid": None} if "uuid" in states else states
+        return _new_numba_kernel, (obj._reduce_class(), states, _source_stamp(obj))
+    return None
+
+
+def adapt_numba(numba: Any, host: Host) -> None:
+    """Its pool has the job's number of threads, and asking for more would raise.
+
+    Its cache on disk goes by a function's file. So it is left off where that is missing, or is not what was sent.
+    """
+    set_threads, most = numba.set_num_threads, numba.config.NUMBA_NUM_THREADS
+    numba.set_num_threads = lambda n: set_threads(min(n, most))
+    caching = sys.modules["numba.core.caching"]
+    build = caching.Cache.__init__
+
+    def build_if_as_sent(cache: Any, function: Any) -> None:
+        with contextlib.suppress(RuntimeError, OSError):
+            build(cache, function)
+            if host.is_as_sent(function.__code__.co_filename):
+                return
+        cache.__class__, cache._cache_file = caching.NullCache, None
+
+    caching.Cache.__init__ = build_if_as_sent

@@ -1,0 +1,57 @@
+"""What can be known about a library. Each field has the value for one that needs nothing."""
+
+from collections.abc import Callable, Collection, Mapping
+from typing import Any, NamedTuple
+
+Reducer = Callable[[Any], Any]
+Recipe = tuple[Callable[..., Any], tuple[Any, ...]]
+"""A function and its arguments, which build a cache or a kernel anew."""
+
+
+class Host(NamedTuple):
+    """What a worker tells a library that it has just imported."""
+
+    temp_folder: str
+    """The node's, which outlives the worker."""
+    is_as_sent: Callable[[str], bool]
+    """Whether the file at a path has the text that the caller runs. It may raise `OSError`."""
+
+
+class GlobalGenerator(NamedTuple):
+    modules: list[Any]
+    """Those that offer the function that seeds it."""
+    function: str
+    read_state: Callable[[], object]
+
+
+class Library(NamedTuple):
+    get: Callable[[Any], Any] = lambda module: None
+    set: Callable[[Any, Any], object] | None = None
+    """These two carry its settings from the caller to the workers. They take the module."""
+    variables: str = "$"
+    """A pattern for the environment variables that hold such settings."""
+    reducers: Mapping[str, Reducer] = {}
+    """By the name of a class whose own pickling would copy a model into each worker, or would lose something."""
+    base_reducers: Mapping[str, Reducer] = {}
+    """The same for a class and its subclasses."""
+    after_job: Callable[[Any], None] | None = None
+    """It makes the library let go of a job's files and memory."""
+    readers: Collection[str] = ()
+    """Its generators that change nothing and never refill what they have yielded, so their items need no copies."""
+    file_of: Callable[[Any], str] | None = None
+    """The file behind one of its objects that cannot be pickled, where no attribute gives that."""
+    on_import: Callable[[Any, Host], None] | None = None
+    """It adapts the module to a worker."""
+    global_generator: Callable[[Any], GlobalGenerator] | None = None
+    has_own_pool: bool = False
+    """Whether it has a thread pool that threadpoolctl cannot see, with `get_num_threads` and `set_num_threads`."""
+    is_compiler: bool = False
+    """Whether its objects keep the values that they were compiled with, so that no change reaches them."""
+    recipe_of: Callable[[Any], Recipe | None] | None = None
+    """It recognises the library's kernels."""
+    fixed_classes: Collection[str] = ()
+    """Those whose objects a cached function may use without seeing a change."""
+    array_class: str | None = None
+    """Its subclass of `ndarray` whose pickle is only the data and the attributes."""
+    only_peeks_at_modules: bool = False
+    """Whether it takes a module's `__dict__` without needing the globals that no code names."""
