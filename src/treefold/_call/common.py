@@ -29,24 +29,27 @@ class Common(NamedTuple):
     """The ids of the `objects` that only a few items hold."""
 
 
-class SharedParts(Snapshot):
-    """Pickles an item, and stops at the objects that others hold too."""
+class SharedParts(NamedTuple):
+    common: dict[int, Any]
+    """The outermost of the objects that others hold too, if they can change or are large, and the known ones."""
+    own: dict[int, Any]
+    snapshot: Snapshot
+    """It leaves out the common objects."""
 
-    def __init__(self, item: Any, others: Container[int], known: Container[int]) -> None:
-        self._others, self._known = others, known
-        self.common: dict[int, Any] = {}
-        """The outermost of those that can change or are large, and the `known` ones."""
-        self.own: dict[int, Any] = {}
-        super().__init__(item)
 
-    def persistent_id(self, obj: Any) -> int | None:
+def shared_parts(item: Any, others: Container[int], known: Container[int]) -> SharedParts:
+    common, own = dict[int, Any](), dict[int, Any]()
+
+    def leave_out(obj: Any) -> int | None:
         if _is_slight(obj) or obj is STAND_IN:
             return None
-        if (key := id(obj)) in self._known or (key in self._others and _is_worth_sharing(obj)):
-            self.common[key] = obj
+        if (key := id(obj)) in known or (key in others and _is_worth_sharing(obj)):
+            common[key] = obj
             return 0
-        self.own[key] = obj
+        own[key] = obj
         return None
+
+    return SharedParts(common, own, Snapshot(item, leave_out=leave_out))
 
 
 def shared_objects(items: Sequence[Any]) -> Common:
@@ -63,14 +66,14 @@ def shared_objects(items: Sequence[Any]) -> Common:
         if bytes_left <= 0 or _holds_nothing_to_share(item):
             continue
         others = collections.ChainMap(inside, seen if number else objects_in([*items[1:2]], NEAR_OBJECTS))
-        pickled = SharedParts(item, others, shared)
+        pickled = shared_parts(item, others, shared)
         if new := [obj for key, obj in pickled.common.items() if key not in shared and key not in inside]:
             inside |= objects_in(new)
-            pickled = SharedParts(item, others, shared)
+            pickled = shared_parts(item, others, shared)
         shared |= pickled.common
         holders.update(pickled.common.keys())
-        bytes_left -= 0 if pickled.common or not number else sum(map(len, pickled.frames))
-        held_bytes += sum(each.nbytes for each, _ in pickled.arrays if type(each) is np.ndarray)
+        bytes_left -= 0 if pickled.common or not number else pickled.snapshot.stream_bytes
+        held_bytes += sum(each.nbytes for each in pickled.snapshot.plain_arrays())
         if held_bytes > _MOST_SEARCHED_BYTES:  # some may be copies that pickling made
             seen, held_bytes = {}, 0
         seen |= pickled.own
@@ -83,8 +86,8 @@ def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:
     known = {*map(id, common.objects)}
 
     def held(start: int, stop: int) -> tuple[set[int], ranges.Ranges, list[Any]]:
-        pickled = SharedParts(items[start:stop], (), known)
-        arrays = [each for each, _ in pickled.arrays if type(each) is np.ndarray and each.flags.writeable]
+        pickled = shared_parts(items[start:stop], (), known)
+        arrays = [each for each in pickled.snapshot.plain_arrays() if each.flags.writeable]
         return common.seldom & pickled.common.keys(), ranges.union(extent_of(each)[:2] for each in arrays), arrays
 
     def search(start: int, stop: int) -> int | None:

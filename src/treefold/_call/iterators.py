@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._call.common import NEAR_OBJECTS, SharedParts, objects_in
+from treefold._call.common import NEAR_OBJECTS, objects_in, shared_parts
 from treefold._errors import InputChanged, InputTooLarge, JobTimeout
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.code import Shipment
@@ -181,10 +181,9 @@ def _within_limit(reread_bytes: int) -> int:
     return reread_bytes
 
 
-def _weight(snapshot: Any) -> int:
+def _weight(snapshot: Snapshot) -> int:
     """The bytes that it has read one small piece at a time."""
-    small = (each.nbytes for each, _ in snapshot.arrays if type(each) is np.ndarray and each.nbytes < LARGE_BYTES)
-    return sum(map(len, snapshot.frames)) + sum(small)
+    return snapshot.stream_bytes + sum(each.nbytes for each in snapshot.plain_arrays() if each.nbytes < LARGE_BYTES)
 
 
 class _Drawing:
@@ -244,11 +243,10 @@ class _Drawing:
         """Count a record that only the list holds, or move it to the file. False for any other item."""
         if other_references(items, index) or not is_larger([items[index]], _RECORD_BYTES):
             return False
-        pickled = SharedParts(items[index], objects_in(items[index + 1 : index + 2], NEAR_OBJECTS), ())
+        pickled = shared_parts(items[index], objects_in(items[index + 1 : index + 2], NEAR_OBJECTS), ())
         if pickled.common:
             return False
-        nbytes = sum(map(len, pickled.frames))
-        nbytes += sum(self._spool.forget(each) for each, _ in pickled.arrays if type(each) is np.ndarray)
+        nbytes = pickled.snapshot.stream_bytes + sum(map(self._spool.forget, pickled.snapshot.plain_arrays()))
         del pickled
         if not (is_immutable(items[index]) or holds_only_private_parts(items[index])):
             return False
@@ -270,7 +268,7 @@ class _Drawing:
         self._saved[index] = self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store)
         if _weight(snapshot) >= LARGE_BYTES:
             trusted = {*map(id, self._trusted)}
-            for key, each in SharedParts(item, self._last_objects, trusted).common.items():
+            for key, each in shared_parts(item, self._last_objects, trusted).common.items():
                 if key not in trusted and (weight := _weight(Snapshot(each))) >= LARGE_BYTES:
                     if self._is_constant(each):
                         self._trusted += (each,)

@@ -15,7 +15,7 @@ from treefold._ops.proof.prove import Prover
 from treefold._partials.flat import Flattened, NotFlat
 from treefold._partials.operations import Operation
 from treefold._python.closed_code import Unproved
-from treefold._python.containers import Kind, container_kind, summed_kind, take_apart
+from treefold._python.containers import Kind, container_kind, flatten, summed_kind
 from treefold._values.elementwise import elementwise
 from treefold._values.operators import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD
 from treefold._values.window import Window
@@ -81,7 +81,7 @@ class OpPlan:
 
     def _proved(self, pattern: Any, *, any_shape: bool = False) -> list[Operation]:
         assert isinstance(self._prover, Prover)
-        key = _describe(pattern, set()), any_shape
+        key = _describe(pattern), any_shape
         if (proof := self._proofs.pop(key, None)) is None:
             try:
                 proof = self._prover.operations(pattern, any_shape=any_shape)
@@ -103,15 +103,21 @@ def _chunk_of(leaf: Any) -> Any:
     return np.empty(min(prod(leaf.shape), 2), leaf.dtype) if type(leaf) in (np.ndarray, Window) else leaf
 
 
-def _describe(part: Any, seen: set[int]) -> object:
+def _describe(pattern: Any) -> object:
     """All that a proof depends on."""
-    kind, is_array = container_kind(part.__class__), type(part) in (np.ndarray, Window)
-    if not (kind or is_array):
-        return type(part)
-    if id(part) in seen and not (type(part) is tuple and not part):
-        raise NotFlat("a partial result holds one object twice, which op might change twice")
-    seen.add(id(part))
-    if kind is None:
-        return type(part), part.dtype.char, part.shape, type(part) is Window or part.flags.c_contiguous
-    keys, children = take_apart(part, kind)
-    return type(part), repr(keys), *[_describe(child, seen) for child in children]
+    seen, classes = set[int](), list[type]()
+
+    def note(part: Any, *_: Any) -> None:
+        if id(part) in seen and not (type(part) is tuple and not part):
+            raise NotFlat("a partial result holds one object twice, which op might change twice")
+        seen.add(id(part))
+        classes.append(type(part))
+
+    def describe_leaf(leaf: Any) -> str:
+        if type(leaf) not in (np.ndarray, Window):
+            classes.append(type(leaf))
+            return "scalar"
+        note(leaf)
+        return f"{leaf.dtype.char} {leaf.shape} {type(leaf) is Window or leaf.flags.c_contiguous}"
+
+    return repr(flatten(pattern, describe_leaf, note)), *classes

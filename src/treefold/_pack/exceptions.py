@@ -6,6 +6,7 @@ import types
 from typing import Any
 
 import msgspec
+import numpy as np
 from tblib import pickling_support
 
 from treefold._errors import RemoteError
@@ -13,7 +14,6 @@ from treefold._pack.identity import Originals, ResultPickler
 from treefold._pack.pickling import dump
 from treefold._pack.settings import explain_missing_folder
 from treefold._python.notes import add_note, take_place
-from treefold._values.arrays import Array
 
 _LARGEST_PICKLE_BYTES = 64 << 10
 _LONGEST_MESSAGE_BYTES = 16 << 10
@@ -31,23 +31,22 @@ class _Failure(msgspec.Struct, array_like=True):
     """The pickled type, and the attributes that are plain numbers or short text."""
 
 
-class _ExceptionPickler(ResultPickler):
-    def reducer_override(self, obj: Any) -> Any:
-        if isinstance(obj, BaseException):
-            if isinstance(type(obj).__init__, types.FunctionType):
-                return pickling_support.pickle_exception(obj)
-            # tblib skips `__init__`, which is what fills in a built-in exception such as UnicodeDecodeError.
-            kind, arguments, *state = tuple(obj.__reduce__())
-            chain = obj.__cause__, obj.__traceback__, obj.__context__, obj.__suppress_context__
-            return pickling_support.unpickle_exception, (kind, arguments, *chain), *state
-        if isinstance(obj, types.TracebackType):
-            return pickling_support.pickle_traceback(obj)
-        return super().reducer_override(obj)
-
-    def reduce_array(self, array: Array) -> Any:
-        if array.nbytes > _LARGEST_PICKLE_BYTES:
+def _reduce(obj: Any) -> Any:
+    """An exception's pickle has its traceback and causes, and holds its own arrays."""
+    if isinstance(obj, BaseException):
+        if isinstance(type(obj).__init__, types.FunctionType):
+            return pickling_support.pickle_exception(obj)
+        # tblib skips `__init__`, which is what fills in a built-in exception such as UnicodeDecodeError.
+        kind, arguments, *state = tuple(obj.__reduce__())
+        chain = obj.__cause__, obj.__traceback__, obj.__context__, obj.__suppress_context__
+        return pickling_support.unpickle_exception, (kind, arguments, *chain), *state
+    if isinstance(obj, types.TracebackType):
+        return pickling_support.pickle_traceback(obj)
+    if type(obj) is np.ndarray and not obj.dtype.hasobject:
+        if obj.nbytes > _LARGEST_PICKLE_BYTES:
             raise OverflowError("the exception is too large to send")
-        return array.__reduce__()
+        return obj.__reduce__()
+    return None
 
 
 def capture(error: BaseException, originals: Originals) -> bytes:
@@ -106,7 +105,7 @@ def _load_outline(failure: _Failure, originals: Originals) -> BaseException | No
 
 def _pickle_if_possible(value: Any, originals: Originals) -> bytes:
     with contextlib.suppress(BaseException):
-        frames = dump(lambda: _ExceptionPickler(originals), value).frames
+        frames = dump(lambda: ResultPickler(originals, _reduce), value).frames
         return b"".join(frames) if sum(map(len, frames)) <= _LARGEST_PICKLE_BYTES else b""
     return b""
 

@@ -8,6 +8,7 @@ import types
 from collections import ChainMap
 from typing import Any
 
+from treefold._libraries.row import Reducer
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._pack.pickling import STAND_IN, Call, Loader, Pickler, complete_classes, copy_of_globals, dump, receive
 from treefold._python.objects import compares_by_identity
@@ -104,9 +105,10 @@ class Originals:
 
 
 class ResultPickler(Pickler):
-    def __init__(self, originals: Originals) -> None:
+    def __init__(self, originals: Originals, reduce_first: Reducer | None = None) -> None:
+        """`reduce_first` gives None for the objects that it leaves to the usual rules."""
         super().__init__()
-        self._originals = originals
+        self._originals, self._reduce_first = originals, reduce_first
         self._begun: set[int] = set()
 
     @functools.cached_property
@@ -114,6 +116,8 @@ class ResultPickler(Pickler):
         return self._originals.tokens()
 
     def reducer_override(self, obj: Any) -> Any:
+        if self._reduce_first and (reduction := self._reduce_first(obj)):
+            return reduction
         if not compares_by_identity(obj) or type(obj) is Call or id(obj) in self._begun:
             return super().reducer_override(obj)
         ownership = self._originals.ownership

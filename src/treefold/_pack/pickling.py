@@ -1,4 +1,4 @@
-"""The one way that values are pickled. Inputs, items, results and fingerprints each add their own needs to it."""
+"""The rules of all pickles. `code` adds those for inputs, `identity` for results, and `snapshot` for digests."""
 
 import ast
 import contextvars

@@ -32,10 +32,24 @@ def digest_of(array: Array) -> bytes:
 class Snapshot(Pickler):
     """It never fails: code, and what cannot be pickled, are taken not to change."""
 
-    def __init__(self, value: Any, primed: Sequence[Any] = (), *, with_globals: bool = False) -> None:
-        """`with_globals` includes the globals that a script's functions name. `primed` objects are left out."""
+    def __init__(
+        self,
+        value: Any,
+        primed: Sequence[Any] = (),
+        *,
+        with_globals: bool = False,
+        settles_masks: bool = False,
+        leave_out: Callable[[Any], int | None] | None = None,
+    ) -> None:
+        """`with_globals` includes the globals that a script's functions name. `primed` objects are left out.
+
+        A masked array sets its fill value when that is first read, which is no change if the snapshot `settles_masks`.
+        `leave_out` is shown every object, and gives a number for those to skip. The value cannot be rebuilt then.
+        """
         super().__init__(primed)
-        self._primed = primed
+        self._primed, self._settles_masks = primed, settles_masks
+        if leave_out:
+            self.persistent_id = leave_out
         self._namespaces: dict[int, dict[str, Any]] | None = {} if with_globals else None
         try:
             with no_collections():
@@ -51,6 +65,13 @@ class Snapshot(Pickler):
             hasher.update(b"%d," % id(each) if order is _ITSELF else of_array(each))
         return hasher.digest()
 
+    @property
+    def stream_bytes(self) -> int:
+        return sum(map(len, self.frames))
+
+    def plain_arrays(self) -> list[Array]:
+        return [each for each, _ in self.arrays if type(each) is np.ndarray]
+
     def held_arrays(self) -> list[Array]:
         return [each for each, order in self.arrays if order is not _ITSELF]
 
@@ -63,7 +84,11 @@ class Snapshot(Pickler):
         return functools.partial(_rebuild, fetch_stream, beside, self._primed)
 
     def reducer_override(self, obj: Any) -> Any:
-        kind = type(obj)
+        kind: Any = type(obj)
+        if kind is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # These are common, so they come first.
+            return self.reduce_array(obj)
+        if self._settles_masks and issubclass(kind, np.ma.MaskedArray):
+            _ = obj.fill_value
         if kind is _Itself:
             return self._itself(obj.obj)
         if kind is types.FunctionType:

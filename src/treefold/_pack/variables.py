@@ -159,17 +159,8 @@ def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes],
         return Mark((value.shape, value.strides, value.dtype), kind, of_array(value))
     if (held := arrays_in(value)) and not (exempt and {*map(id, exempt)} & {*map(id, held.values)}):
         return Mark([held.keys, held.forms], kind, of_arrays(held.values))
-    snapshot = _Watched(value, exempt)
+    snapshot = Snapshot(value, exempt, settles_masks=True)
     return Mark(snapshot.digest(lambda array: b""), kind, [*map(of_array, snapshot.held_arrays())])
-
-
-class _Watched(Snapshot):
-    def reducer_override(self, obj: Any) -> Any:
-        if type(obj) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # by the shortest way
-            return self.reduce_array(obj)
-        if issubclass(type(obj), np.ma.MaskedArray):
-            _ = obj.fill_value  # it is set when it is first read
-        return super().reducer_override(obj)
 
 
 def is_a_generator(kind: type) -> bool:

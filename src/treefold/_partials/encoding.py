@@ -8,7 +8,7 @@ import numpy as np
 
 from treefold._core.form import Form
 from treefold._core.tree import Span, length
-from treefold._partials.flat import FlatValue, NotFlat, Plan, unflatten
+from treefold._partials.flat import FlatValue, NotFlat, Plan, read_flat
 from treefold._partials.layout import Layout, Pickled, read_index
 from treefold._partials.pickled import Codec, PickledValue, unpickle
 from treefold._partials.sides import Side
@@ -71,7 +71,7 @@ def decode(data: memoryview, codec: Codec) -> Any:
     """
     index, body_start = read_index(data)
     if isinstance(index, Layout):
-        return unflatten(index, data, codec)
+        return read_flat(index, data, codec)
     assert isinstance(index, Pickled), "only `op` can give a joined partial's value"
     with no_collections():
         return unpickle(index, data[body_start:], codec)

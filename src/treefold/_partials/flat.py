@@ -1,7 +1,7 @@
 """Plain arrays, Windows and containers of them, stored as raw numbers that a node can combine."""
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any, Protocol
 
 import numpy as np
@@ -29,10 +29,10 @@ from treefold._python.containers import (
     STANDARD_CONTAINERS,
     Kind,
     attributes,
-    build,
+    flatten,
     is_literal,
     summed_kind,
-    take_apart,
+    unflatten,
 )
 from treefold._values.arrays import Array, Index, aligned, is_plain, memory_order
 from treefold._values.window import Window, transposed
@@ -75,40 +75,39 @@ class Flattened:
         self.classes: set[type] = set()
         self.skeleton = None
         if self._kind_of(value.__class__):
-            self.skeleton = self._flatten(value)
+            self.skeleton = flatten(value, self._take_leaf, self._check_container, self._kind_of)
             if all(type(leaf) in SCALAR_CODES for leaf in self.leaves):
                 raise NotFlat("the partial results hold no array")
         else:
             self._take_array(value)
         self.operations = plan.operations(value, self.leaves)
 
-    def _flatten(self, value: Any) -> Any:
-        """Collect the leaves. Returns the skeleton: None, a leaf's sort, or a container's (class, keys, children)."""
+    def _count_a_part(self) -> None:
         self._parts += 1
         if self._parts > MAX_PARTS:
             raise NotFlat(f"a partial result has more than {MAX_PARTS:,} parts")
+
+    def _take_leaf(self, value: Any) -> str | None:
+        self._count_a_part()
         if value is None:
             return None
-        cls = value.__class__
-        if cls in SCALAR_CODES:
-            if cls is int and value.bit_length() > 64:  # the other 63 bits of its slot are room for the sum
-                raise NotFlat("a partial result holds an integer of more than 64 bits")
-            self.leaves.append(value)
-            return _SCALAR
-        kind = self._kind_of(cls)
-        if kind is None:
+        if value.__class__ not in SCALAR_CODES:
             self._take_array(value)
             return _ARRAY
-        keys, children = take_apart(value, kind)
-        if cls not in STANDARD_CONTAINERS:
+        if type(value) is int and value.bit_length() > 64:  # The other 63 bits of its slot are room for the sum.
+            raise NotFlat("a partial result holds an integer of more than 64 bits")
+        self.leaves.append(value)
+        return _SCALAR
+
+    def _check_container(self, container: Any, kind: Kind, keys: list[Any]) -> None:
+        self._count_a_part()
+        if (cls := container.__class__) not in STANDARD_CONTAINERS:
             is_record = kind == "dataclass" or hasattr(cls, "_fields")
-            if not is_record or not attributes(value).keys() <= set(keys):
+            if not is_record or not attributes(container).keys() <= set(keys):
                 raise NotFlat(f"a partial result holds a {cls.__name__} that may have more state than its items")
             self.classes.add(cls)
-        skeletons = [self._flatten(child) for child in children]
-        if kind == "mapping" and not all(map(is_literal, keys)):
+        if kind == "mapping" and not all(map(is_literal, keys[:MAX_PARTS])):
             raise NotFlat("a partial result has dict keys other than strings, numbers and tuples of them")
-        return cls, () if kind == "sequence" else keys, skeletons
 
     def _take_array(self, value: Any) -> None:
         if type(value) is np.ndarray:
@@ -174,7 +173,7 @@ class FlatValue(FusedValue):
         return self.flat._replace(arrays=[runs_of_window(window)])
 
 
-def unflatten(layout: Layout, partial: memoryview, codec: Codec) -> Any:
+def read_flat(layout: Layout, partial: memoryview, codec: Codec) -> Any:
     places = places_of(layout)
     if not any(leaf.is_tensor for leaf in layout.arrays):  # torch says nothing of an overflow
         report_flags(flags_of(partial))
@@ -182,21 +181,12 @@ def unflatten(layout: Layout, partial: memoryview, codec: Codec) -> Any:
     if not layout.skeleton_bytes:
         return next(arrays)
     scalars = (read_scalar(partial, at, leaf.code) for at, leaf in zip(places.scalars, layout.scalars, strict=True))
-    return _fill(codec.load(partial[places.skeleton], []), {_ARRAY: arrays, _SCALAR: scalars})
+    return unflatten(codec.load(partial[places.skeleton], []), lambda word: next(arrays if word == _ARRAY else scalars))
 
 
 def _read(stored: memoryview, leaf: ArrayLeaf) -> Any:
     array = read_array(stored, leaf)
     return tensor_over(array) if leaf.is_tensor else array
-
-
-def _fill(skeleton: Any, leaves: dict[str, Iterator[Any]]) -> Any:
-    if skeleton is None:
-        return None
-    if isinstance(skeleton, str):
-        return next(leaves[skeleton])
-    cls, keys, children = skeleton
-    return build(cls, keys, [_fill(child, leaves) for child in children])
 
 
 def _pickle_skeleton(skeleton: Any, codec: Codec) -> bytes:

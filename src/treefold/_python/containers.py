@@ -4,13 +4,15 @@ import copy
 import dataclasses
 import operator
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
 from typing import Any, Literal
 
 import numpy as np
 
 Kind = Literal["sequence", "mapping", "dataclass"]
+Skeleton = tuple[type, Sequence[Any], list["Skeleton"]] | str | None
+"""A container's class, keys and children, or a word for a leaf."""
 
 ATOMS = frozenset({int, float, complex, bool, str, bytes})
 """Immutable types that hold nothing else."""
@@ -62,6 +64,34 @@ def build(cls: Any, keys: Iterable[Any], children: Iterable[Any]) -> Any:
         for key, child in zip(keys, children, strict=True):
             put(value, key, child)
     return value
+
+
+def flatten(
+    value: Any,
+    take_leaf: Callable[[Any], str | None],
+    check: Callable[[Any, Kind, list[Any]], object],
+    kind_of: Callable[[type], Kind | None] = container_kind,
+) -> Skeleton:
+    """The value's structure. `take_leaf` gets each leaf, depth first, and gives the word that stands in its place.
+
+    `check` is shown each container with its kind and its keys, and may raise.
+    """
+    if (kind := kind_of(value.__class__)) is None:
+        return take_leaf(value)
+    keys, children = take_apart(value, kind)
+    check(value, kind, keys)
+    skeletons = [flatten(child, take_leaf, check, kind_of) for child in children]
+    return value.__class__, () if kind == "sequence" else keys, skeletons
+
+
+def unflatten(
+    skeleton: Skeleton, make_leaf: Callable[[str], Any], class_for: Callable[[type], type] = lambda cls: cls
+) -> Any:
+    """The inverse of `flatten`. A leaf whose word was None is None."""
+    if skeleton is None or isinstance(skeleton, str):
+        return skeleton and make_leaf(skeleton)
+    cls, keys, children = skeleton
+    return build(class_for(cls), keys, [unflatten(child, make_leaf, class_for) for child in children])
 
 
 def replace_leaves(value: Any, replace: Callable[[Any], Any], seen: dict[int, Any] | None = None) -> Any:

@@ -12,7 +12,13 @@ from treefold._ops.proof.sandbox import Twins
 from treefold._ops.proof.tracers import LEFT, RIGHT, Number, refuse
 from treefold._partials.operations import Operation
 from treefold._python.closed_code import Unproved
-from treefold._python.containers import STANDARD_CONTAINERS, build, container_kind, take_apart
+from treefold._python.containers import (
+    STANDARD_CONTAINERS,
+    Kind,
+    Skeleton,
+    flatten,
+    unflatten,
+)
 
 
 class Prover:
@@ -23,41 +29,45 @@ class Prover:
 
     def operations(self, pattern: Any, *, any_shape: bool = False) -> list[Operation]:
         """What `op` does to each array and scalar, depth first, if its result has the same pattern. Or `Unproved`."""
-        operations: list[Operation] = []
-
-        def stand_in(part: Any, side: str, numbers: list[Number]) -> Any:
-            if part is None:
-                return None
-            if kind := container_kind(part.__class__):
-                names, children = take_apart(part, kind)
-                return build(self._class_for(part), names, [stand_in(child, side, numbers) for child in children])
-            numbers.append(Number(len(numbers), part, side))
-            return numbers[-1]
-
-        def matches(part: Any, result: Any) -> bool:
-            if part is None:
-                return result is None
-            if kind := container_kind(part.__class__):
-                if type(result) is not self._class_for(part):
-                    return False
-                (names, children), (their_names, theirs) = take_apart(part, kind), take_apart(result, kind)
-                has_more = not set(getattr(result, "__dict__", ())) <= set(names)
-                return repr(names) == repr(their_names) and not has_more and all(map(matches, children, theirs))
-            if type(result) is not Number or result._place != len(operations) or type(result._holds) is str:
-                return False
-            operations.append(result._holds)  # type: ignore[arg-type]
-            return True
-
         try:
+            skeleton, leaves = _flattened(pattern)
+            left, right = self._operand(skeleton, leaves, LEFT), self._operand(skeleton, leaves, RIGHT)
+            wanted, _ = _flattened(left)
             with np.errstate(all="ignore"):
-                is_proved = matches(pattern, self._op(stand_in(pattern, LEFT, []), stand_in(pattern, RIGHT, [])))
+                found, results = _flattened(self._op(left, right))
+            is_alike = found == wanted and repr(found) == repr(wanted)  # The keys 1 and 1.0 are equal.
         except Unproved:
             raise
         except Exception:
             refuse()
-        if not is_proved or (any_shape and self._twins.reads_shapes):
+        if not is_alike or (any_shape and self._twins.reads_shapes):
             refuse()
-        return operations
+        return [_operation_at(place, result) for place, result in enumerate(results)]
 
-    def _class_for(self, container: Any) -> Any:
-        return type(container) if type(container) in STANDARD_CONTAINERS else self._twins.of(type(container))
+    def _operand(self, skeleton: Skeleton, leaves: list[Any], side: str) -> Any:
+        numbers = (Number(place, leaf, side) for place, leaf in enumerate(leaves))
+        return unflatten(skeleton, lambda _: next(numbers), self._class_for)
+
+    def _class_for(self, cls: type) -> Any:
+        return cls if cls in STANDARD_CONTAINERS else self._twins.of(cls)
+
+
+def _flattened(value: Any) -> tuple[Skeleton, list[Any]]:
+    leaves: list[Any] = []
+
+    def take_leaf(leaf: Any) -> str | None:
+        if leaf is None:
+            return None
+        leaves.append(leaf)
+        return "leaf"
+
+    def check(container: Any, _: Kind, keys: list[Any]) -> None:
+        if type(container) is not container.__class__ or not set(getattr(container, "__dict__", ())) <= set(keys):
+            refuse()
+
+    return flatten(value, take_leaf, check), leaves
+
+
+def _operation_at(place: int, result: Any) -> Operation:
+    is_in_place = type(result) is Number and result._place == place
+    return result._holds if is_in_place and isinstance(result._holds, Operation) else refuse()
