@@ -84,3 +84,9 @@ def all_code(code: types.CodeType) -> Iterator[types.CodeType]:
     yield code
     for inner in nested_code(code):
         yield from all_code(inner)
+
+
+def text_of(code: types.CodeType) -> str:
+    """All that the code does. What `marshal` writes would also follow the reference counts."""
+    constants = [text_of(each) if type(each) is types.CodeType else each for each in code.co_consts]
+    return repr((code.co_qualname, code.co_code, code.co_names, code.co_freevars, code.co_exceptiontable, constants))

@@ -3,14 +3,13 @@
 import functools
 import os
 import posix
-import sys
-import traceback
 from collections.abc import Callable
 from typing import Any
 
 from treefold._errors import EnvironmentMismatch
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import NOWHERE, missing_folder
+from treefold._python.frames import callers
 from treefold._worker import files
 
 _LOOKS = ("access", "listdir", "lstat", "scandir", "stat")
@@ -50,6 +49,5 @@ def _is_in_the_folder(path: str) -> bool:
 
 def _is_the_users_look() -> bool:
     """Libraries look for settings and sources of their own, and what an import finds is replaced by the caller's."""
-    modules = (str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(sys._getframe()))
-    outside = (name for name in modules if name != __name__ and top_of(name) not in _PATH_MODULES)
+    outside = (name for name, _ in callers() if name != __name__ and top_of(name) not in _PATH_MODULES)
     return not (files.is_protected() or is_library_module(next(outside, "")))

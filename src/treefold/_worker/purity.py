@@ -26,6 +26,7 @@ from treefold._ops.trial import is_all_zeros
 from treefold._pack.manifest import Finding
 from treefold._pack.variables import Change, quoted
 from treefold._partials.plain_data import plain_bytes
+from treefold._python.mentions import text_of
 from treefold._worker import generators
 from treefold._worker.loaded import SHARED, Ask, LoadedJob
 from treefold._worker.replays import Outcome, Replay, Replayer, ReplayRaised
@@ -293,15 +294,9 @@ def _values_with_other_draws(
 
 def _key_of(job: LoadedJob, names: list[str]) -> bytes:
     """Switches count as code: `if clear: work[:] = 0` passes with one setting only."""
-    code = {_text_of(each.__code__) for each in job.objects.values() if type(each) is types.FunctionType}
+    code = {text_of(each.__code__) for each in job.objects.values() if type(each) is types.FunctionType}
     switches = sorted((name, _as_a_switch(value)) for name, value in job.leaves() if name not in names)
     return blake3(ascii((sorted(code), names, switches)).encode()).digest(16)
-
-
-def _text_of(code: types.CodeType) -> str:
-    """marshal's text would follow the reference counts."""
-    constants = [_text_of(each) if type(each) is types.CodeType else each for each in code.co_consts]
-    return repr((code.co_qualname, code.co_code, code.co_names, code.co_freevars, code.co_exceptiontable, constants))
 
 
 def _as_a_switch(value: Any) -> str:
