@@ -189,7 +189,7 @@ import operator, os, pickle
 from treefold._libc import memfd_create
 from treefold._pack.identity import Originals
 from treefold._call.packed_job import Options, PackedJob
-from treefold._pack.packet import split
+from treefold._pack.packet import from_message
 from treefold._partials.encoding import decode
 from treefold._worker.runner import Runner
 
@@ -198,7 +198,7 @@ job = PackedJob(lambda item: item.pop(), operator.add, items, Options(), is_subm
 files = [memfd_create("input") for _ in job.buffers]
 runner = Runner(
     [[(fd, 0, os.write(fd, buffer))] for fd, buffer in zip(files, job.buffers)],
-    lambda *question, note=b"": split(memoryview(b"".join(job.answer(pickle.dumps(question), note)))),
+    lambda *question, note=b"": from_message(memoryview(b"".join(job.answer(pickle.dumps(question), note)))),
     job.notes.add,
 )
 runner.fold((8, 9), memoryview(b"".join(job.page(0))))  # a worker's first task is one item

@@ -12,7 +12,7 @@ from treefold._pack.code import Shipment
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
-from treefold._pack.packet import Packet, join
+from treefold._pack.packet import Packet, to_message
 from treefold._pack.pickling import Call, receive
 from treefold._pack.reach import Owner, label
 from treefold._pack.settings import capture_variables
@@ -77,7 +77,7 @@ class Answers:
             if method == "part":
                 return self._later_parts[arguments[0] - self._first_later_part]
             found = getattr(self, method)(*arguments)
-        return join(lambda _: found)
+        return to_message(lambda _: found)
 
     def file(self, module: str) -> bytes:
         return catalogue.look_again(module)
@@ -103,7 +103,7 @@ class Answers:
             self._known = len(reach.modules), len(reach.strings)
             extras = catalogue.bundle(reach.modules), capture_variables(reach.strings)
             self._later_parts.append(
-                [memoryview(b"".join(join(lambda beside: LaterPart(Packet.of(*part, beside), *extras))))]
+                [memoryview(b"".join(to_message(lambda beside: LaterPart(Packet.of(*part, beside), *extras))))]
             )
         return self.parts(0)
 

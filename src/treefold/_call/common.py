@@ -11,7 +11,7 @@ import numpy as np
 from treefold._call.overlaps import few_uses
 from treefold._core import ranges
 from treefold._pack.arrays import any_share_memory, extent_of
-from treefold._pack.pickling import STAND_IN
+from treefold._pack.pickling import NEXT_BUFFER
 from treefold._pack.snapshot import Snapshot
 from treefold._python.objects import ATOMS, CONSTANTS, TEXTS, is_immutable, is_larger, walk
 
@@ -41,7 +41,7 @@ def shared_parts(item: Any, others: Container[int], known: Container[int]) -> Sh
     common, own = dict[int, Any](), dict[int, Any]()
 
     def leave_out(obj: Any) -> int | None:
-        if _is_slight(obj) or obj is STAND_IN:
+        if _is_slight(obj) or obj is NEXT_BUFFER:
             return None
         if (key := id(obj)) in known or (key in others and _is_worth_sharing(obj)):
             common[key] = obj

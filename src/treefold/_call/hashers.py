@@ -6,10 +6,9 @@ from itertools import chain
 from typing import TypeVar
 
 from treefold._cores import use_own_cores
-from treefold._pack.buffers import Buffer, memory_of
+from treefold._pack.buffers import AT_ONCE_BYTES, Buffer, memory_of
 
 HASH_THREADS = 8
-AT_ONCE_BYTES = 4 << 20
 _SMALL_BLOCK_BYTES, _SMALL_BLOCKS_THREADS = 1 << 20, 4  # more would only queue for the GIL
 _Result = TypeVar("_Result")
 

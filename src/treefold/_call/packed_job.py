@@ -17,7 +17,7 @@ from treefold._call.common import shared_objects
 from treefold._call.copies import Copies, cut_into_blocks
 from treefold._call.findings import Passes, conclude, holds_a_generator
 from treefold._call.iterators import as_sequence
-from treefold._call.pages import Pages
+from treefold._call.pages import ItemPages
 from treefold._errors import ImpureFunction
 from treefold._libraries.torch import filled_with_first, is_tensor
 from treefold._ops import joins
@@ -36,7 +36,7 @@ from treefold._pack.manifest import Imports, Manifest
 from treefold._pack.mapped_files import MappedFiles
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import is_library_module, requirements
-from treefold._pack.packet import Packet, copy_memory, join, piece_for
+from treefold._pack.packet import Packet, copy_memory, payload_for, to_message
 from treefold._pack.settings import apply_settings, capture_settings, capture_variables, current_folder
 from treefold._pack.snapshot import freeze
 from treefold._python.frames import callers
@@ -121,7 +121,7 @@ class PackedJob:
         if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch
         parts = [shipment.add(roots)]
-        self._pages = Pages(items, shipment, common, workers, memory, self._needs_copies)
+        self._pages = ItemPages(items, shipment, common, workers, memory, self._needs_copies)
         parts += self._pages.parts
         self._shipment, self._answers = shipment, Answers(shipment, len(parts))
         self._expected: dict[int, tuple[str, str]] = {}
@@ -137,7 +137,7 @@ class PackedJob:
         files = catalogue.bundle(shipment.reach.modules)
         manifest = Manifest(
             threads=options.threads,
-            files=piece_for(files, beside),
+            files=payload_for(files, beside),
             search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
             settings=capture_settings(),
             parts=[Packet.of(*part, beside) for part in parts],
@@ -203,21 +203,21 @@ class PackedJob:
             case ("page", number):
                 return self.page(number)
             case ("wrote", number, places):
-                return join(lambda _: self._pages.note_writes(number, places))
+                return to_message(lambda _: self._pages.note_writes(number, places))
             case ("imports",):
                 names = [name for name in list(sys.modules) if name in self._loaded_modules and is_library_module(name)]
                 job = self._manifest
                 imports = Imports(names, job.threads, self._files, job.search_path, self._variables, job.settings)
-                return join(lambda _: imports)
+                return to_message(lambda _: imports)
             case ("must_send_map", key, _):
-                return join(lambda _: self._mapped_files.must_send(key))
+                return to_message(lambda _: self._mapped_files.must_send(key))
             case ("map", key):
-                return join(lambda beside: piece_for(self._mapped_files.content(key), beside))
+                return to_message(lambda beside: payload_for(self._mapped_files.content(key), beside))
             case ("pair",):  # the first writer stands for all
                 writer = self._writers.setdefault(0, int(note))
-                return join(lambda _: (writer, self._pages.partner_of(writer)))
+                return to_message(lambda _: (writer, self._pages.partner_of(writer)))
             case ("expected", index):
-                return join(lambda _: self._expected[index])
+                return to_message(lambda _: self._expected[index])
         return self._answers.answer(question)
 
     def add_warning(self, text: str) -> None:

@@ -18,10 +18,10 @@ from treefold._call.overlaps import Overlaps, Uses, few_uses
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import ImpureFunction, InputChanged, InputTooLarge, NotSerializable
 from treefold._libraries.torch import is_tensor
-from treefold._pack.arrays import Layout
+from treefold._pack.arrays import ArrayLayout
 from treefold._pack.code import ItemPickler, Part, Shipment
 from treefold._pack.left_behind import Culprit, culprits, refusal
-from treefold._pack.packet import Packet, Page, join
+from treefold._pack.packet import Packet, Page, to_message
 from treefold._pack.pickling import dump
 from treefold._python.collector import no_collections
 from treefold._python.references import have_other_references, other_references, other_references_to_attribute
@@ -50,7 +50,7 @@ _SAMPLES = 9
 _PLACE_BYTES = 88
 
 
-class _Pickled(NamedTuple):
+class _PickledPage(NamedTuple):
     part: Part
     is_callers: Array
     """For each array, whether it travels here and is the caller's memory, and not a copy that pickling has made."""
@@ -76,7 +76,7 @@ class _Seen(NamedTuple):
     parts: int
 
 
-class Pages:
+class ItemPages:
     """Pickling a page shows its size, the code that it refers to, and the memory that it shares with other pages.
 
     A page that nothing has looked at is pickled when a node asks for it. New code then follows in a later part, and
@@ -92,7 +92,7 @@ class Pages:
         self._seen: dict[int, _Seen] = {}
         self._uses: dict[int, Uses] = {}
         self._written: dict[int, set[int]] = defaultdict(set)
-        self._kept: dict[int, _Pickled | list[memoryview]] = {}
+        self._kept: dict[int, _PickledPage | list[memoryview]] = {}
         self._known, self._shared = shipment.reach.originals, list[Array]()
         self.parts: list[Part] = []
         """What the job's own pickle must be followed by, for the items' sake."""
@@ -113,7 +113,7 @@ class Pages:
     def detach(self, copies: Copies) -> None:
         """Copy what the pages still share with the caller."""
         for number, page in self._kept.items():
-            if isinstance(page, _Pickled):
+            if isinstance(page, _PickledPage):
                 self._kept[number] = copies.keep(self._message(page))[0]
 
     def page(self, number: int, lock: threading.RLock, send_news: Callable[[], int]) -> list[memoryview]:
@@ -161,18 +161,18 @@ class Pages:
         last = min(start + self.page_items, len(self._items)) - 1
         return f"item {start}" if last == start else f"an item from {start} to {last}"
 
-    def _message(self, page: _Pickled, parts: int = 0) -> list[memoryview]:
+    def _message(self, page: _PickledPage, parts: int = 0) -> list[memoryview]:
         is_watched = self.page_items and self._may_overlap and page.is_callers.any()
         homes = page.columns("number", "home_offset", "home_bytes").tobytes() if is_watched else b""
-        return join(lambda beside: Page(Packet.of(*page.part, beside), parts, homes))
+        return to_message(lambda beside: Page(Packet.of(*page.part, beside), parts, homes))
 
-    def _pickle(self, start: int, stop: int) -> _Pickled:
+    def _pickle(self, start: int, stop: int) -> _PickledPage:
         return self._lay_out(*self._dump(start, stop))
 
-    def _lay_out(self, frames: list[Any], arrays: list[Any]) -> _Pickled:
+    def _lay_out(self, frames: list[Any], arrays: list[Any]) -> _PickledPage:
         is_held = _are_held_elsewhere(arrays)
-        layout = Layout(arrays, *self._sent)
-        return _Pickled(Part(frames, layout), is_held & (layout.rows["number"] >= 0))
+        layout = ArrayLayout(arrays, *self._sent)
+        return _PickledPage(Part(frames, layout), is_held & (layout.rows["number"] >= 0))
 
     def _dump(self, start: int, stop: int) -> tuple[list[Any], list[Any]]:
         items, reach = self._items[start:stop], copy.copy(self._shipment.reach)

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._libraries.row import Host
+from treefold._libraries.row import WorkerFacts
 
 _DEVITO_ALIGNMENT = 64
 
@@ -47,6 +47,6 @@ def clear_devitos_caches(devito: Any) -> None:
     devito.clear_cache(force=False)
 
 
-def adapt_devito(_: Any, host: Host) -> None:
+def adapt_devito(_: Any, worker: WorkerFacts) -> None:
     """It keeps compiled kernels in $TMPDIR, and a worker's own goes with the worker."""
-    vars(sys.modules["devito.tools.os_helper"])["gettempdir"] = lambda: host.temp_folder
+    vars(sys.modules["devito.tools.os_helper"])["gettempdir"] = lambda: worker.temp_folder

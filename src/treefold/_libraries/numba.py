@@ -7,7 +7,7 @@ import sys
 from collections.abc import Iterable
 from typing import Any
 
-from treefold._libraries.row import Host, Recipe
+from treefold._libraries.row import Recipe, WorkerFacts
 
 _OTHER_NUMBA_MODULES = ("numba.stencils.stencil", "numba.core.ccallback", "numba.experimental.jitclass.base")
 _NUMBA_COPIES_BYTES = 10**6
@@ -74,7 +74,7 @@ def recipe_of_numba_kernel(obj: Any) -> Recipe | None:
     return None
 
 
-def adapt_numba(numba: Any, host: Host) -> None:
+def adapt_numba(numba: Any, worker: WorkerFacts) -> None:
     """Its pool has the job's number of threads, and asking for more would raise.
 
     Its cache on disk goes by a function's file. So it is left off where that is missing, or is not what was sent.
@@ -87,7 +87,7 @@ def adapt_numba(numba: Any, host: Host) -> None:
     def build_if_as_sent(cache: Any, function: Any) -> None:
         with contextlib.suppress(RuntimeError, OSError):
             build(cache, function)
-            if host.is_as_sent(function.__code__.co_filename):
+            if worker.is_as_sent(function.__code__.co_filename):
                 return
         cache.__class__, cache._cache_file = caching.NullCache, None
 

@@ -8,7 +8,7 @@ Recipe = tuple[Callable[..., Any], tuple[Any, ...]]
 """A function and its arguments, which build a cache or a kernel anew."""
 
 
-class Host(NamedTuple):
+class WorkerFacts(NamedTuple):
     """What a worker tells a library that it has just imported."""
 
     temp_folder: str
@@ -40,7 +40,7 @@ class Library(NamedTuple):
     """Its generators that change nothing and never refill what they have yielded, so their items need no copies."""
     file_of: Callable[[Any], str] | None = None
     """The file behind one of its objects that cannot be pickled, where no attribute gives that."""
-    on_import: Callable[[Any, Host], None] | None = None
+    on_import: Callable[[Any, WorkerFacts], None] | None = None
     """It adapts the module to a worker."""
     global_generator: Callable[[Any], GlobalGenerator] | None = None
     has_own_pool: bool = False

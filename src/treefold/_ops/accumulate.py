@@ -12,11 +12,11 @@ from treefold._python.notes import add_note
 
 _LONGEST_BLOCK = 16
 
-Block = tuple[int, Iterable[Any]]
+ItemBlock = tuple[int, Iterable[Any]]
 """The index of its first item, and the items."""
 
 
-def add_block(kernel: Callable[[Any, Any], object], shape: Any, dtype: Any, block: Block) -> Any:
+def add_block(kernel: Callable[[Any, Any], object], shape: Any, dtype: Any, block: ItemBlock) -> Any:
     image = zeros(shape, dtype)
     for index, item in enumerate(block[1], block[0]):
         try:
@@ -47,7 +47,7 @@ def with_scalars(image: Any) -> Any:
     return replace_leaves(image, lambda leaf: leaf[()] if type(leaf) is np.ndarray and not leaf.ndim else leaf)
 
 
-def blocks(items: Sequence[Any], length: int | None) -> list[Block]:
+def blocks(items: Sequence[Any], length: int | None) -> list[ItemBlock]:
     """By default the length follows the number of items, so that a short job still has a block for each worker."""
     if length is None:
         length = min(max(math.isqrt(len(items)) // _LONGEST_BLOCK, 1), _LONGEST_BLOCK)

@@ -24,7 +24,7 @@ from treefold._python.notes import add_note, merge_place, note_place
 from treefold._python.objects import ATOMS, first_large_array, is_larger
 from treefold._values.arrays import owner_of
 from treefold._values.collect import with_lists
-from treefold._values.elementwise import carry_out, elementwise, plan, sample
+from treefold._values.elementwise import carry_out, defer, elementwise, sample
 from treefold._values.float_state import SMALLEST, default_float_state, reset_float_state
 from treefold._values.operators import ELEMENTWISE, LEAFWISE_ADD, combine_owned
 from treefold._values.ownership import Ownership
@@ -66,7 +66,7 @@ class Folder:
         self._initial, self._check_op = initial, check_op
         self._op_in_place = functools.partial(combine_owned, self.op_name) if self.op_name else op
         if type(op) is elementwise:
-            self._op_in_place = lambda left, right: carry_out(plan(op.op, left, right), owned=True)
+            self._op_in_place = lambda left, right: carry_out(defer(op.op, left, right), owned=True)
         self._leafwise = self.op_name == LEAFWISE_ADD
         self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
         self._promote = None
@@ -79,7 +79,7 @@ class Folder:
     def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
         """The value of the span that begins at `start`. `items` is not empty."""
         stack: list[Any] = []
-        return self._join(stack, self._map(items, stack, start, 0, observers, _NEVER_STOPPED), start)
+        return self._merge_rest(stack, self._map(items, stack, start, 0, observers, _NEVER_STOPPED), start)
 
     def fold_until_stopped(
         self, items: Sequence[Any], start: int, observers: Observers | None, hold: Hold
@@ -108,7 +108,7 @@ class Folder:
         if not self.position[1]:
             done = self._map(rest, stack, start, done, observers, self.position)
         if done == len(items):
-            return {(start, start + done): self._join(stack, done, start)}
+            return {(start, start + done): self._merge_rest(stack, done, start)}
         return dict(zip(cover(start, start + done, start + len(items)), stack, strict=True))
 
     def _map(
@@ -158,7 +158,7 @@ class Folder:
                 break
         return done
 
-    def _join(self, stack: list[Any], done: int, start: int) -> Any:
+    def _merge_rest(self, stack: list[Any], done: int, start: int) -> Any:
         boundary = done & done - 1
         while len(stack) > 1:
             first = boundary & boundary - 1

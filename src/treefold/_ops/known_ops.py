@@ -11,7 +11,7 @@ from treefold._values.add import add
 from treefold._values.operators import ELEMENTWISE, IN_PLACE_ADD, LEAFWISE_ADD
 
 
-class Known(NamedTuple):
+class KnownOp(NamedTuple):
     name: str | None = None
     """Its key in `ELEMENTWISE`, if it is one of those on arrays."""
     gathering: Gathering | None = None
@@ -45,13 +45,13 @@ def _identity(op: Any) -> object:
     return (op is not add and body_of(op)) or id(op)
 
 
-_OPS: dict[Known, list[Any]] = {
-    **{Known(name): [each.op] for name, each in ELEMENTWISE.items() if each.op is each.ufunc},
-    Known(LEAFWISE_ADD, "leaf by leaf"): [add],
-    Known("operator.add", "in order"): [operator.add, lambda a, b: a + b],
-    Known(IN_PLACE_ADD, "in order"): [operator.iadd, _add_in_place],
-    Known(None, "in order"): [operator.concat, operator.iconcat, _extend, lambda a, b: [*a, *b]],
-    Known(None, "by key"): [
+_OPS: dict[KnownOp, list[Any]] = {
+    **{KnownOp(name): [each.op] for name, each in ELEMENTWISE.items() if each.op is each.ufunc},
+    KnownOp(LEAFWISE_ADD, "leaf by leaf"): [add],
+    KnownOp("operator.add", "in order"): [operator.add, lambda a, b: a + b],
+    KnownOp(IN_PLACE_ADD, "in order"): [operator.iadd, _add_in_place],
+    KnownOp(None, "in order"): [operator.concat, operator.iconcat, _extend, lambda a, b: [*a, *b]],
+    KnownOp(None, "by key"): [
         operator.or_,
         operator.ior,
         _or_in_place,
@@ -63,7 +63,7 @@ _OPS: dict[Known, list[Any]] = {
 _KNOWN = {_identity(op): known for known, ops in _OPS.items() for op in ops}
 
 
-def recognise(op: object) -> Known:
+def recognise(op: object) -> KnownOp:
     if known := _KNOWN.get(_identity(op)):
         return known
-    return Known(None, "end to end", stack) if (stack := stacker_of(op)) else Known()
+    return KnownOp(None, "end to end", stack) if (stack := stacker_of(op)) else KnownOp()

@@ -15,14 +15,14 @@ _FUNCTIONS = {name: getattr(np, name) for name in ("concatenate", "vstack", "hst
 _THREAD_BYTES, _MOST_THREADS = 32 << 20, 8
 
 
-class _Operand:
-    """It stands in for an array, and can do nothing but be passed to numpy."""
+class _ArrayTracer:
+    """A tracer for an array, which can do nothing but be passed to numpy."""
 
     def __init__(self, calls: list[Any]) -> None:
         self._calls = calls
 
-    def __array_function__(self, function: Any, _: Any, arguments: Any, options: Any) -> "_Operand":
-        self._calls.append((result := _Operand(self._calls), function, arguments, options))
+    def __array_function__(self, function: Any, _: Any, arguments: Any, options: Any) -> "_ArrayTracer":
+        self._calls.append((result := _ArrayTracer(self._calls), function, arguments, options))
         return result
 
     def _refuse(self, *_: Any) -> NoReturn:
@@ -36,7 +36,7 @@ def stacker_of(op: object) -> Callable[[list[Any]], Any] | None:
     if type(op) is not FunctionType or not _can_only_stack(op):
         return None
     calls: list[Any] = []
-    left, right = _Operand(calls), _Operand(calls)
+    left, right = _ArrayTracer(calls), _ArrayTracer(calls)
     try:
         result = op(left, right)
         ((returned, function, ((first, second), *axis), options),) = calls
@@ -68,7 +68,7 @@ def _stack(function: Any, axis: int | None, arrays: list[Any]) -> Any:
 
 
 def _can_only_stack(op: FunctionType) -> bool:
-    """Whether its body names nothing but one of the functions, so that a call with stand-ins shows all that it does."""
+    """Whether its body names nothing but one of the functions, so that a call with tracers shows all that it does."""
     match names_in_a_simple_body(op):
         case (name,):
             return any(op.__globals__.get(name) is function for function in _FUNCTIONS.values())

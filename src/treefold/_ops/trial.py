@@ -64,7 +64,7 @@ class Trial:
             loop = first()
             for operand in rest:
                 loop = self._apply(loop, operand())
-            serial, loop = _Outcome(loop), None
+            serial, loop = _Described(loop), None
             narrow: dict[str, Any] = {}
 
             def grouped() -> Any:
@@ -83,9 +83,9 @@ class Trial:
         with _only_a_difference_counts():
             if self._may_write_files(left()):
                 return None
-            serial = _Outcome(self._tree([left, right, right]))
+            serial = _Described(self._tree([left, right, right]))
             # An `op` that joins tables may treat a repeated one in its own way.
-            if serial.is_array or serial.is_shaped_like(_Outcome(left())):
+            if serial.is_array or serial.is_shaped_like(_Described(left())):
                 self._compare(serial, lambda: self._apply(left(), self._tree([right, right])), [left, right])
         return None
 
@@ -95,13 +95,13 @@ class Trial:
         paths = itertools.islice((part for part in parts if isinstance(part, str | os.PathLike)), _PATHS_LOOKED_FOR)
         return not _FILE_CALLS.isdisjoint(own_names(self._op)) or any(map(os.path.exists, paths))
 
-    def _compare(self, serial: "_Outcome", grouped: Operand, values: list[Operand]) -> None:
-        tree = _Outcome(grouped())
+    def _compare(self, serial: "_Described", grouped: Operand, values: list[Operand]) -> None:
+        tree = _Described(grouped())
         if clear_differences(serial.summary, tree.summary, []):
-            terms = [_Outcome(each()).summary for each in values if self._may_cancel]
+            terms = [_Described(each()).summary for each in values if self._may_cancel]
             paths = clear_differences(serial.summary, tree.summary, terms)
             # What also differs between two equal runs, such as a time stamp, does not count.
-            if paths - differences(tree.summary, _Outcome(grouped()).summary):
+            if paths - differences(tree.summary, _Described(grouped()).summary):
                 raise _error(f"For some of the values, a serial loop gives {serial.text} and a tree {tree.text}")
 
     def _apply(self, left: Any, right: Any) -> Any:
@@ -128,7 +128,7 @@ def _only_a_difference_counts() -> Any:
         error.__traceback__ = None  # on Python 3.12 and 3.13 it is part of a cycle, and would keep the operands
 
 
-class _Outcome:
+class _Described:
     """What is needed of a value, which may be too large to keep."""
 
     def __init__(self, value: Any) -> None:
@@ -136,7 +136,7 @@ class _Outcome:
         self.is_array = isinstance(value, np.ndarray)
         self.summary = summarize(value, in_order=False)  # the order of a heap or of `list(set(a + b))` is no promise
 
-    def is_shaped_like(self, other: "_Outcome") -> bool:
+    def is_shaped_like(self, other: "_Described") -> bool:
         return self.shape == other.shape and self.summary.keys() == other.summary.keys()
 
 

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from treefold._native.kernels import describe
-from treefold._pack.buffers import Buffer, joined
+from treefold._pack.buffers import Buffer, concatenated
 from treefold._values.arrays import ALIGNMENT, Array, Index, aligned, bases_of, owner_of
 
 LARGE_BYTES = 256 << 10
@@ -35,7 +35,7 @@ _ROW = np.dtype(
 """An array's extent in the caller; its place; the address (0 if gathered), offset and size of the memory that it
 travels in; and that size again for the first array there. One that an earlier pickle has sent has only a place."""
 
-Place = tuple[int, int, Index | int]
+Location = tuple[int, int, Index | int]
 """A region's number, an array's offset in it, and its strides. For a plain buffer, its length instead of strides."""
 
 
@@ -81,10 +81,10 @@ class Region(NamedTuple):
         return as_strided(lowest, (self.nbytes,), (1,)).data
 
 
-class Layout:
+class ArrayLayout:
     """Where the arrays of one pickle go. It reads no memory until `read` is called."""
 
-    def __init__(self, arrays: Sequence[tuple[Array, Any]], *sent: "Sent", kept: Sequence[int] = ()) -> None:
+    def __init__(self, arrays: Sequence[tuple[Array, Any]], *sent: "SentMemory", kept: Sequence[int] = ()) -> None:
         """An array that lies inside what was `sent` refers to that region by a negative number.
 
         `kept` are the lowest addresses of arrays that may outlive the job in a worker, which so needs its own copy.
@@ -93,9 +93,9 @@ class Layout:
         self.rows = np.zeros(len(arrays), _ROW)
         self.sizes = [0]
         """Of each region that travels. The first packs the small ones."""
-        self.files: list[Place] = []
+        self.files: list[Location] = []
         """The regions that are a file's writable memory map."""
-        self.overlapping: list[Place] = []
+        self.overlapping: list[Location] = []
         """The regions that several arrays use, or several elements of one."""
         self._lone: list[Array] = []
         self._small: list[Region] = []
@@ -108,7 +108,7 @@ class Layout:
             self._lay_out(sent)
 
     @property
-    def places(self) -> list[Place]:
+    def places(self) -> list[Location]:
         hows: list[Index | int] = []
         for array, count in runs_of(self.arrays) if self.arrays else ():
             hows += [array.strides] * count
@@ -120,9 +120,9 @@ class Layout:
 
     def read(self) -> list[Buffer]:
         small = [*self._lone, *(np.asarray(region.read()) for region in self._small)]
-        return [joined(small) if small else memoryview(b""), *(region.read() for region in self._large)]
+        return [concatenated(small) if small else memoryview(b""), *(region.read() for region in self._large)]
 
-    def _lay_out(self, sent: Sequence["Sent"]) -> None:
+    def _lay_out(self, sent: Sequence["SentMemory"]) -> None:
         """Small contiguous arrays that overlap nothing can be millions, so they are placed all at once."""
         arrays, rows = self.arrays, self.rows
         firsts, sizes, flags, _ = describe(arrays).T
@@ -195,10 +195,10 @@ class Layout:
         return place
 
 
-class Sent:
+class SentMemory:
     """The memory that a part of the job has taken to every node, by address."""
 
-    def __init__(self, layout: Layout, first_number: int) -> None:
+    def __init__(self, layout: ArrayLayout, first_number: int) -> None:
         self._alive = layout.arrays  # or their addresses could be used again
         rows = layout.rows[(layout.rows["cost"] > 0) & (layout.rows["home"] > 0)]
         rows = rows[np.argsort(rows["home"])]
@@ -234,7 +234,7 @@ def any_share_memory(arrays: list[Array]) -> bool:
     return any(np.may_share_memory(a, b, max_work=_MOST_WORK) for a, b in pairs)
 
 
-def buffers_at(places: list[Place], memory: Callable[[int], memoryview]) -> list[Any]:
+def buffers_at(places: list[Location], memory: Callable[[int], memoryview]) -> list[Any]:
     """What the pickle loads in place of its arrays and buffers."""
     return [
         memory(number)[offset : offset + how] if isinstance(how, int) else (memory(number), offset, how)

@@ -7,35 +7,36 @@ import numpy as np
 from treefold._native.kernels import describe, join_pieces
 from treefold._values.arrays import ALIGNMENT, Array
 
-_AT_ONCE_BYTES = 4 << 20
+AT_ONCE_BYTES = 4 << 20
+"""So much is copied or hashed in a millisecond or two, and is worth neither putting off nor another thread."""
 
 
 @dataclass(frozen=True)
-class Joined:
-    pieces: list[Array]
+class Concatenated:
+    arrays: list[Array]
     table: Array
-    """Each piece's start here, its address and its size."""
+    """Each array's start here, its address and its size."""
     stretch: range
 
     def __len__(self) -> int:
         return len(self.stretch)
 
-    def __getitem__(self, part: slice) -> "Joined":
+    def __getitem__(self, part: slice) -> "Concatenated":
         return replace(self, stretch=self.stretch[part])
 
 
-Buffer = memoryview | Joined
+Buffer = memoryview | Concatenated
 
 
-def joined(pieces: list[Array]) -> Buffer:
+def concatenated(arrays: list[Array]) -> Buffer:
     """Contiguous arrays, each aligned."""
-    addresses, sizes, _, _ = describe(pieces).T
+    addresses, sizes, _, _ = describe(arrays).T
     stops = np.cumsum(room := sizes + -sizes % ALIGNMENT)
-    whole = Joined(pieces, np.column_stack([stops - room, addresses, sizes]), range(stops[-1]))
-    return whole if len(whole) > _AT_ONCE_BYTES else memory_of(whole)
+    whole = Concatenated(arrays, np.column_stack([stops - room, addresses, sizes]), range(stops[-1]))
+    return whole if len(whole) > AT_ONCE_BYTES else memory_of(whole)
 
 
 def memory_of(buffer: Buffer) -> memoryview:
-    if not isinstance(buffer, Joined):
+    if not isinstance(buffer, Concatenated):
         return buffer
     return memoryview(join_pieces(buffer.table.data, buffer.stretch.start, buffer.stretch.stop))

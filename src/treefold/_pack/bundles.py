@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._pack.arrays import runs_of
-from treefold._pack.pickling import STAND_IN, Call
+from treefold._pack.pickling import NEXT_BUFFER, Call
 from treefold._values.arrays import Array, Index
 
 LEAST_ARRAYS = 16
@@ -61,7 +61,7 @@ class Bundles:
         is_usual = all(is_writable and all(shape) for _, shape, _, is_writable, _ in forms)
         if not is_usual or len(homes) < len(arrays) or not self._homes.keys().isdisjoint(homes.keys()):
             return None
-        bundle = Call(_load, [STAND_IN] * len(arrays), pickle.dumps(forms))
+        bundle = Call(_load, [NEXT_BUFFER] * len(arrays), pickle.dumps(forms))
         self._beside += zip(arrays, itertools.repeat(()))
         self._homes |= dict.fromkeys(homes, (bundle, homes))
         return Call(dict, Call(zip, keys, bundle)) if keys else Call(type(container), bundle)

@@ -13,7 +13,7 @@ from blake3 import blake3
 from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._libraries.numba import may_hold_an_address, numba_overloads
 from treefold._pack import caches
-from treefold._pack.arrays import MOST_KEPT_BYTES, Layout, Sent, array_at, extent_of
+from treefold._pack.arrays import MOST_KEPT_BYTES, ArrayLayout, SentMemory, array_at, extent_of
 from treefold._pack.buffers import memory_of
 from treefold._pack.bundles import LEAST_ARRAYS, Bundles
 from treefold._pack.identity import globals_of, module_space
@@ -21,7 +21,7 @@ from treefold._pack.left_behind import Culprit, culprits, refusal, resemblance
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._pack.pickling import (
-    STAND_IN,
+    NEXT_BUFFER,
     Call,
     Pickler,
     by_name,
@@ -87,7 +87,7 @@ class ItemPickler(Pickler):
         if not is_writable and (in_a_file := self.reach.locate(array)):
             return array_at, ((*in_a_file, array.strides), form)
         self.arrays.append((array, ()))
-        return array_at, (STAND_IN, form)
+        return array_at, (NEXT_BUFFER, form)
 
     def reduce_function(self, function: Any, with_hints: bool = True) -> Any:
         if is_library_function(function):
@@ -229,13 +229,13 @@ class _PartPickler(ItemPickler):
 
 class Part(NamedTuple):
     frames: list[Any]
-    layout: Layout
+    layout: ArrayLayout
 
 
 class Shipment:
     def __init__(self, left_behind: dict[int, Culprit] | None = None, *, is_stamp: bool = False) -> None:
         self.reach = Reach()
-        self.sent: list[Sent] = []
+        self.sent: list[SentMemory] = []
         """Each part's memory. A later part's may contain an earlier one's."""
         self.left_behind = {} if left_behind is None else left_behind
         self.buffer_owners: set[int] = set()
@@ -264,8 +264,8 @@ class Shipment:
         self.reach = pickler.reach
         self.reach.originals |= pickler.noted
         self.table_bytes += pickler.tables.nbytes
-        layout = Layout(pickler.arrays, *self.sent, kept=self._kept)
-        self.sent = [*self.sent, Sent(layout, self._region_count)] if pickler.arrays else self.sent
+        layout = ArrayLayout(pickler.arrays, *self.sent, kept=self._kept)
+        self.sent = [*self.sent, SentMemory(layout, self._region_count)] if pickler.arrays else self.sent
         self._region_count += len(layout.sizes)
         return Part(pickler.frames, layout)
 

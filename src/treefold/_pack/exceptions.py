@@ -20,7 +20,7 @@ _LONGEST_MESSAGE_BYTES = 16 << 10
 _LONGEST_TRACEBACK_BYTES = 48 << 10
 
 
-class _Failure(msgspec.Struct, array_like=True):
+class _SentException(msgspec.Struct, array_like=True):
     type_name: str
     message: str
     traceback_text: str
@@ -58,7 +58,7 @@ def capture(error: BaseException, originals: Originals) -> bytes:
     with contextlib.suppress(BaseException):
         text = "".join(traceback.format_exception(error))
     plain = {name: value for name, value in vars(error).items() if type(value) in (int, float, bool, str)}
-    failure = _Failure(
+    failure = _SentException(
         _shorten(type(error).__qualname__, 200),
         _shorten(message, _LONGEST_MESSAGE_BYTES),
         _shorten(text, _LONGEST_TRACEBACK_BYTES),
@@ -70,7 +70,7 @@ def capture(error: BaseException, originals: Originals) -> bytes:
 
 
 def rebuild(data: bytes, node: str, originals: Originals) -> BaseException:
-    failure = msgspec.msgpack.decode(data, type=_Failure)
+    failure = msgspec.msgpack.decode(data, type=_SentException)
     where = f"Raised by {failure.place}, on node {node}." if failure.place else f"Raised on node {node}."
     error = _load_whole(failure, originals)
     if error is None:
@@ -84,7 +84,7 @@ def rebuild(data: bytes, node: str, originals: Originals) -> BaseException:
     return error
 
 
-def _load_whole(failure: _Failure, originals: Originals) -> BaseException | None:
+def _load_whole(failure: _SentException, originals: Originals) -> BaseException | None:
     with contextlib.suppress(Exception):
         error = originals.load(failure.whole, [])
         if isinstance(error, BaseException):
@@ -92,7 +92,7 @@ def _load_whole(failure: _Failure, originals: Originals) -> BaseException | None
     return None
 
 
-def _load_outline(failure: _Failure, originals: Originals) -> BaseException | None:
+def _load_outline(failure: _SentException, originals: Originals) -> BaseException | None:
     with contextlib.suppress(Exception):
         kind, attributes = originals.load(failure.outline, [])
         error: BaseException = kind.__new__(kind)

@@ -10,7 +10,7 @@ from typing import Any
 
 from treefold._libraries.row import Reducer
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
-from treefold._pack.pickling import STAND_IN, Call, Loader, Pickler, complete_classes, copy_of_globals, dump, receive
+from treefold._pack.pickling import NEXT_BUFFER, Call, Loader, Pickler, complete_classes, copy_of_globals, dump, receive
 from treefold._python.objects import compares_by_identity
 from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over
 from treefold._values.compare import digest
@@ -135,7 +135,7 @@ class ResultPickler(Pickler):
             return tiny
         self.arrays.append((array, order := memory_order(array)))
         dtype = array.dtype.char if array.dtype.isbuiltin == 1 else array.dtype
-        return usable_array_over, (STAND_IN, dtype, array.shape, order)
+        return usable_array_over, (NEXT_BUFFER, dtype, array.shape, order)
 
     def reduce_function(self, function: Any, with_hints: bool = True) -> Any:
         return NotImplemented if is_importable(function) else super().reduce_function(function, with_hints)

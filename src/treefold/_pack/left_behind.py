@@ -14,7 +14,7 @@ from treefold._libraries.table import row_of
 from treefold._libraries.torch import is_tensor
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
-from treefold._pack.variables import join_name, parts_of
+from treefold._pack.variables import extend_name, named_parts
 from treefold._python.mentions import mentions
 from treefold._python.objects import ATOMS
 
@@ -43,7 +43,7 @@ def refusal(text: str) -> NotSerializable:
 
 
 def steps_in(value: Any) -> list[tuple[str, Any]]:
-    """As `parts_of`, but also for containers, classes and the globals of a script's function."""
+    """As `named_parts`, but also for containers, classes and the globals of a script's function."""
     if isinstance(value, dict):
         return [(f"[{key!r}]", part) for key, part in value.items()]
     if isinstance(value, list | tuple | set | frozenset):
@@ -53,7 +53,7 @@ def steps_in(value: Any) -> list[tuple[str, Any]]:
         return [(f".{name}", part) for name, part in own if name not in ("__dict__", "__weakref__", "_abc_impl")]
     if type(value) is property:
         return [(".fget", value.fget), (".fset", value.fset)]
-    steps = parts_of(value) or []
+    steps = named_parts(value) or []
     if type(value) is types.FunctionType and module_space(namespace := value.__globals__) in (SCRIPT, None):
         steps += [(name, namespace[name]) for name in mentions(value.__code__).globals if name in namespace]
     elif steps and type(value).__module__ == SCRIPT:
@@ -76,7 +76,7 @@ def culprits(suspect: Culprit, failure: Callable[[Any], str], seen: set[int]) ->
         if id(part) not in seen:
             trail = [*suspect.trail, (step, suspect.value)]
             yield from culprits(
-                Culprit(join_name(suspect.name, step), part, reason, suspect.module, trail), failure, seen
+                Culprit(extend_name(suspect.name, step), part, reason, suspect.module, trail), failure, seen
             )
 
 

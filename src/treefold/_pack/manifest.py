@@ -2,7 +2,7 @@
 
 from typing import Literal, NamedTuple
 
-from treefold._pack.packet import Packet, Piece
+from treefold._pack.packet import Packet, Payload
 from treefold._pack.settings import Settings
 
 
@@ -10,7 +10,7 @@ class Manifest(NamedTuple):
     """What a job's first buffer holds."""
 
     threads: int
-    files: Piece
+    files: Payload
     search_path: list[str]
     settings: Settings
     parts: list[Packet]

@@ -33,7 +33,7 @@ class ModuleFile(NamedTuple):
         return (self.path or "").endswith(tuple(EXTENSION_SUFFIXES))
 
 
-class _Known(NamedTuple):
+class _Entry(NamedTuple):
     file: ModuleFile
     imports: frozenset[str]
     """Those that importing it makes."""
@@ -51,8 +51,8 @@ class _Known(NamedTuple):
 class _Catalogue:
     def __init__(self) -> None:
         self._lock = threading.RLock()
-        self._known: dict[str, _Known] = {}
-        self._sent: dict[str, _Known] = {}
+        self._known: dict[str, _Entry] = {}
+        self._sent: dict[str, _Entry] = {}
         self._bundles: dict[tuple[frozenset[str], tuple[str, ...]], bytes] = {}
         self._edits = 0
 
@@ -111,7 +111,7 @@ class _Catalogue:
             known = self._look_up(kind.__module__)
         return bool(known and known.classes is not None and kind.__name__ not in known.classes)
 
-    def _look_up(self, name: str) -> _Known | None:
+    def _look_up(self, name: str) -> _Entry | None:
         known = self._known.get(name)
         if not (known and known.is_current(name)):
             spec = _find_spec(name)
@@ -155,7 +155,7 @@ def _find_spec(name: str) -> ModuleSpec | None:
     return spec
 
 
-def _read(name: str, spec: ModuleSpec) -> _Known:
+def _read(name: str, spec: ModuleSpec) -> _Entry:
     path = spec.origin if spec.has_location else None
     folders = None if spec.submodule_search_locations is None else list(spec.submodule_search_locations)
     file, stamp = ModuleFile(path, folders, b"", name in sys.modules, False), _stamp(path)
@@ -172,7 +172,7 @@ def _read(name: str, spec: ModuleSpec) -> _Known:
     except (OSError, SyntaxError, ValueError):  # a worker's import reports these, if the caller's would
         file = file._replace(is_edited=file.is_loaded)
     classes = frozenset(name for code in defined for name in mentions(code, False).names) if file.is_edited else None
-    return _Known(file, frozenset(imports), classes, getattr(sys.modules.get(name), "__spec__", None), stamp)
+    return _Entry(file, frozenset(imports), classes, getattr(sys.modules.get(name), "__spec__", None), stamp)
 
 
 def _loaded_code(module: types.ModuleType, path: str) -> Iterator[types.CodeType]:

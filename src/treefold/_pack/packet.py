@@ -1,4 +1,4 @@
-"""A pickle with its memory, as it travels. Large pieces lie beside it, so that they need not be copied."""
+"""A pickle with its memory, as it travels. Large payloads lie beside it, so that they need not be copied."""
 
 import itertools
 import pickle
@@ -8,37 +8,37 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._pack.arrays import LARGE_BYTES, Layout, Place, extent_of
-from treefold._pack.buffers import Buffer, Joined, memory_of
+from treefold._pack.arrays import LARGE_BYTES, ArrayLayout, Location, extent_of
+from treefold._pack.buffers import Buffer, Concatenated, memory_of
 from treefold._values.arrays import ALIGNMENT
 
 _LENGTHS = struct.Struct("<QQ")
-"""Of a message's two pickles: the sizes of the pieces beside it, and its value."""
+"""Of a message's two pickles: the sizes of the payloads beside it, and its value."""
 
-Piece = bytes | int
+Payload = bytes | int
 """The bytes themselves, or the number of the buffer beside the packet that holds them."""
 
 
 class Packet(NamedTuple):
-    frames: list[Piece]
-    regions: list[Piece]
-    places: list[Place]
-    files: list[Place]
-    overlapping: list[Place]
+    frames: list[Payload]
+    regions: list[Payload]
+    places: list[Location]
+    files: list[Location]
+    overlapping: list[Location]
 
     @classmethod
-    def of(cls, frames: list[Any], layout: Layout, beside: list[Buffer]) -> "Packet":
-        """This appends the large pieces to `beside`."""
-        pieces: list[Any] = []
+    def of(cls, frames: list[Any], layout: ArrayLayout, beside: list[Buffer]) -> "Packet":
+        """This appends the large payloads to `beside`."""
+        payloads: list[Any] = []
         for is_large, run in itertools.groupby(frames, lambda frame: len(frame) >= LARGE_BYTES):
             together = list(run)
-            pieces += together if is_large else [b"".join(together)]
+            payloads += together if is_large else [b"".join(together)]
         regions = [
-            bytes(memory_of(region)) if number in layout.copied else piece_for(region, beside)
+            bytes(memory_of(region)) if number in layout.copied else payload_for(region, beside)
             for number, region in enumerate(layout.read())
         ]
         return cls(
-            [piece_for(each, beside) for each in pieces], regions, layout.places, layout.files, layout.overlapping
+            [payload_for(each, beside) for each in payloads], regions, layout.places, layout.files, layout.overlapping
         )
 
 
@@ -50,23 +50,23 @@ class Page(NamedTuple):
     """The arrays whose changes a worker reports: three `int64` each, for the region, the offset and the length."""
 
 
-def piece_for(data: Any, beside: list[Buffer]) -> Piece:
+def payload_for(data: Any, beside: list[Buffer]) -> Payload:
     if len(data) < LARGE_BYTES:
         return bytes(data)
-    beside.append(data if isinstance(data, Joined) else memoryview(data))
+    beside.append(data if isinstance(data, Concatenated) else memoryview(data))
     return len(beside) - 1
 
 
-def join(make: Callable[[list[Buffer]], Any]) -> list[memoryview]:
-    """What `make` gives and the pieces that it put beside it, as the parts of one message."""
+def to_message(make: Callable[[list[Buffer]], Any]) -> list[memoryview]:
+    """What `make` gives and the payloads that it put beside it, as the parts of one message."""
     beside: list[Buffer] = []
     value = pickle.dumps(make(beside))
-    sizes = pickle.dumps([len(piece) for piece in beside])
+    sizes = pickle.dumps([len(payload) for payload in beside])
     return [memoryview(_LENGTHS.pack(len(sizes), len(value)) + sizes + value), *map(memory_of, beside)]
 
 
-def split(message: memoryview) -> tuple[Any, list[memoryview]]:
-    """The inverse of `join`. The pieces are copies, so what is loaded from them does not refer to the message."""
+def from_message(message: memoryview) -> tuple[Any, list[memoryview]]:
+    """The payloads are copies, so what is loaded from them does not refer to the message."""
     sizes_bytes, value_bytes = _LENGTHS.unpack_from(message)
     return pickle.loads(message[_LENGTHS.size + sizes_bytes :][:value_bytes]), [*map(copy_memory, beside_in(message))]
 

@@ -36,7 +36,7 @@ from treefold._python.mentions import mentions, own_names
 from treefold._python.objects import HEAP_TYPE, compares_by_identity
 from treefold._values.arrays import Array, Index
 
-STAND_IN = pickle.PickleBuffer(bytearray())
+NEXT_BUFFER = pickle.PickleBuffer(bytearray())
 """It loads as the next of the buffers that the loader was given, which may be any object."""
 NAMED_NANS = {-1: np.nan, -2: math.nan}
 """A NaN is equal only to itself, so it keeps its identity as other such objects do."""
@@ -76,9 +76,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         arrays = self.arrays
 
         def set_aside(buffer: pickle.PickleBuffer) -> bool:  # a method would make a cycle, and keep the arrays alive
-            if is_kept := buffer is not STAND_IN and buffer.raw().nbytes:
+            if is_kept := buffer is not NEXT_BUFFER and buffer.raw().nbytes:
                 arrays.append((np.frombuffer(buffer.raw(), np.uint8), None))
-            return buffer is not STAND_IN and not is_kept
+            return buffer is not NEXT_BUFFER and not is_kept
 
         # cloudpickle's is a ChainMap, in which a miss costs as much as pickling a small object.
         self.dispatch_table = copyreg.dispatch_table | cloudpickle.Pickler._dispatch_table

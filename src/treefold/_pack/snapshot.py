@@ -12,7 +12,7 @@ from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.caches import recipe_of
 from treefold._pack.identity import module_space
 from treefold._pack.packages import SCRIPT
-from treefold._pack.pickling import STAND_IN, Loader, Pickler, copy_of_globals, is_library_function
+from treefold._pack.pickling import NEXT_BUFFER, Loader, Pickler, copy_of_globals, is_library_function
 from treefold._python.collector import no_collections
 from treefold._python.objects import CONSTANTS
 from treefold._values.arrays import Array
@@ -109,11 +109,11 @@ class Snapshot(Pickler):
 
     def reduce_array(self, array: Array) -> Any:
         self.arrays.append((array, ()))
-        return _same, (STAND_IN, array.shape, array.strides, array.dtype.str)
+        return _same, (NEXT_BUFFER, array.shape, array.strides, array.dtype.str)
 
     def _itself(self, obj: Any) -> Any:
         self.arrays.append((obj, _ITSELF))
-        return _same, (STAND_IN,)
+        return _same, (NEXT_BUFFER,)
 
     def _reduce_function(self, function: types.FunctionType) -> Any:
         is_scripts = self._namespaces is not None and module_space(function.__globals__) in (SCRIPT, None)

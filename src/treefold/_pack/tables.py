@@ -71,7 +71,7 @@ def _entries(by_kind: dict[type, list[Any]]) -> Iterator[Any]:
 # In the caller
 
 
-class _Pickled(Table):
+class _PickledTable(Table):
     def __init__(self, containers: list[Any]) -> None:
         self.data = b"".join(dump(_TablePickler, containers).frames)
         super().__init__(containers)
@@ -90,7 +90,7 @@ class _TablePickler(Pickler):
         raise pickle.PicklingError("its identity belongs to a job")
 
 
-_pickled: dict[int, _Pickled] = {}
+_pickled: dict[int, _PickledTable] = {}
 
 
 def forget_tables(*, even_if_wanted: bool = False) -> None:
@@ -107,7 +107,7 @@ class TableFinder:
     def __init__(self, *, with_data: bool) -> None:
         self._with_data = with_data
         self.nbytes = 0
-        self._homes: dict[int, tuple[_Pickled, Call] | None] = {}
+        self._homes: dict[int, tuple[_PickledTable, Call] | None] = {}
         """The table of each container that has been met. One that the pickle holds itself has none."""
 
     def reference_to(self, container: Any) -> Call | None:
@@ -135,13 +135,13 @@ def _looks_large(value: Any) -> bool:
     return count >= _LEAST_ENTRIES
 
 
-def _table_of(value: Any) -> _Pickled | None:
+def _table_of(value: Any) -> _PickledTable | None:
     table = _pickled.pop(id(value), None)
     if not (table and table.is_unchanged()):
         del table
         forget_tables()
         try:
-            table = _Pickled(_containers_in(value))
+            table = _PickledTable(_containers_in(value))
         except pickle.PicklingError:
             return None
     table.used_at, _pickled[id(value)] = time.monotonic(), table

@@ -30,7 +30,7 @@ _GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerato
 _PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
 
 
-def parts_of(value: Any) -> list[tuple[str, Any]] | None:
+def named_parts(value: Any) -> list[tuple[str, Any]] | None:
     """What a function or one of the user's plain objects holds. An attribute's name begins with a dot."""
     kind = type(value)
     if kind is types.FunctionType:
@@ -54,7 +54,7 @@ def parts_of(value: Any) -> list[tuple[str, Any]] | None:
     return None
 
 
-def join_name(name: str, step: str) -> str:
+def extend_name(name: str, step: str) -> str:
     return name + step if step.startswith((".", "[")) else step
 
 
@@ -80,7 +80,7 @@ def _held_by_function(function: types.FunctionType) -> list[tuple[str, Any]]:
 def leaves(name: str, value: Any, exempt: Collection[int], above: tuple[int, ...] = ()) -> Iterator[tuple[str, Any]]:
     if id(value) in exempt or id(value) in above:
         return
-    parts = None if type(value) in ATOMS else parts_of(value)
+    parts = None if type(value) in ATOMS else named_parts(value)
     if parts is None or len(parts) > _MOST_PARTS or len(above) > _DEEPEST:
         yield name, value
         return
@@ -92,7 +92,7 @@ def leaves(name: str, value: Any, exempt: Collection[int], above: tuple[int, ...
             or step == ".__wrapped__"
             or (type(part) is types.FunctionType and not step.startswith("."))
         ):
-            yield from leaves(join_name(name, step), part, exempt, (*above, id(value)))
+            yield from leaves(extend_name(name, step), part, exempt, (*above, id(value)))
 
 
 class Mark(NamedTuple):

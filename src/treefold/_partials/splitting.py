@@ -13,7 +13,14 @@ import numpy as np
 from treefold._partials.flat import MAX_PARTS
 from treefold._partials.layout import SCALAR_CODES
 from treefold._partials.plain_data import plain_bytes
-from treefold._python.containers import ATOMS, container_kind, is_literal, summed_kind, take_apart, with_children
+from treefold._python.containers import (
+    BUILTIN_ATOMS,
+    container_kind,
+    is_literal,
+    summed_kind,
+    take_apart,
+    with_children,
+)
 from treefold._values.arrays import is_plain
 from treefold._values.window import Window
 
@@ -23,12 +30,12 @@ _LEAST_SPLIT_BYTES = 64 << 10
 _SIDE_SHARE, _SIDE_BYTES = 256, 1024
 """Each node sends its side to the caller. So an item may add only this share of the largest array, or so many bytes."""
 
-Path = tuple[Any, ...]
+KeyPath = tuple[Any, ...]
 """The keys, positions and field names that lead to a part."""
 
 
 class Split(NamedTuple):
-    arrays: dict[Path, Any]
+    arrays: dict[KeyPath, Any]
     """In one order, whichever order a dict has its keys in."""
     side: Any
 
@@ -37,24 +44,24 @@ def split(value: Any, items: int, *, only_if_it_may_vary: bool) -> Split | None:
     """For a value of so many items. A structure that cannot vary is better stored flat as a whole."""
     if not summed_kind(value.__class__):
         return None
-    survey = _Survey(value)
-    sizes = {path: prod(array.shape) * array.dtype.itemsize for path, array in survey.arrays.items()}
+    found = _ArrayFinder(value)
+    sizes = {path: prod(array.shape) * array.dtype.itemsize for path, array in found.arrays.items()}
     largest = max(sizes.values(), default=0)
-    if largest < _LEAST_SPLIT_BYTES or survey.has_repeats or (only_if_it_may_vary and not survey.may_vary):
+    if largest < _LEAST_SPLIT_BYTES or found.has_repeats or (only_if_it_may_vary and not found.may_vary):
         return None
     paths = sorted((path for path, size in sizes.items() if size * _SIDE_SHARE > largest), key=repr)
-    arrays = {path: survey.arrays[path] for path in paths}
+    arrays = {path: found.arrays[path] for path in paths}
     nbytes = plain_bytes(value, leaving_out=set(map(id, arrays.values())))
     if len(paths) >= MAX_PARTS or nbytes is None or nbytes > items * max(largest // _SIDE_SHARE, _SIDE_BYTES):
         return None
     return Split(arrays, replaced(value, {path: np.empty(0, array.dtype) for path, array in arrays.items()}))
 
 
-class _Survey:
+class _ArrayFinder:
     """Where a value's plain arrays are."""
 
     def __init__(self, value: Any) -> None:
-        self.arrays: dict[Path, Any] = {}
+        self.arrays: dict[KeyPath, Any] = {}
         self.may_vary = False
         """Whether it has a dict, a leaf that is no number, or a collection without an array."""
         self.has_repeats = False
@@ -62,7 +69,7 @@ class _Survey:
         self._holds_arrays: dict[int, bool] = {}
         self._visit(value, ())
 
-    def _visit(self, part: Any, path: Path) -> None:
+    def _visit(self, part: Any, path: KeyPath) -> None:
         is_array = type(part) is Window or (type(part) is np.ndarray and part.ndim and is_plain(part.dtype))
         if not (is_array or (kind := summed_kind(part.__class__))):
             self.may_vary |= type(part) not in SCALAR_CODES
@@ -78,7 +85,7 @@ class _Survey:
         self.may_vary |= kind == "mapping"
         if not (len(path) > _DEEPEST or (path and kind != "dataclass" and len(part) > MAX_PARTS)):
             for key, child in islice(zip(*take_apart(part, kind), strict=True), MAX_PARTS):
-                if type(child) in ATOMS:
+                if type(child) in BUILTIN_ATOMS:
                     self.may_vary |= type(child) not in SCALAR_CODES
                 elif kind != "mapping" or is_literal(key):
                     self._visit(child, (*path, key))
@@ -87,11 +94,11 @@ class _Survey:
             self.may_vary |= not (kind == "dataclass" or hasattr(part, "_fields"))
 
 
-def replaced(value: Any, parts: dict[Path, Any]) -> Any:
+def replaced(value: Any, parts: dict[KeyPath, Any]) -> Any:
     """A copy of `value` with these parts. It changes nothing."""
     if () in parts:
         return parts[()]
-    below: dict[Any, dict[Path, Any]] = {}
+    below: dict[Any, dict[KeyPath, Any]] = {}
     for path, part in parts.items():
         below.setdefault(path[0], {})[path[1:]] = part
     kind = container_kind(value.__class__)

@@ -1,4 +1,4 @@
-"""Which code is *closed*: it acts only through the objects that it is given, and cannot tell stand-ins from values.
+"""Which code is *closed*: it acts only through the objects that it is given, and cannot tell tracers from values.
 
 Instructions are listed by name, so one that a later Python adds makes code unproved, and never wrongly proved.
 """
@@ -24,7 +24,7 @@ _NAMEDTUPLE_ATTRIBUTES = ("_asdict", "_fields", "_make", "_replace")
 
 
 class Unproved(Exception):
-    """Says what the code does that stand-ins cannot follow."""
+    """Says what the code does that tracers cannot follow."""
 
 
 class Closed(NamedTuple):
@@ -34,7 +34,7 @@ class Closed(NamedTuple):
 
 
 def is_open_attribute(name: str) -> bool:
-    """Other attributes lead to frames, globals and the insides of stand-ins."""
+    """Other attributes lead to frames, globals and the insides of tracers."""
     return not name.startswith(("_", "gi_")) or name in _NAMEDTUPLE_ATTRIBUTES
 
 

@@ -14,7 +14,7 @@ Kind = Literal["sequence", "mapping", "dataclass"]
 Skeleton = tuple[type, Sequence[Any], list["Skeleton"]] | str | None
 """A container's class, keys and children, or a word for a leaf."""
 
-ATOMS = frozenset({int, float, complex, bool, str, bytes})
+BUILTIN_ATOMS = frozenset({int, float, complex, bool, str, bytes})
 """Immutable types that hold nothing else."""
 
 STANDARD_CONTAINERS = (tuple, list, dict, OrderedDict, Counter)
@@ -40,7 +40,7 @@ def is_literal(key: Any) -> bool:
     """Whether two such keys with the same `repr` are equal."""
     if type(key) is tuple:
         return all(map(is_literal, key))
-    return key is None or ((type(key) in ATOMS or isinstance(key, np.integer | np.str_)) and key == key)
+    return key is None or ((type(key) in BUILTIN_ATOMS or isinstance(key, np.integer | np.str_)) and key == key)
 
 
 def take_apart(value: Any, kind: Kind) -> tuple[list[Any], list[Any]]:
@@ -103,7 +103,7 @@ def replace_leaves(value: Any, replace: Callable[[Any], Any], seen: dict[int, An
     if id(value) in seen:
         return seen[id(value)]
     seen[id(value)] = value
-    if kind != "dataclass" and ATOMS.issuperset(map(type, value.values() if kind == "mapping" else value)):
+    if kind != "dataclass" and BUILTIN_ATOMS.issuperset(map(type, value.values() if kind == "mapping" else value)):
         return value
     keys, children = take_apart(value, kind)
     replaced = [replace_leaves(child, replace, seen) for child in children]

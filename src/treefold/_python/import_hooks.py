@@ -16,11 +16,11 @@ def find_elsewhere(name: str, path: Any, after: object) -> ModuleSpec | None:
 
 def call_after_import(spec: ModuleSpec | None, callback: Callable[[], object]) -> ModuleSpec | None:
     if spec and hasattr(spec.loader, "exec_module"):
-        spec.loader = _Loader(spec, callback)  # type: ignore[assignment]
+        spec.loader = _NotifyingLoader(spec, callback)  # type: ignore[assignment]
     return spec
 
 
-class _Loader:
+class _NotifyingLoader:
     def __init__(self, spec: ModuleSpec, callback: Callable[[], object]) -> None:
         self._spec, self._callback = spec, callback
         self._loader: Any = spec.loader

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._python.containers import ATOMS, build, summed_kind, take_apart
+from treefold._python.containers import BUILTIN_ATOMS, build, summed_kind, take_apart
 from treefold._values.arrays import can_hold_result
 from treefold._values.collect import Collect
 from treefold._values.window import Window, absorb
@@ -67,7 +67,7 @@ _Path = tuple["_Path", Any] | None
 def _sum(left: Any, right: Any, path: _Path, writes: _Writes | None) -> Any:
     cls: type = type(left)
     other: type = type(right)
-    if cls in ATOMS and cls is other:
+    if cls in BUILTIN_ATOMS and cls is other:
         return operator.add(left, right)
     if left is None or right is None:
         return _keep(right if left is None else left, writes)
@@ -78,7 +78,7 @@ def _sum(left: Any, right: Any, path: _Path, writes: _Writes | None) -> Any:
         total = left.copy() if cls is dict else copy.copy(left)
         for key, value in right.items():
             total[key] = _sum(left[key], value, (path, key), writes) if key in left else _keep(value, writes)
-        if writes is not None and len(total) > len(right) and not ATOMS.issuperset(map(type, left.values())):
+        if writes is not None and len(total) > len(right) and not BUILTIN_ATOMS.issuperset(map(type, left.values())):
             for key in left.keys() - right.keys():
                 _keep(left[key], writes)
         return total
@@ -114,7 +114,7 @@ def _sum_leaves(left: Any, right: Any, path: _Path, writes: _Writes | None) -> A
 
 def _keep(value: Any, writes: _Writes | None) -> Any:
     """A value with nothing to add to it. It might be, or hold, an array that is about to be overwritten."""
-    if writes is not None and value is not None and type(value) not in ATOMS:
+    if writes is not None and value is not None and type(value) not in BUILTIN_ATOMS:
         writes.kept_mutable = True
     return value
 

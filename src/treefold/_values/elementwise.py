@@ -36,7 +36,7 @@ class elementwise:
 
     def __call__(self, left: Any, right: Any) -> Any:
         """It changes no array of either argument."""
-        return carry_out(plan(self.op, left, right))
+        return carry_out(defer(self.op, left, right))
 
 
 class Pending:
@@ -48,7 +48,7 @@ class Pending:
         self.op, self.operands, self.shape, self.order = op, operands, shape, order
 
 
-def plan(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
+def defer(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
     """`elementwise(op)(left, right)`, with the work on arrays left to `carry_out`. It takes its own results."""
     if left is None or right is None:
         return right if left is None else left
@@ -56,23 +56,23 @@ def plan(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
         return left + right
     kind, other_kind = container_kind(left.__class__), container_kind(right.__class__)
     if kind is None and other_kind is None:
-        return _plan_leaves(op, left, right)
+        return _defer_leaves(op, left, right)
     if kind == other_kind == "mapping":
         total = copy.copy(left)
         for key, value in right.items():
-            total[key] = plan(op, left[key], value) if key in left else value
+            total[key] = defer(op, left[key], value) if key in left else value
         return total
     if kind is None or type(left) is not type(right):
         raise TypeError(f"treefold.elementwise cannot combine {_name(left)} and {_name(right)}")
     (keys, lefts), (other_keys, rights) = take_apart(left, kind), take_apart(right, kind)
     if keys != other_keys:
         raise ValueError(f"treefold.elementwise cannot combine {_name(left)}s of {len(lefts)} and {len(rights)} parts")
-    return build(type(left), keys, [plan(op, *pair) for pair in zip(lefts, rights, strict=True)])
+    return build(type(left), keys, [defer(op, *pair) for pair in zip(lefts, rights, strict=True)])
 
 
-def carry_out(planned: Any, *, owned: bool = False) -> Any:
+def carry_out(deferred: Any, *, owned: bool = False) -> Any:
     """Each chunk goes through all the merges while it is in the cache. `owned` arrays may be overwritten."""
-    return replace_leaves(planned, lambda leaf: _evaluate(leaf, owned=owned))
+    return replace_leaves(deferred, lambda leaf: _evaluate(leaf, owned=owned))
 
 
 def sample(value: Any) -> Any:
@@ -86,7 +86,7 @@ def sample(value: Any) -> Any:
     return replace_leaves(value, thinned)
 
 
-def _plan_leaves(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
+def _defer_leaves(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
     operands = [np.asarray(each) if type(each) is Window else each for each in (left, right)]
     arrays: list[Any] = [each for each in operands if type(each) is Pending or (type(each) is np.ndarray and each.ndim)]
     if len(arrays) + sum(isinstance(each, int | float | complex | np.number) for each in operands) < 2 or not arrays:

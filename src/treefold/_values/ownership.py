@@ -98,8 +98,8 @@ class Ownership:
         ):
             container[key] = self.copy(container[key], memo=memo)
 
-    def copy(self, value: Any, stand_ins: dict[int, Any] | None = None, memo: _Memo | None = None) -> Any:
-        """A deep copy, in which `stand_ins` take the places of the objects with these ids."""
+    def copy(self, value: Any, replacements: dict[int, Any] | None = None, memo: _Memo | None = None) -> Any:
+        """A deep copy, in which `replacements` take the places of the objects with these ids."""
         memo, copied = self._memo() if memo is None else memo, []
         if id(value) in memo:
             return memo[id(value)]
@@ -115,7 +115,7 @@ class Ownership:
                     kept[id(part)] = part
                 else:
                     copied.append(part)
-        memo.update(kept | (stand_ins or {}))
+        memo.update(kept | (replacements or {}))
         memo.setdefault(id(memo), []).append(value)  # so that no id in it is used again
         try:
             value = copy.deepcopy(value, memo)
@@ -155,13 +155,13 @@ class Ownership:
     def settle(self, values: list[Any], *, undo: bool) -> None:
         """Replace each loan in `values` that has changed by a copy of what was lent. With `undo`, change it back."""
         changed = [loan for loan in self.loans.values() if not _is_unchanged(*loan)]
-        stand_ins = {id(value): _set_attributes(copy.copy(value), held) for value, held in changed}
+        replacements = {id(value): _set_attributes(copy.copy(value), held) for value, held in changed}
         for value, held in changed:
             del self.loans[id(value)]
             if undo:
                 _set_attributes(value, held)
         if changed:
-            values[:] = (self.copy(value, stand_ins) for value in values)
+            values[:] = (self.copy(value, replacements) for value in values)
         self.loan_has_changed = False
 
 

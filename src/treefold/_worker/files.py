@@ -18,7 +18,7 @@ _open, _os_open = open, os.open
 _written: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
-class _Open:
+class _TrackedOpen:
     """An object, because a function would become a method if a class kept it."""
 
     def __call__(self, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
@@ -31,7 +31,7 @@ class _Open:
 
 
 def install() -> None:
-    builtins.open = io.open = functools.update_wrapper(_Open(), _open)
+    builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
 
 
 def is_protected() -> bool:

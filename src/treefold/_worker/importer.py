@@ -13,7 +13,7 @@ from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoade
 from pathlib import Path
 from typing import Any
 
-from treefold._libraries.row import Host, Library
+from treefold._libraries.row import Library, WorkerFacts
 from treefold._libraries.table import TABLE
 from treefold._pack.modules import ModuleFile
 from treefold._pack.packages import is_user_spec
@@ -23,7 +23,7 @@ from treefold._python.mentions import mentions
 from treefold._worker import files, generators, namespaces
 
 
-class _Loader(importlib.abc.SourceLoader):
+class _SentTextLoader(importlib.abc.SourceLoader):
     def __init__(self, file: ModuleFile, path: str) -> None:
         self._file, self._path = file, path
 
@@ -91,7 +91,7 @@ class _Finder(importlib.abc.MetaPathFinder):
                     origin, folders = own.origin, own.submodule_search_locations
         if origin and file.is_compiled:
             origin = _on_disk(Path(origin), file.content)
-        spec = ModuleSpec(name, _Loader(file, origin or "<namespace>"), origin=origin)
+        spec = ModuleSpec(name, _SentTextLoader(file, origin or "<namespace>"), origin=origin)
         spec.has_location, spec.submodule_search_locations = origin is not None, folders
         return spec
 
@@ -101,7 +101,7 @@ class _Finder(importlib.abc.MetaPathFinder):
         if row.global_generator:
             generators.add(name, row.global_generator(sys.modules[name]))
         if row.on_import:
-            row.on_import(sys.modules[name], Host(self.nodes_temp_folder, self._is_as_sent))
+            row.on_import(sys.modules[name], WorkerFacts(self.nodes_temp_folder, self._is_as_sent))
 
     def _is_as_sent(self, path: str) -> bool:
         sent = [file for file in self._files.values() if file.path == path]

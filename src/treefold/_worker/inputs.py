@@ -22,7 +22,7 @@ from treefold._pack.snapshot import digest_of
 from treefold._python.references import other_references_to_attribute
 from treefold._values.arrays import Array
 
-Extent = tuple[int, int, int]
+FileRange = tuple[int, int, int]
 """A descriptor, an offset and a length."""
 
 _PAGE = mmap.PAGESIZE
@@ -35,14 +35,14 @@ _PRIVATE_KB = re.compile(rb"^(\w+)-(\w+) .*?^Anonymous: +(\d+).*?^Swap: +(\d+)",
 _MOST_RUNS = 50_000  # Linux allows a process 65,530 mappings
 
 
-def read_extents(extents: list[Extent]) -> bytes:
+def read_extents(extents: list[FileRange]) -> bytes:
     """For the manifest, whose extents are each short enough for one read."""
     return b"".join(os.pread(fd, nbytes, offset) for fd, offset, nbytes in extents)
 
 
-def _runs(extents: list[Extent]) -> list[Extent]:
+def _runs(extents: list[FileRange]) -> list[FileRange]:
     """In whole pages, and with neighbours joined."""
-    runs: list[Extent] = []
+    runs: list[FileRange] = []
     for fd, offset, nbytes in extents:
         before = runs.pop()[2] if runs and runs[-1][0] == fd and sum(runs[-1][1:]) == offset else 0
         runs.append((fd, offset - before, before + whole_pages(nbytes)))
@@ -54,7 +54,7 @@ class Mapping:
 
     _mapped_runs = 0
 
-    def __init__(self, extents: list[Extent]) -> None:
+    def __init__(self, extents: list[FileRange]) -> None:
         self._runs = _runs(extents)
         self._starts = [0, *itertools.accumulate(nbytes for _, _, nbytes in self._runs)]
         self.nbytes = self._starts[-1] - -extents[-1][2] % _PAGE
@@ -134,11 +134,11 @@ class Mapping:
 
 
 class Inputs:
-    def __init__(self, buffers: list[list[Extent]]) -> None:
+    def __init__(self, buffers: list[list[FileRange]]) -> None:
         self._buffers = buffers
         self._sizes = [sum(nbytes for _, _, nbytes in buffer) for buffer in buffers]
         self._starts: list[int] = []
-        self._extents: list[Extent] = []
+        self._extents: list[FileRange] = []
         at = 0
         for buffer, nbytes in zip(buffers, self._sizes, strict=True):
             # A huge page can be mapped whole only where it lies as it does in its file.

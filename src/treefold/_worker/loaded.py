@@ -24,7 +24,7 @@ from treefold._pack.arrays import buffers_at
 from treefold._pack.identity import Originals, Space, globals_of
 from treefold._pack.left_behind import Unavailable, resemblance, steps_in
 from treefold._pack.manifest import Manifest
-from treefold._pack.packet import Packet, Page, Piece, copy_memory, split
+from treefold._pack.packet import Packet, Page, Payload, copy_memory, from_message
 from treefold._pack.pickling import Loader, complete_classes
 from treefold._pack.reach import Setting, label
 from treefold._pack.settings import LIBRARIES, apply_settings, missing_folder, swap_variables
@@ -35,7 +35,7 @@ from treefold._values.arrays import Array
 from treefold._worker import namespaces
 from treefold._worker.caches import KeptCaches, State
 from treefold._worker.importer import finder
-from treefold._worker.inputs import Extent, Inputs
+from treefold._worker.inputs import FileRange, Inputs
 from treefold._worker.missing_folder import guard_looks
 from treefold._worker.namespaces import ABSENT, Namespaces
 from treefold._worker.page_writes import PageWrites
@@ -55,7 +55,7 @@ class LoadedJob(Originals):
     """The job whose settings the process has."""
     _undo_variables: ClassVar[dict[str, str | None]] = {}
 
-    def __init__(self, manifest: Manifest, variables: bytes, buffers: list[list[Extent]], ask: Ask) -> None:
+    def __init__(self, manifest: Manifest, variables: bytes, buffers: list[list[FileRange]], ask: Ask) -> None:
         super().__init__()
         self.manifest, self.inputs, self._ask = manifest, Inputs(buffers), ask
         self.on_new_variables: Callable[[Variables], None] = lambda variables: None
@@ -87,7 +87,7 @@ class LoadedJob(Originals):
         try:
             size_thread_pools(manifest.threads)
             sys.path += [entry for entry in manifest.search_path if entry not in sys.path]
-            finder.add(bytes(self._piece(manifest.files, self.inputs.read)))
+            finder.add(bytes(self._payload(manifest.files, self.inputs.read)))
             with self.namespaces.loading():
                 self.enter(with_warnings=False)
                 modules = len(sys.modules)
@@ -177,7 +177,9 @@ class LoadedJob(Originals):
             self._page, self._page_originals, self.page_files, self.page_overlaps = (), {}, [], []
             try:
                 at_hand = inline or page
-                self._load_page(*(split(memoryview(at_hand)) if at_hand else self._ask("page", start // per_page)))
+                self._load_page(
+                    *(from_message(memoryview(at_hand)) if at_hand else self._ask("page", start // per_page))
+                )
             except BaseException as error:
                 note_place(error, f"loading item {start} or one near it")
                 raise
@@ -225,15 +227,15 @@ class LoadedJob(Originals):
         view: Callable[[int], memoryview],
         primed: Sequence[Any],
     ) -> tuple[Loader, list[memoryview]]:
-        regions = [self._piece(each, view) for each in packet.regions]
+        regions = [self._payload(each, view) for each in packet.regions]
         buffers = buffers_at(
             packet.places, lambda number: regions[number] if number >= 0 else self._regions[-1 - number]
         )
         frames = [each if isinstance(each, bytes) else read(each) for each in packet.frames]
         return Loader(frames, buffers, self, ChainMap(self.local, self.objects), primed), regions
 
-    def _piece(self, piece: Piece, beside: Callable[[int], memoryview]) -> memoryview:
-        return beside(piece) if isinstance(piece, int) else copy_memory(piece)
+    def _payload(self, payload: Payload, beside: Callable[[int], memoryview]) -> memoryview:
+        return beside(payload) if isinstance(payload, int) else copy_memory(payload)
 
     # What only the driver has
 

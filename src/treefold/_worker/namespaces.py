@@ -173,7 +173,7 @@ class Namespaces:
         self._any_name: set[int] = set()
         self.listed: set[Space] = set()
         """Those whose code calls `globals()`."""
-        self._stand_ins: set[tuple[Space, str]] = set()
+        self._provisional: set[tuple[Space, str]] = set()
         """The globals that have the import's value until the job's own has loaded."""
 
     def enter(self) -> None:
@@ -208,8 +208,8 @@ class Namespaces:
             while self._quick and not was_loading:
                 if id(held := self._quick.pop()) not in self._any_name:
                     held["__builtins__"] = vars(builtins)
-            while self._stand_ins and not was_loading:  # the caller has deleted it
-                space, name = self._stand_ins.pop()
+            while self._provisional and not was_loading:  # the caller has deleted it
+                space, name = self._provisional.pop()
                 globals_of(self.module(space)).pop(name, None)
 
     def module(self, space: Space) -> types.ModuleType:
@@ -230,7 +230,7 @@ class Namespaces:
         if self.is_loading and as_imported and globals_of(self.module(space)) is held:  # a `__reduce__` may name it
             for name in (as_imported.keys() & mentions(code).globals) - held.keys():
                 held[name] = as_imported[name]
-                self._stand_ins.add((space, name))
+                self._provisional.add((space, name))
         modules = itertools.chain((each for each, _ in _emptied.values()), self._unnamed.values())
         if mentions(code).reads_globals_by_name and (home := next((m for m in modules if globals_of(m) is held), None)):
             held["__builtins__"] = _Builtins(home)
@@ -255,7 +255,7 @@ class Namespaces:
                 _set_member(owner, name, value)
             elif owner is not None:
                 globals_of(self.module(owner))[name] = value
-                self._stand_ins.discard((owner, name))
+                self._provisional.discard((owner, name))
 
     def put_module(self, name: str, replacement: Any) -> None:
         sys.modules[name] = self._own_modules[name] = replacement

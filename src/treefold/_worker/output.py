@@ -21,7 +21,7 @@ class _Guess(NamedTuple):
     rank: int
 
 
-class Output:
+class OutputMemory:
     def __init__(self) -> None:
         watch_forks()
         self._guess: _Guess | None = None

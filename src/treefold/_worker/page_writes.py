@@ -9,7 +9,7 @@ from treefold._values.arrays import Array
 
 class PageWrites:
     def __init__(self, page: Page, regions: list[memoryview]) -> None:
-        self._pieces, self._regions = page.packet.regions, regions
+        self._payloads, self._regions = page.packet.regions, regions
         self._homes = np.frombuffer(page.homes, np.int64).reshape(-1, 3)
         self._reported: set[int] = set()
 
@@ -17,8 +17,11 @@ class PageWrites:
         """The places in `Page.homes` that now differ from the page's `message`, and have not been given before."""
         beside = beside_in(message)
         changed: dict[int, tuple[Array, Array]] = {}
-        for number, (piece, region) in enumerate(zip(self._pieces, self._regions, strict=True)):
-            now, sent = np.asarray(region), np.frombuffer(beside[piece] if isinstance(piece, int) else piece, np.uint8)
+        for number, (payload, region) in enumerate(zip(self._payloads, self._regions, strict=True)):
+            now, sent = (
+                np.asarray(region),
+                np.frombuffer(beside[payload] if isinstance(payload, int) else payload, np.uint8),
+            )
             if not same_bytes(now, sent):
                 changed[number] = now, sent
         found = [

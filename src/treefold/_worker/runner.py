@@ -23,7 +23,7 @@ from treefold._partials.encoding import Encoded, encode
 from treefold._python import collector
 from treefold._python.objects import is_larger
 from treefold._values.compare import digest
-from treefold._worker.inputs import Extent, Mapping, read_extents
+from treefold._worker.inputs import FileRange, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.purity import Guard, Pair
@@ -68,7 +68,7 @@ def _ending_task(encoded: dict[Span, Encoded], job: LoadedJob) -> dict[Span, Enc
 class Runner:
     def __init__(
         self,
-        buffers: list[list[Extent]],
+        buffers: list[list[FileRange]],
         ask: Ask,
         tell: Callable[[bytes], None],
         position: memoryview | None = None,

@@ -1,4 +1,4 @@
-"""Runs the twin of `op` on stand-ins in the shape of a value, and reads off what it did to each part.
+"""Runs a sandboxed copy of `op` on tracers in the shape of a value, and reads off what it did to each part.
 
 The run follows the one path that `op` takes for all operands of that shape, since nothing else can steer it.
 """
@@ -8,8 +8,8 @@ from typing import Any
 
 import numpy as np
 
-from treefold._ops.proof.sandbox import Twins
-from treefold._ops.proof.tracers import LEFT, RIGHT, Number, refuse
+from treefold._ops.proof.sandbox import Sandbox
+from treefold._ops.proof.tracers import LEFT, RIGHT, LeafTracer, refuse
 from treefold._partials.operations import Operation
 from treefold._python.closed_code import Unproved
 from treefold._python.containers import (
@@ -24,8 +24,8 @@ from treefold._python.containers import (
 class Prover:
     def __init__(self, op: Callable[[Any, Any], Any]) -> None:
         """Raises `Unproved` if no value could do."""
-        self._twins = Twins()
-        self._op = self._twins.of(op)
+        self._sandbox = Sandbox()
+        self._op = self._sandbox.of(op)
 
     def operations(self, pattern: Any, *, any_shape: bool = False) -> list[Operation]:
         """What `op` does to each array and scalar, depth first, if its result has the same pattern. Or `Unproved`."""
@@ -40,16 +40,16 @@ class Prover:
             raise
         except Exception:
             refuse()
-        if not is_alike or (any_shape and self._twins.reads_shapes):
+        if not is_alike or (any_shape and self._sandbox.reads_shapes):
             refuse()
         return [_operation_at(place, result) for place, result in enumerate(results)]
 
-    def _operand(self, skeleton: Skeleton, leaves: list[Any], side: str) -> Any:
-        numbers = (Number(place, leaf, side) for place, leaf in enumerate(leaves))
-        return unflatten(skeleton, lambda _: next(numbers), self._class_for)
+    def _operand(self, skeleton: Skeleton, leaves: list[Any], which: str) -> Any:
+        tracers = (LeafTracer(place, leaf, which) for place, leaf in enumerate(leaves))
+        return unflatten(skeleton, lambda _: next(tracers), self._class_for)
 
     def _class_for(self, cls: type) -> Any:
-        return cls if cls in STANDARD_CONTAINERS else self._twins.of(cls)
+        return cls if cls in STANDARD_CONTAINERS else self._sandbox.of(cls)
 
 
 def _flattened(value: Any) -> tuple[Skeleton, list[Any]]:
@@ -69,5 +69,5 @@ def _flattened(value: Any) -> tuple[Skeleton, list[Any]]:
 
 
 def _operation_at(place: int, result: Any) -> Operation:
-    is_in_place = type(result) is Number and result._place == place
+    is_in_place = type(result) is LeafTracer and result._place == place
     return result._holds if is_in_place and isinstance(result._holds, Operation) else refuse()

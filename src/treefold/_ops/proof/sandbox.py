@@ -1,4 +1,4 @@
-"""Copies of a user's functions and classes that can reach nothing but stand-ins, constants and each other."""
+"""Copies of a user's functions and classes that can reach nothing but tracers, constants and each other."""
 
 import collections
 import contextlib
@@ -8,11 +8,11 @@ import operator
 from types import CellType, FunctionType, MemberDescriptorType, ModuleType, SimpleNamespace
 from typing import Any
 
-from treefold._ops.proof import tracers as stand_ins
-from treefold._ops.proof.tracers import Number, StandIn, refuse
+from treefold._ops.proof import tracers
+from treefold._ops.proof.tracers import LeafTracer, Tracer, refuse
 from treefold._partials.operations import UFUNCS
 from treefold._python.closed_code import Unproved, closed, is_open_attribute
-from treefold._python.containers import ATOMS, STANDARD_CONTAINERS, container_kind
+from treefold._python.containers import BUILTIN_ATOMS, STANDARD_CONTAINERS, container_kind
 from treefold._values.add import add
 
 _OPERATORS = ("add", "iadd", "mul", "imul", "or_", "ior", "and_", "iand", "xor", "ixor")
@@ -22,19 +22,19 @@ _NEVER_CALLED = ("__annotate__", "__annotate_func__", "__class_getitem__", "__di
 
 
 class _Forbidden:
-    """An attribute of a user's class that has no twin."""
+    """An attribute of a user's class that has no copy."""
 
     __get__ = __set__ = refuse
 
 
-class _Module(StandIn):
-    __slots__ = ("_module", "_twins")
+class _SandboxedModule(Tracer):
+    __slots__ = ("_module", "_sandbox")
 
-    def __init__(self, module: ModuleType, twins: "Twins") -> None:
-        self._module, self._twins = module, twins
+    def __init__(self, module: ModuleType, sandbox: "Sandbox") -> None:
+        self._module, self._sandbox = module, sandbox
 
     def __getattr__(self, name: str) -> Any:
-        return self._twins.of(getattr(self._module, name))
+        return self._sandbox.of(getattr(self._module, name))
 
 
 def _isinstance(value: Any, classes: Any) -> bool:
@@ -44,7 +44,7 @@ def _isinstance(value: Any, classes: Any) -> bool:
         refuse()
     if type(value) in kinds:
         return True
-    if type(value) is Number or type(value) in STANDARD_CONTAINERS or type(value) in ATOMS or value is None:
+    if type(value) is LeafTracer or type(value) in STANDARD_CONTAINERS or type(value) in BUILTIN_ATOMS or value is None:
         return isinstance(value, classes)
     is_known = container_kind(value.__class__) and all(kind in STANDARD_CONTAINERS for kind in kinds)
     return isinstance(value, classes) if is_known else refuse()
@@ -55,12 +55,12 @@ def _type(value: Any) -> type:
 
 
 _KNOWN: dict[int, Any] = {
-    id(real): twin
-    for real, twin in [
+    id(real): copy
+    for real, copy in [
         *((each, each) for each in (*_HARMLESS, add, dataclasses.replace)),
         *((getattr(operator, name), getattr(operator, name)) for name in _OPERATORS),
-        *((each, stand_ins.function(name)) for name, each in UFUNCS.items()),
-        *((each, stand_ins.function(each.__name__)) for each in (max, min)),
+        *((each, tracers.function(name)) for name, each in UFUNCS.items()),
+        *((each, tracers.function(each.__name__)) for each in (max, min)),
         (isinstance, _isinstance),
         (type, _type),
         (getattr, lambda value, name, /: getattr(value, name) if is_open_attribute(name) else refuse()),
@@ -70,14 +70,14 @@ _KNOWN: dict[int, Any] = {
 }
 
 
-class Twins:
+class Sandbox:
     def __init__(self) -> None:
         self._made: dict[int, tuple[Any, Any]] = {}
         self.reads_shapes = False
 
     def of(self, real: Any) -> Any:
         """Raises `Unproved` if there can be none."""
-        if real is None or type(real) in ATOMS:
+        if real is None or type(real) in BUILTIN_ATOMS:
             return real
         if id(real) in _KNOWN:
             return _KNOWN[id(real)]
@@ -86,7 +86,7 @@ class Twins:
         if type(real) is tuple:
             return tuple(map(self.of, real))
         if isinstance(real, ModuleType):
-            return _Module(real, self)
+            return _SandboxedModule(real, self)
         if type(real) is functools.partial:
             options = {name: self.of(each) for name, each in real.keywords.items()}
             self._made[id(real)] = real, functools.partial(self.of(real.func), *self.of(real.args), **options)
@@ -96,28 +96,28 @@ class Twins:
         return self._class(real) if type(real) is type else refuse()
 
     def _function(self, real: FunctionType) -> Any:
-        """What has no twin is left undefined, so it matters only if the code gets that far."""
+        """What has no copy is left undefined, so it matters only if the code gets that far."""
         code = real.__code__
         if not (facts := closed(code)):
             raise Unproved("its code does more than look up, call and loop")
         self.reads_shapes |= not {"shape", "getattr"}.isdisjoint(facts.names)
         cells = tuple(CellType() for _ in code.co_freevars)
         space: dict[str, Any] = {"__builtins__": {}}
-        twin = FunctionType(code, space, closure=cells)
+        copy = FunctionType(code, space, closure=cells)
         self._made[id(real)] = real, None
-        twin.__defaults__ = self.of(real.__defaults__)
-        twin.__kwdefaults__ = {name: self.of(each) for name, each in (real.__kwdefaults__ or {}).items()}
-        self._made[id(real)] = real, twin
+        copy.__defaults__ = self.of(real.__defaults__)
+        copy.__kwdefaults__ = {name: self.of(each) for name, each in (real.__kwdefaults__ or {}).items()}
+        self._made[id(real)] = real, copy
         for name in facts.globals:
             with contextlib.suppress(Exception):
                 space[name] = self.of(_look_up(name, real))
         for cell, theirs in zip(cells, real.__closure__ or (), strict=True):
             with contextlib.suppress(Exception):
                 cell.cell_contents = self.of(theirs.cell_contents)
-        return twin
+        return copy
 
     def _class(self, real: Any) -> type:
-        """A dataclass or a namedtuple. Its methods are twins too, or else they raise."""
+        """A dataclass or a namedtuple. Its methods are copied too, or else they raise."""
         is_tuple = issubclass(real, tuple)
         base: type
         if is_tuple and hasattr(real, "_fields"):
@@ -138,15 +138,15 @@ class Twins:
                 refuse()
         if "__del__" in attributes:
             refuse()
-        twin = type(real.__name__, (base,), {"__repr__": refuse, "__eq__": refuse})
-        twin.__module__, twin.__qualname__ = real.__module__, real.__qualname__
-        self._made[id(real)] = real, twin
+        copy = type(real.__name__, (base,), {"__repr__": refuse, "__eq__": refuse})
+        copy.__module__, copy.__qualname__ = real.__module__, real.__qualname__
+        self._made[id(real)] = real, copy
         for name, each in attributes.items():
             if name in ("__dataclass_fields__", "__dataclass_params__"):
-                setattr(twin, name, each)
+                setattr(copy, name, each)
             elif name not in _NEVER_CALLED and (not name.startswith("__") or each is None or _is_method(each)):
-                setattr(twin, name, self._method(name, each))
-        return twin
+                setattr(copy, name, self._method(name, each))
+        return copy
 
     def _method(self, name: str, real: Any) -> Any:
         forbidden = refuse if name.startswith("__") else _Forbidden()  # `==` may ignore a lookup that raises

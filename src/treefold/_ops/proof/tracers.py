@@ -1,4 +1,4 @@
-"""Objects that take the place of a value's parts and note what is done to them. Any look at their data raises."""
+"""Tracers take the place of a value's parts and note what is done to them. Any look at their data raises."""
 
 from collections.abc import Callable
 from typing import Any, NoReturn
@@ -17,12 +17,12 @@ def refuse(*_: Any, **__: Any) -> NoReturn:
     raise Unproved("it does more than add matching parts or take their maxima")
 
 
-class StandIn:
+class Tracer:
     __slots__ = ()
     __bool__ = __eq__ = __hash__ = __iter__ = __contains__ = __repr__ = __format__ = refuse
 
 
-class Number(StandIn):
+class LeafTracer(Tracer):
     """One array or scalar. It holds the left operand's, the right one's, or one operation on those two."""
 
     __slots__ = ("_holds", "_like", "_place")
@@ -35,32 +35,32 @@ class Number(StandIn):
     def shape(self) -> Any:
         return self._like.shape
 
-    def copy(self) -> "Number":
+    def copy(self) -> "LeafTracer":
         if not (type(self._like) is np.ndarray and self._like.flags.c_contiguous):  # or the copy has another order
             refuse()
-        return Number(self._place, self._like, self._holds)
+        return LeafTracer(self._place, self._like, self._holds)
 
-    def __getitem__(self, index: Any) -> "Number":
+    def __getitem__(self, index: Any) -> "LeafTracer":
         is_all = index is ... or (type(index) is slice and index.start is index.stop is index.step is None)
         return self if is_all and type(self._like) is np.ndarray else refuse()
 
     def __setitem__(self, index: Any, other: Any) -> None:
-        self[index]._holds = other._holds if type(other) is Number and other._place == self._place else refuse()
+        self[index]._holds = other._holds if type(other) is LeafTracer and other._place == self._place else refuse()
 
 
-def _is_array(number: Number) -> bool:
+def _is_array(number: LeafTracer) -> bool:
     return type(number._like) in (np.ndarray, Window)
 
 
-def _combine(name: str, first: Any, second: Any, out: Any = None) -> Number:
+def _combine(name: str, first: Any, second: Any, out: Any = None) -> LeafTracer:
     numbers = [first, second] if out is None else [first, second, out]
-    if not all(type(each) is Number and each._place == first._place for each in numbers):
+    if not all(type(each) is LeafTracer and each._place == first._place for each in numbers):
         refuse()
     like, operation = first._like, Operation(name, swapped=first._holds == RIGHT, in_place=out is first)
     if {first._holds, second._holds} != {LEFT, RIGHT} or not is_allowed(name, like):
         refuse()
     if out is None:
-        return Number(first._place, like, operation)
+        return LeafTracer(first._place, like, operation)
     if type(like) is Window:  # which takes only `+=`
         can_write = name == "add" and out is first
     else:  # with one element, numpy's loop may depend on which argument is overwritten
@@ -69,8 +69,8 @@ def _combine(name: str, first: Any, second: Any, out: Any = None) -> Number:
     return out  # type: ignore[no-any-return]
 
 
-def _operator(name: str, *, in_place: bool) -> Callable[[Number, Any], Number]:
-    def apply(self: Number, other: Any) -> Number:
+def _operator(name: str, *, in_place: bool) -> Callable[[LeafTracer, Any], LeafTracer]:
+    def apply(self: LeafTracer, other: Any) -> LeafTracer:
         if _is_array(self):
             return _combine(name, self, other, self if in_place else None)
         return _combine("+", self, other) if name == "add" else refuse()
@@ -79,8 +79,8 @@ def _operator(name: str, *, in_place: bool) -> Callable[[Number, Any], Number]:
 
 
 for _short, _name in _OPERATORS.items():
-    setattr(Number, f"__{_short}__", _operator(_name, in_place=False))
-    setattr(Number, f"__i{_short}__", _operator(_name, in_place=True))
+    setattr(LeafTracer, f"__{_short}__", _operator(_name, in_place=False))
+    setattr(LeafTracer, f"__i{_short}__", _operator(_name, in_place=True))
 
 
 def function(name: str) -> Callable[..., Any]:
