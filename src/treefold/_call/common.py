@@ -62,7 +62,8 @@ def shared_objects(items: Sequence[Any]) -> Common:
     inside: dict[int, Any] = {}
     """An item that holds a part of a shared object must get that very part."""
     bytes_left, held_bytes = _MOST_SEARCHED_BYTES, 0
-    for number, item in enumerate(map(items.__getitem__, sample)):  # one at a time, since they may be in a file
+    # They are read one at a time, since they may be in a file.
+    for number, item in enumerate(map(items.__getitem__, sample)):
         if bytes_left <= 0 or _holds_nothing_to_share(item):
             continue
         others = collections.ChainMap(inside, seen if number else objects_in([*items[1:2]], NEAR_OBJECTS))
@@ -74,10 +75,10 @@ def shared_objects(items: Sequence[Any]) -> Common:
         holders.update(pickled.common.keys())
         bytes_left -= 0 if pickled.common or not number else pickled.snapshot.stream_bytes
         held_bytes += sum(each.nbytes for each in pickled.snapshot.plain_arrays())
-        if held_bytes > _MOST_SEARCHED_BYTES:  # some may be copies that pickling made
+        if held_bytes > _MOST_SEARCHED_BYTES:  # Some may be copies that pickling made.
             seen, held_bytes = {}, 0
         seen |= pickled.own
-    most = few_uses(len(sample)) - 1  # the first holder may have passed unnoticed
+    most = few_uses(len(sample)) - 1  # The first holder may have passed unnoticed.
     return Common([*shared.values()], {key for key in shared if holders[key] <= most})
 
 
@@ -97,7 +98,7 @@ def partner_of(items: Sequence[Any], index: int, common: Common) -> int | None:
             other_objects, other_memory, other_arrays = held(start, stop)
             if not (objects & other_objects or ranges.intersect(memory, other_memory)):
                 return None
-            if stop - start == 1:  # the columns of one array lie among each other, and share nothing
+            if stop - start == 1:  # The columns of one array lie among each other, and share nothing.
                 is_shared = any(any_share_memory([a, b]) for a in own_arrays for b in other_arrays)
                 return start if is_shared or objects & other_objects else None
         found = search(start, middle := (start + stop) // 2)

@@ -29,7 +29,7 @@ def _new_memory(nbytes: int) -> Array:
     if nbytes < LARGE_BYTES:
         return np.empty(nbytes, np.uint8)
     memory = mmap.mmap(-1, nbytes, mmap.MAP_PRIVATE)
-    with contextlib.suppress(AttributeError, OSError):  # a kernel or a Python without huge pages
+    with contextlib.suppress(AttributeError, OSError):  # Some kernels and Pythons lack huge pages.
         memory.madvise(mmap.MADV_HUGEPAGE)
     return np.frombuffer(memory, np.uint8)
 
@@ -38,7 +38,8 @@ class Copies:
     def __init__(self, hashers: Hashers) -> None:
         self._hashers = hashers
         self._kept: weakref.WeakValueDictionary[bytes, Array] = weakref.WeakValueDictionary()
-        self._turns = threading.Semaphore(HASH_THREADS)  # or many threads that submit would each hold a spare copy
+        # Otherwise many threads that submit would each hold a spare copy.
+        self._turns = threading.Semaphore(HASH_THREADS)
 
     def keep(self, blocks: Sequence[Buffer]) -> tuple[list[memoryview], bytes]:
         """Read-only copies, which last as long as any job has them, and their digests."""
@@ -57,6 +58,6 @@ class Copies:
             if (copy := self._kept.get(name := digest(block))) is None:
                 copy = _new_memory(len(block))
                 copy[:] = np.frombuffer(block, np.uint8)
-                # Hashed again, since the name must be the copy's own even if another thread is writing to the block.
+                # The copy is hashed again, since another thread may be writing to the block.
                 copy = self._kept.setdefault(name := digest(copy.data), copy)
         return copy.data.toreadonly(), name

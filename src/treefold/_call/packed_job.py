@@ -127,7 +127,7 @@ class PackedJob:
         self._expected: dict[int, tuple[str, str]] = {}
         verify = min(options.verify, self.count)
 
-        setup = getattr(options.setup, "__qualname__", options.setup is not None)  # nothing undoes what it has set
+        setup = getattr(options.setup, "__qualname__", options.setup is not None)  # Nothing undoes what it has set.
         self.environment = f"{options.threads}:{catalogue.edits()}:{setup}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
         self._variables = capture_variables(shipment.reach.strings)
@@ -187,7 +187,7 @@ class PackedJob:
             self._map_here()
 
     def _map_here(self) -> None:
-        def expect(value: Any) -> None:  # as a worker sees it, before shared parts are copied
+        def expect(value: Any) -> None:  # It sees the value as a worker does, before shared parts are copied.
             self._expected[index] = digest(value), reprlib.repr(value)
 
         with default_float_state(), one_thread():
@@ -213,7 +213,7 @@ class PackedJob:
                 return to_message(lambda _: self._mapped_files.must_send(key))
             case ("map", key):
                 return to_message(lambda beside: payload_for(self._mapped_files.content(key), beside))
-            case ("pair",):  # the first writer stands for all
+            case ("pair",):  # The first writer stands for all.
                 writer = self._writers.setdefault(0, int(note))
                 return to_message(lambda _: (writer, self._pages.partner_of(writer)))
             case ("expected", index):
@@ -283,7 +283,7 @@ def _sketch(initial: Any, most_bytes: int) -> Any:
         return initial
     if type(initial) in (list, str, bytes) and len(initial) > _SKETCHED_ENTRIES:
         return _sketch(initial[:_SKETCHED_ENTRIES], most_bytes)
-    flat: dict[int, Any] = {}  # each array, filled with its first element
+    flat: dict[int, Any] = {}  # It has each array, filled with its first element.
     for part in reachable(initial):
         if type(part) is np.ndarray and part.size and not part.dtype.hasobject:
             flat[id(part)] = np.broadcast_to(part.flat[:1].reshape(()), part.shape)

@@ -108,7 +108,7 @@ class ItemPages:
         if pending := shipment.reach.take_pending():
             shipment.reach.pending = pending
             self.parts.append(shipment.add({}))
-        self._known = dict(shipment.reach.originals)  # a copy, so that a page is the same each time it is made
+        self._known = dict(shipment.reach.originals)  # It is copied, so that a page is the same each time it is made.
 
     def detach(self, copies: Copies) -> None:
         """Copy what the pages still share with the caller."""
@@ -151,7 +151,7 @@ class ItemPages:
     def _check_size(self, start: int, nbytes: int, first_nbytes: int) -> None:
         if nbytes > _with_slack(first_nbytes):
             raise InputChanged(f"{self._describe(start)} grew while the job was running")
-        if nbytes > max(self.largest_bytes, self._memory // 4):  # a node holds a page twice, beside all else
+        if nbytes > max(self.largest_bytes, self._memory // 4):  # A node holds a page twice, beside all else.
             raise InputTooLarge(
                 f"{self._describe(start)} is far larger than most: together those take {format_size(nbytes)}, and the "
                 f"largest node has {format_size(self._memory)}. Pass such items as paths, or in a call of their own."
@@ -176,7 +176,7 @@ class ItemPages:
 
     def _dump(self, start: int, stop: int) -> tuple[list[Any], list[Any]]:
         items, reach = self._items[start:stop], copy.copy(self._shipment.reach)
-        reach.originals, reach.pending = self._known, []  # all else that it learns goes straight into the job's reach
+        reach.originals, reach.pending = self._known, []  # All else that it learns goes straight into the job's reach.
         try:
             pickler = dump(lambda: ItemPickler(reach, self._common.objects), items)
         except Exception as error:
@@ -203,7 +203,7 @@ class ItemPages:
 
     def _sample(self) -> bool:
         """Look at short runs all along the items. False if they share so much memory that all must be looked at."""
-        step, dice = len(self._items) // _SAMPLED_RUNS, random.Random(0)  # even steps could match a pattern's
+        step, dice = len(self._items) // _SAMPLED_RUNS, random.Random(0)  # Even steps could match a pattern's.
         starts = [step * k + dice.randrange(step - _RUN_ITEMS) for k in range(_SAMPLED_RUNS)]
         sizes, uses = {}, {}
         for start in starts:

@@ -20,7 +20,7 @@ def reduce_polars_series(series: Any) -> Any:
         cells = cells.arr.explode()
     if type(cells.dtype).__name__ not in _FLAT_POLARS_TYPES or cells.null_count() or cells.is_empty():
         return NotImplemented
-    chunks = [chunk.to_numpy() for chunk in series.to_physical().get_chunks()]  # the bits of a sum depend on them
+    chunks = [chunk.to_numpy() for chunk in series.to_physical().get_chunks()]  # The bits of a sum depend on them.
     return _polars_series, (type(series), series.name, chunks, series.dtype, series.flags)
 
 
@@ -45,5 +45,5 @@ def shared_blocks(managers: list[Any]) -> list[tuple[Any, int]]:
 
 def with_shared_blocks(value: Any, blocks: list[tuple[Any, int]]) -> Any:
     for manager, at in blocks:
-        manager.blocks[at].refs.add_index_reference(with_shared_blocks)  # a holder that never goes
+        manager.blocks[at].refs.add_index_reference(with_shared_blocks)  # This holder never goes.
     return value

@@ -12,7 +12,7 @@ _DEVITO_ALIGNMENT = 64
 
 
 def reduce_devito_function(function: Any) -> Any:
-    if function.function is not function or function._data is None:  # such as `u.forward`, which has the data of `u`
+    if function.function is not function or function._data is None:  # `u.forward`, for example, has the data of `u`.
         return NotImplemented
     arguments, keywords = function.__getnewargs_ex__()
     recipe = getattr(function, "_pickle_reconstructor", None) or type(function), arguments, keywords
@@ -42,7 +42,7 @@ def _devito_function(
 
 def clear_devitos_caches(devito: Any) -> None:
     """Devito's and SymPy's caches never forget a Function that an Operator has used, and so hold its data."""
-    with contextlib.suppress(AttributeError):  # older releases lack these caches
+    with contextlib.suppress(AttributeError):  # Older releases lack these caches.
         sys.modules["devito.tools"].CacheInstances.clear_caches()
     devito.clear_cache(force=False)
 

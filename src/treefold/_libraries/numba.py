@@ -54,10 +54,10 @@ def _new_numba_kernel(kind: Any, states: dict[str, Any], source_stamp: object) -
     kernel = kind._rebuild(**states | {"sigs": [], "can_compile": True})
     if source_stamp is not None:
         kernel.enable_caching()
-        if _source_stamp(kernel) != source_stamp:  # the file here is not the text that the caller runs
+        if _source_stamp(kernel) != source_stamp:  # The file here is not the text that the caller runs.
             kernel._cache.disable()
     for signature in states["sigs"]:
-        with sys.modules["numba.core.typeinfer"].register_dispatcher(kernel):  # so that it can call itself
+        with sys.modules["numba.core.typeinfer"].register_dispatcher(kernel):  # The kernel can then call itself.
             kernel.compile(signature)
     kernel._can_compile = states["can_compile"]
     return kernel

@@ -70,7 +70,7 @@ def _options(
 
 
 def _get_pandas(pandas: Any) -> Iterable[tuple[str, Any]]:
-    groups = pandas.options.d  # `get_option` is slow, and warns about old options
+    groups = pandas.options.d  # `get_option` is slow, and warns about old options.
     return (
         (f"{group}.{name}", value) for group in ("compute", "future", "mode") for name, value in groups[group].items()
     )

@@ -16,7 +16,7 @@ _DTYPES = {f"torch.{name}" for name in ("float32", "float64", "uint8", "int8", "
 def get_torch(torch: Any) -> tuple[Any, ...]:
     if hasattr(torch, "get_autocast_dtype"):
         autocast = {each: (torch.is_autocast_enabled(each), torch.get_autocast_dtype(each)) for each in ("cpu", "cuda")}
-    else:  # before 2.4, each device has functions of its own
+    else:  # Before 2.4, each device has functions of its own.
         autocast = {
             "cpu": (torch.is_autocast_cpu_enabled(), torch.get_autocast_cpu_dtype()),
             "cuda": (torch.is_autocast_enabled(), torch.get_autocast_gpu_dtype()),

@@ -35,7 +35,7 @@ _WIDEST_RECHECKED = 64
 _BLOCK_ITEMS = 64
 _TRIMMED_BYTES = 64_000_000
 """Before it merges larger partials, a worker gives back its heap."""
-TRIED_PAIR_STOP = 4  # a merge within so many first items may try `op`
+TRIED_PAIR_STOP = 4  # A merge within so many first items may try `op`.
 _NEVER_STOPPED = new_position()
 _PRODUCTS = (operator.mul, operator.imul, np.multiply)
 _NUMBERS = ATOMS - {str, bytes, np.str_, np.bytes_}
@@ -185,7 +185,7 @@ class Folder:
     def _merge_whole(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
         """It takes one partial of the worker's memory, whether or not `op` works in place."""
         if self._kept is None and first_large_array(stack) is not None and is_larger(stack[-1], _TRIMMED_BYTES):
-            return_freed_memory()  # copy-on-write pages cannot come from the heap
+            return_freed_memory()  # Copy-on-write pages cannot come from the heap.
             self.ownership.mappings = [owner_of(first_large_array(each)) for each in stack]
         for place in self._kept or ():
             self.ownership.make_private(stack, place, _WIDEST_RECHECKED)
@@ -297,7 +297,7 @@ class Folder:
         else:
             trial = Trial(self.op, self._initial, may_cancel=may_cancel)
             trial.on_a_pair(*(again or map(trial.operand, pair)))
-            return_freed_memory()  # or a worker would keep a partial more than any task needs
+            return_freed_memory()  # Otherwise a worker would keep a partial more than any task needs.
         reset_float_state()
 
     def _make_last_private(self, stack: list[Any], *, by_op: bool) -> None:
@@ -323,7 +323,7 @@ class Folder:
         while not (told[1] or (self._check_op and start + done < trial_stop(start + done))):
             values: list[Any] = []
             for position[0], item in enumerate(itertools.islice(items, _BLOCK_ITEMS), start + done + 1):
-                if told[1]:  # after the position has moved, or the node could count on a stop that this has missed
+                if told[1]:  # This follows the move of the position, or the node could count on a stop that was missed.
                     break
                 try:
                     value = fn(item)
@@ -361,7 +361,7 @@ class Folder:
         """The value of a block, or None if `op` did anything that calls for merging it pair by pair instead."""
         count = len(values)
         with contextlib.suppress(Exception):
-            while count > 1 and len(values) == count:  # it is shorter if `op` has raised StopIteration
+            while count > 1 and len(values) == count:  # It is shorter if `op` has raised StopIteration.
                 pairs = iter(values)
                 values = [*map(self.op, pairs, pairs)]
                 count //= 2

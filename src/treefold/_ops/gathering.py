@@ -40,7 +40,7 @@ def joinable(how: Gathering | None, value: Any, nbytes: int, operand_bytes: int 
         return Joinable(waste=nbytes)
     leaves = _Leaves()
     try:
-        if is_summed and plain_bytes(value) is None:  # the caller would run the user's `+` for a key that recurs
+        if is_summed and plain_bytes(value) is None:  # The caller would run the user's `+` for a key that recurs.
             return None
         if is_summed:
             leaves.walk(value, 0)
@@ -89,7 +89,7 @@ class _Leaves:
 
     def sample(self, nbytes: int) -> tuple[tuple[int, int], ...]:
         keys, weights = np.array(self._keys, np.uint32), np.array(self._sizes, np.int64) + _LEAF_BYTES
-        for _ in range(2):  # the checksums of similar keys are not evenly spread
+        for _ in range(2):  # The checksums of similar keys are not evenly spread.
             keys = (keys ^ keys >> 16) * np.uint32(0x45D9F3B)
         if self._opaque:
             weights[self._opaque] += max(nbytes - int(weights.sum()), 0) // len(self._opaque)

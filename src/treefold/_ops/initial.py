@@ -46,7 +46,7 @@ def promote(initial: Any, value: Any, *, leafwise: bool) -> Any:
         return value if all(a is b for a, b in zip(parts, wider, strict=True)) else build(type(value), keys, wider)
     if isinstance(initial, np.ndarray) and type(value) in (list, tuple):
         value = np.asarray(value)
-    if hasattr(value, "columns") and hasattr(value, "dtypes"):  # a data frame has a type for each column
+    if hasattr(value, "columns") and hasattr(value, "dtypes"):  # A data frame has a type for each column.
         starts = initial if hasattr(initial, "columns") else dict.fromkeys(value.columns, initial)
         types = {name: _wider_type(starts[name], value[name]) for name in value.columns if name in starts}
         return value.astype({name: wide for name, wide in types.items() if wide}) if any(types.values()) else value

@@ -36,7 +36,7 @@ def load(stored: Iterable[memoryview], span: Span, codec: Codec, op: Op) -> Any:
         if kinds == {list} and plan.gathering == "in order":
             return functools.reduce(operator.iadd, values.values())
         if kinds == {np.ndarray} and plan.stack and _are_alike(arrays := list(values.values())):
-            with contextlib.suppress(ValueError, RuntimeError):  # the tree names the fault, and needs no thread
+            with contextlib.suppress(ValueError, RuntimeError):  # The tree names the fault, and needs no thread.
                 return plan.stack(arrays)
         with default_float_state():
             return (_merge_dicts if kinds == {dict} else _merge)(values, span, op)
@@ -47,7 +47,7 @@ def _with_sides(partial: memoryview, span: Span, codec: Codec, op: Op) -> Any:
     if not (sides := {side.span: decode(side.partial, codec) for side in read_sides(stored_sides(partial))}):
         return value
     bounds = [span[0], *itertools.chain.from_iterable(sides), span[1]]
-    for start, stop in zip(bounds[::2], bounds[1::2], strict=True):  # a piece that is absent has no side
+    for start, stop in zip(bounds[::2], bounds[1::2], strict=True):  # A piece that is absent has no side.
         sides |= dict.fromkeys(cover(start, stop, span[1]))
     are_dicts = op is add and len(sides) > 1 and set(map(type, sides.values())) == {dict}
     with default_float_state():

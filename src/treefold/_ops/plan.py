@@ -44,7 +44,8 @@ class OpPlan:
             raise NotFlat(self._prover)
         if not any(isinstance(proof, list) for proof in self._proofs.values()):
             self._unproved += 1
-            if self._unproved > _KEPT_PROOFS and self._unproved.bit_count() > 1:  # walking large values in vain is slow
+            # Walking large values in vain is slow.
+            if self._unproved > _KEPT_PROOFS and self._unproved.bit_count() > 1:
                 raise NotFlat(f"{_UNKNOWN} for these partial results")
         return container_kind
 

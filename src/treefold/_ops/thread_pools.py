@@ -32,7 +32,8 @@ class _OneThread:
         self._importing: ModuleSpec | None = None
         with self._lock:
             _OneThread._callers += 1
-            sys.meta_path = [self, *sys.meta_path]  # a new list, because other threads may be looping over the old one
+            # The list is new, because other threads may be looping over the old one.
+            sys.meta_path = [self, *sys.meta_path]
         self._limit()
 
     def __exit__(self, *_: object) -> None:
@@ -45,7 +46,7 @@ class _OneThread:
 
     def find_spec(self, name: str, path: Any = None, target: object = None) -> ModuleSpec | None:
         if threading.get_ident() != self._thread or getattr(self._importing, "_initializing", False):
-            return None  # one search for pools is enough, after the outermost import
+            return None  # One search for pools is enough, after the outermost import.
         self._importing = call_after_import(find_elsewhere(name, path, self), self._limit)
         return self._importing
 

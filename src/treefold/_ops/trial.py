@@ -40,7 +40,7 @@ def is_all_zeros(value: Any) -> bool:
         leaves = [leaf for _, leaf in numeric_parts(value)]
         arrays = [leaf for leaf in leaves if getattr(leaf, "shape", ())]
         return bool(leaves) and not any(leaf.any() if is_tensor(leaf) else np.any(leaf) for leaf in arrays or leaves)
-    except Exception:  # it contains itself, or is no array that numpy can read
+    except Exception:  # It contains itself, or is no array that numpy can read.
         return False
 
 
@@ -56,7 +56,7 @@ class Trial:
         return functools.partial(self._ownership.copy, value)
 
     def on_values(self, values: list[Operand]) -> None:
-        fewest = 2 if self._initial else 4  # with fewer, the tree is the left fold
+        fewest = 2 if self._initial else 4  # With fewer, the tree is the left fold.
         with _only_a_difference_counts():
             if len(values) < fewest or self._may_write_files(values[0]()):
                 return
@@ -125,7 +125,7 @@ def _only_a_difference_counts() -> Any:
     except NotAssociative:
         raise
     except Exception as error:
-        error.__traceback__ = None  # on Python 3.12 and 3.13 it is part of a cycle, and would keep the operands
+        error.__traceback__ = None  # On Python 3.12 and 3.13 it is part of a cycle, and would keep the operands.
 
 
 class _Described:
@@ -134,7 +134,7 @@ class _Described:
     def __init__(self, value: Any) -> None:
         self.text, self.types, self.shape = reprlib.repr(value), dict(numeric_leaves(value)), _shape(value)
         self.is_array = isinstance(value, np.ndarray)
-        self.summary = summarize(value, in_order=False)  # the order of a heap or of `list(set(a + b))` is no promise
+        self.summary = summarize(value, in_order=False)  # The order of a heap or of `list(set(a + b))` is no promise.
 
     def is_shaped_like(self, other: "_Described") -> bool:
         return self.shape == other.shape and self.summary.keys() == other.summary.keys()

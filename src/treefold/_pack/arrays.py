@@ -150,7 +150,7 @@ class ArrayLayout:
             rows["offset"][lone] = rows["home_offset"][lone] = np.cumsum(room) - room
             rows["home"][lone], rows["home_bytes"][lone], rows["cost"][lone] = lows[lone], sizes[lone], sizes[lone]
             self._lone, self.sizes[0] = [arrays[index] for index in lone.tolist()], int(room.sum())
-        # In the pickle's order and not that of the addresses, so that unchanged inputs give the same bytes.
+        # Regions follow the pickle's order and not the addresses, so that unchanged inputs give the same bytes.
         members: dict[int, list[tuple[int, int, int, int]]] = {}
         rest = new[~is_lone]
         extents = zip(lows[rest].tolist(), highs[rest].tolist(), firsts[rest].tolist(), rest.tolist(), strict=True)
@@ -164,7 +164,8 @@ class ArrayLayout:
         start, stop = group[0][0], max(extent[1] for extent in group)
         is_sparse = stop - start > 2 * sum(array.nbytes for array in members)
         if len(group) > 1 and (not is_sparse or any_share_memory(members)):
-            start, is_sparse = start - start % _ITEM_ALIGNMENT, False  # so that each type is as well aligned as here
+            # Each type is then as well aligned as it is here.
+            start, is_sparse = start - start % _ITEM_ALIGNMENT, False
         is_kept = not self._kept.isdisjoint(extent[0] for extent in group)
         if not is_sparse:
             number, offset = self._new_region(start, nbytes := stop - start, members[0], is_kept)
@@ -199,7 +200,7 @@ class SentMemory:
     """The memory that a part of the job has taken to every node, by address."""
 
     def __init__(self, layout: ArrayLayout, first_number: int) -> None:
-        self._alive = layout.arrays  # or their addresses could be used again
+        self._alive = layout.arrays  # Otherwise their addresses could be used again.
         rows = layout.rows[(layout.rows["cost"] > 0) & (layout.rows["home"] > 0)]
         rows = rows[np.argsort(rows["home"])]
         self.starts, self.stops = rows["home"], rows["home"] + rows["home_bytes"]

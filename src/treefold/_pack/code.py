@@ -68,7 +68,8 @@ class ItemPickler(Pickler):
         self.dump(Call(with_shared_blocks, noted, blocks) if blocks else noted)
 
     def reducer_override(self, obj: Any) -> Any:
-        if (kind := type(obj)) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # by the shortest way
+        # These are common, so they come first.
+        if (kind := type(obj)) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:
             return self.reduce_array(obj)
         if id(obj) in self.reach.originals:
             return receive, ("original", id(obj))
@@ -93,7 +94,7 @@ class ItemPickler(Pickler):
         if is_library_function(function):
             self.reach.add_module(function.__module__)
             return NotImplemented
-        if (overloads := numba_overloads(function)) and is_importable(function):  # numba knows the import's
+        if (overloads := numba_overloads(function)) and is_importable(function):  # numba knows the import's.
             for each in (function, *overloads):
                 self.reach.pending += self.reach.add_code(each)[1]
             return NotImplemented
@@ -103,7 +104,7 @@ class ItemPickler(Pickler):
 
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
         space, settings = self.reach.add_code(function)
-        if function.__name__ == "__init_subclass__" and space == SCRIPT:  # it may run while the job is loading
+        if function.__name__ == "__init_subclass__" and space == SCRIPT:  # It may run while the job is loading.
             names = filter(function.__globals__.__contains__, mentions(function.__code__).globals)
             settings = [(space, name, self.reach.value_of(space, name)) for name in names]
         # A function whose closure holds itself is reduced twice, and pickle keeps only the second state.
@@ -129,7 +130,7 @@ class ItemPickler(Pickler):
 
     def reduce_object(self, obj: Any) -> Any:
         if issubclass(type(obj), types.ModuleType):
-            if not (is_library_module(type(obj).__module__) or module_space(globals_of(obj))):  # it has methods
+            if not (is_library_module(type(obj).__module__) or module_space(globals_of(obj))):  # It has methods.
                 return types.ModuleType.__new__, (type(obj),), globals_of(obj), None, None, set_attributes
             return receive, ("module", self.reach.add_space(globals_of(obj), as_object=True))
         if callable(obj) and isinstance(module := getattr(obj, "__module__", None), str) and module != SCRIPT:
@@ -197,7 +198,7 @@ class _PartPickler(ItemPickler):
         self.reach.add_module(culprit.module or "")
         if is_library_module(culprit.module):
             return by_name, (culprit.module, culprit.trail[0][0])
-        for function in _functions_inside(obj):  # the import's object runs the import's functions
+        for function in _functions_inside(obj):  # The import's object runs the import's functions.
             self.reach.pending += self.reach.add_code(function)[1]
         trail = [(step, holder if _can_be_unset(holder) else None) for step, holder in culprit.trail]
         return receive, ("imported", culprit.module, trail, resemblance(obj), culprit.describe())
@@ -220,7 +221,7 @@ class _PartPickler(ItemPickler):
         stamp, reach = self._shipment.stamp(cache)
         # A kernel may be compiled as it loads, so what it reads must be there first.
         places = [(str(owner), name) for owner, name in reach.sent if is_user_module(owner)]
-        is_nested = id(cache) in self._caches_begun  # it names itself, and is being built by that way round
+        is_nested = id(cache) in self._caches_begun  # It names itself, and is being built by that way round.
         self._caches_begun.add(id(cache))
         values = ((space, name, reach.value_of(space, name)) for space, name in places if not is_nested)
         settings = [setting for setting in values if setting[2] is not cache]

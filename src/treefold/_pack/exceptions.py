@@ -98,7 +98,7 @@ def _load_outline(failure: _SentException, originals: Originals) -> BaseExceptio
         error: BaseException = kind.__new__(kind)
         vars(error).update(attributes)
         BaseException.__init__(error, failure.message)
-        str(error)  # its own __str__ may need an attribute that did not travel
+        str(error)  # Its own __str__ may need an attribute that did not travel.
         return error
     return None
 

@@ -55,7 +55,7 @@ class Originals:
         self._tokens_known = 0
 
     def dump(self, value: Any) -> tuple[list[Any], list[tuple[Array, Index | None]]]:
-        if type(value) in (int, float) and value == value:  # a tiny job would feel the making of a pickler
+        if type(value) in (int, float) and value == value:  # A tiny job would feel the making of a pickler.
             return [pickle.dumps(value)], []
         pickler = dump(lambda: ResultPickler(self), value)
         return pickler.frames, pickler.arrays
@@ -127,7 +127,7 @@ class ResultPickler(Pickler):
         is_key = origin is obj and not (ownership and id(obj) in ownership.loans)
         if is_key and token in self._originals.objects:
             return receive, ("original", token)
-        self._begun.add(id(obj))  # if it holds itself, it travels as a plain copy
+        self._begun.add(id(obj))  # If it holds itself, it travels as a plain copy.
         return receive, ("arrived", token, copy.copy(obj), is_key)
 
     def reduce_array(self, array: Array) -> Any:

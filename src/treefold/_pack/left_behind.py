@@ -39,7 +39,7 @@ class Culprit(NamedTuple):
 
 
 def refusal(text: str) -> NotSerializable:
-    return NotSerializable(text if text.endswith(".") else f"{text}. {_REMEDY}")  # a whole sentence has its own remedy
+    return NotSerializable(text if text.endswith(".") else f"{text}. {_REMEDY}")  # A whole sentence has its own remedy.
 
 
 def steps_in(value: Any) -> list[tuple[str, Any]]:
@@ -69,7 +69,7 @@ def culprits(suspect: Culprit, failure: Callable[[Any], str], seen: set[int]) ->
     tried = ((step, part, failure(part)) for step, part in steps_in(suspect.value) if type(part) not in ATOMS)
     if not (failing := [each for each in tried if each[2]]):
         place = _global_holding(suspect.value, is_library_module)
-        if is_tensor(suspect.value):  # the import's tensor would have other values, or lead to other parameters
+        if is_tensor(suspect.value):  # The import's tensor would have other values, or lead to other parameters.
             suspect = suspect._replace(module=None)
         yield suspect._replace(module=place[0], trail=[(place[1], None)]) if place else suspect
     for step, part, reason in failing:
@@ -91,16 +91,17 @@ def _global_holding(value: Any, is_wanted: Callable[[str], bool]) -> tuple[str, 
 def resemblance(value: Any) -> object:
     """What must be the same in the caller's object and the import's: its type, its file and its plain settings."""
     if isinstance(value, Iterator) and not isinstance(value, io.IOBase):
-        return secrets.token_hex(8)  # nothing shows how far it has got
+        return secrets.token_hex(8)  # Nothing shows how far it has got.
     names = [getattr(value, name, None) for name in _NAMING_ATTRIBUTES]
-    names = [getattr(name, "filename", name) for name in names]  # an HDF5 dataset's `file`
+    # An HDF5 dataset's `file` is an object that has the name.
+    names = [getattr(name, "filename", name) for name in names]
     if file_of := row_of(type(value).__module__).file_of:
-        with contextlib.suppress(Exception):  # it may be closed
+        with contextlib.suppress(Exception):  # It may be closed.
             names.append(file_of(value))
     public = {key: each for key, each in getattr(value, "__dict__", {}).items() if not key.startswith("_")}
     settings = {
         key: repr(each) for key, each in public.items() if type(each) in (str, float, bool)
-    }  # an int may be a count
+    }  # An int may be a count.
     return type(value).__qualname__, [str(name) for name in names if isinstance(name, str | os.PathLike)], settings
 
 

@@ -43,7 +43,7 @@ class MappedFiles:
         self._stamps: dict[bytes, str] = {}
         self._unshared_devices: set[bytes] = set()
         self._by_address: dict[int, tuple[mmap.mmap, bytes]] = {}
-        self._most_sent_bytes = memory // 4  # the node holds it once, and each worker has a copy
+        self._most_sent_bytes = memory // 4  # The node holds it once, and each worker has a copy.
 
     def locate(self, array: Array) -> tuple[Call, int] | None:
         """What loads as the map that holds the array, and the array's offset there. None if it has to be sent."""
@@ -51,7 +51,7 @@ class MappedFiles:
             return None
         if whole not in self._maps:
             self._maps[whole] = None
-            with contextlib.suppress(OSError, ValueError):  # such as for a file that has been removed
+            with contextlib.suppress(OSError, ValueError):  # The file may have been removed.
                 self._maps[whole] = self._prove(whole)
         found = self._maps[whole]
         return found and (found[0], extent_of(array)[2] - found[1])
@@ -77,12 +77,12 @@ class MappedFiles:
         if line.device in self._unshared_devices or (self._is_submitted and line.is_also_writable):
             return None
         with opened(line.path) as descriptor, mmap.mmap(descriptor, 1, access=mmap.ACCESS_READ) as again:
-            if _line_of(again)[1:3] != line[1:3]:  # another file has taken its place
+            if _line_of(again)[1:3] != line[1:3]:  # Another file has taken its place.
                 return None
             if server_of(os.fstat(descriptor)):
                 os.fsync(descriptor)
             stamp = stamp_of(status := os.fstat(descriptor))
-        tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds
+        tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds.
         time.sleep(min(max(status.st_ctime + tick_s - time.time(), 0), tick_s))
         if self._stamps_on_nodes(line.path) != {stamp}:
             self._unshared_devices.add(line.device)
@@ -100,7 +100,8 @@ def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -
                 raise OSError(f"{os.fsdecode(path)} has changed, or is not the file of the caller's memory map")
             return mmap.mmap(descriptor, nbytes, access=mmap.ACCESS_READ, offset=offset)
     except OSError:
-        if not receive("ask", "must_send_map", address, secrets.token_hex(8))[0]:  # new, so no old answer is repeated
+        # The token is new, so that no old answer is repeated.
+        if not receive("ask", "must_send_map", address, secrets.token_hex(8))[0]:
             raise
     return receive("ask", "map", address)[1][0].toreadonly()
 

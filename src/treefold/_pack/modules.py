@@ -116,7 +116,7 @@ class _Catalogue:
         if not (known and known.is_current(name)):
             spec = _find_spec(name)
             if spec is None and known and not known.loaded_spec and name not in self._sent:
-                return known  # its file has gone since it was read
+                return known  # Its file has gone since it was read.
             if not (known := _read(name, spec) if spec and is_user_spec(spec) else None):
                 return None
             self._known[name] = known
@@ -169,7 +169,7 @@ def _read(name: str, spec: ModuleSpec) -> _Entry:
             imports, defined = mentions(code, False).absolute_imports(spec.parent), set(all_code(code))
             if file.is_loaded:
                 file = file._replace(is_edited=not defined.issuperset(_loaded_code(sys.modules[name], path)))
-    except (OSError, SyntaxError, ValueError):  # a worker's import reports these, if the caller's would
+    except (OSError, SyntaxError, ValueError):  # A worker's import reports these, if the caller's would.
         file = file._replace(is_edited=file.is_loaded)
     classes = frozenset(name for code in defined for name in mentions(code, False).names) if file.is_edited else None
     return _Entry(file, frozenset(imports), classes, getattr(sys.modules.get(name), "__spec__", None), stamp)

@@ -32,7 +32,7 @@ def is_user_module(name: Any) -> bool:
 
 
 def is_library_module(name: Any) -> bool:
-    if (spec := _loaded_spec(name)) is None:  # an extension may make submodules that have no spec
+    if (spec := _loaded_spec(name)) is None:  # An extension may make submodules that have no spec.
         return isinstance(name, str) and "." in name and name in sys.modules and is_library_module(top_of(name))
     return not is_user_spec(spec)
 
@@ -40,7 +40,7 @@ def is_library_module(name: Any) -> bool:
 def is_importable(obj: Any) -> bool:
     module, name = getattr(obj, "__module__", None), getattr(obj, "__qualname__", None)
     if isinstance(module, str) and module not in sys.modules and is_library_module(top_of(module)):
-        with contextlib.suppress(ImportError):  # `np.recarray` names `numpy.rec`, which numpy imports on first use
+        with contextlib.suppress(ImportError):  # `np.recarray` names `numpy.rec`, which numpy imports on first use.
             importlib.import_module(module)
     if not (isinstance(name, str) and (is_user_module(module) or is_library_module(module))):
         return False
@@ -91,7 +91,8 @@ def _is_own(distribution: importlib.metadata.Distribution) -> bool:
     source = json.loads(distribution.read_text("direct_url.json") or "{}")
     if not source.keys() & {"dir_info", "vcs_info"} or "conda" in (distribution.read_text("INSTALLER") or ""):
         return False
-    prefix = Path(str(distribution.locate_file(""))).parent.parent.parent  # PREFIX/lib/python3.N/site-packages
+    # The folder is PREFIX/lib/python3.N/site-packages.
+    prefix = Path(str(distribution.locate_file(""))).parent.parent.parent
     return not any((prefix / mark).is_dir() for mark in (".spack", "easybuild"))
 
 

@@ -41,9 +41,10 @@ NEXT_BUFFER = pickle.PickleBuffer(bytearray())
 NAMED_NANS = {-1: np.nan, -2: math.nan}
 """A NaN is equal only to itself, so it keeps its identity as other such objects do."""
 
-_NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")  # from a byte that no text has: each false start is slow
+# The pattern starts at a byte that no text has, because each false start is slow.
+_NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")
 _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
-_GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it
+_GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it.
 _HOOK = "__init_subclass__"
 _ARRAY_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 
@@ -75,7 +76,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """The memory that lies beside the stream. What is not a plain array, but some library's buffer, has None."""
         arrays = self.arrays
 
-        def set_aside(buffer: pickle.PickleBuffer) -> bool:  # a method would make a cycle, and keep the arrays alive
+        def set_aside(buffer: pickle.PickleBuffer) -> bool:  # A method would make a cycle, and keep the arrays alive.
             if is_kept := buffer is not NEXT_BUFFER and buffer.raw().nbytes:
                 arrays.append((np.frombuffer(buffer.raw(), np.uint8), None))
             return buffer is not NEXT_BUFFER and not is_kept
@@ -105,8 +106,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(kind, np.ndarray):
             return _reduce_subclass(obj)
         if issubclass(type(obj), enum.Enum) and kind.__members__.get(obj.name) is obj:
-            return operator.getitem, (kind, obj.name)  # its value may be a copy, which equals nothing
-        if issubclass(kind, io.TextIOWrapper | ctypes.CDLL):  # these would become a copy of the text, and an address
+            return operator.getitem, (kind, obj.name)  # Its value may be a copy, which equals nothing.
+        if issubclass(kind, io.TextIOWrapper | ctypes.CDLL):  # These would become a copy of the text, and an address.
             return _reduce_handle(obj)
         return self.reduce_object(obj)
 
@@ -137,7 +138,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reduce_class(self, kind: Any) -> Any:
         if is_importable(kind) or not kind.__flags__ & HEAP_TYPE:
             return super().reducer_override(kind)
-        if kind.__base__ is ctypes._Pointer and kind.__name__.startswith("LP_"):  # ctypes gives the same one again
+        if kind.__base__ is ctypes._Pointer and kind.__name__.startswith("LP_"):  # ctypes gives the same one again.
             return ctypes.POINTER, (kind._type_,)
         return self.reduce_class_by_value(kind)
 
@@ -145,14 +146,14 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         complete_classes.add(kind)
         make, arguments, (members, _), *_ = _dynamic_class_reduce(kind)
         if make is _make_skeleton_class:
-            if members.get("__slots__"):  # set later, they would have no effect
+            if members.get("__slots__"):  # Slots would have no effect if they were set later.
                 arguments[3]["__slots__"] = members["__slots__"]
             make, arguments = _empty_class, ([*filter(_has_a_spent_hook, kind.__mro__[1:])], *arguments)
         return make, arguments, hints.with_evaluated_hints(kind, members), None, None, _set_members
 
     def reduce_object(self, obj: Any) -> Any:
         if callable(obj) and isinstance(name := getattr(obj, "__name__", None), str):
-            for module in (random, np.random):  # `from random import seed` is the global generator's, and not a copy's
+            for module in (random, np.random):  # `from random import seed` is the global generator's, and not a copy's.
                 if vars(module).get(name) is obj:
                     return by_name, (module.__name__, name)
             if is_library_module(getattr(obj, "__module__", None)) and is_importable(obj):
@@ -209,7 +210,7 @@ class Loader(pickle.Unpickler):
             _receiver.reset(outer)
 
     def persistent_load(self, pid: Any) -> Any:
-        if type(pid) is list:  # a call that has been made
+        if type(pid) is list:  # The list holds the result of a call.
             return pid[0]
         return NAMED_NANS.get(pid[0]) or self._nans.setdefault(pid[0], struct.unpack("d", pid[1])[0])
 
@@ -297,7 +298,7 @@ def _set_members(kind: Any, members: dict[str, Any]) -> None:
 def _reduce_cell(cell: types.CellType) -> Any:
     try:
         return _new_cell, (), (None, {"cell_contents": cell.cell_contents})
-    except ValueError:  # the variable has no value yet
+    except ValueError:  # The variable has no value yet.
         return _new_cell, ()
 
 
@@ -399,7 +400,8 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = {
     memoryview: lambda view: (memoryview, (np.asarray(view),)),
     functools.cached_property: lambda each: (type(each), (each.func,), {"attrname": each.attrname}),
     contextvars.ContextVar: _reduce_context_variable,
-    itertools.count: lambda count: (itertools.count, ast.literal_eval(f"{repr(count)[6:-1]},")),  # 3.14 cannot
+    # Python 3.14 cannot pickle one.
+    itertools.count: lambda count: (itertools.count, ast.literal_eval(f"{repr(count)[6:-1]},")),
     threading.local: lambda local: (threading.local, (), vars(local), None, None, set_attributes),
     weakref.WeakKeyDictionary: _reduce_weak_mapping,
     weakref.WeakValueDictionary: _reduce_weak_mapping,

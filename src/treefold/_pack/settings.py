@@ -148,7 +148,7 @@ def _is_imported(name: str) -> bool:
 def _pickle(value: Any) -> bytes:
     try:
         return pickle.dumps(value)
-    except Exception:  # slower, but it takes lambdas
+    except Exception:  # cloudpickle is slower, but it takes lambdas.
         return bytes(cloudpickle.dumps(value))
 
 
@@ -157,7 +157,7 @@ def capture_variables(mentioned: Iterable[str]) -> dict[str, str | None]:
 
     The rest describe the caller's machine and may hold its secrets.
     """
-    now: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]  # os.environ decodes every entry
+    now: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]  # os.environ decodes every entry.
     names = {name for name, _ in now.items() ^ VARIABLES_AT_START.items()}
     names.update(filter(_LIBRARY_VARIABLES.match, now), now.keys() & map(os.fsencode, mentioned))
     return {

@@ -23,7 +23,7 @@ _ITSELF = (-1,)
 
 
 def digest_of(array: Array) -> bytes:
-    if large_read_only_map(array):  # it is taken not to change
+    if large_read_only_map(array):  # It is taken not to change.
         return repr(extent_of(array)).encode()
     data = array.ravel("K").view(np.uint8).data
     return blake3(data, max_threads=blake3.AUTO if len(data) > 64 * LARGE_BYTES else 1).digest()
@@ -54,7 +54,7 @@ class Snapshot(Pickler):
         try:
             with no_collections():
                 self.dump(value)
-        except Exception:  # such as nesting that is too deep
+        except Exception:  # The nesting may be too deep, for example.
             self.frames[:], self.arrays[:] = [b"\x80\x05\x97."], [(value, _ITSELF)]
 
     def digest(self, of_array: Callable[[Array], bytes] = digest_of) -> bytes:

@@ -182,7 +182,7 @@ class KeptTables:
         kept = self._kept.pop(position, None)
         if kept and kept[0] == name and kept[1].is_unchanged():
             return kept[1]
-        del kept  # before its successor takes as much memory
+        del kept  # It must go before its successor takes as much memory.
         return Table(Loader([data], []).load())
 
     def give_back(self, tables: list[tuple[bytes, Table]]) -> None:

@@ -72,7 +72,7 @@ def _held_by_function(function: types.FunctionType) -> list[tuple[str, Any]]:
     held += (function.__kwdefaults__ or {}).items()
     held += [(f".{name}", part) for name, part in vars(function).items()]
     for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
-        with contextlib.suppress(ValueError):  # it has no value yet
+        with contextlib.suppress(ValueError):  # It has no value yet.
             held.append((name, cell.cell_contents))
     return held
 
@@ -126,7 +126,7 @@ def take_marks(
     of_arrays: _Digests = lambda arrays: [*map(digest_of, arrays)],
 ) -> dict[str, Mark]:
     """By name. `exempt` objects and the `known` names are left out. `of_arrays` is `of_array` for many."""
-    marks = collections.defaultdict[str, list[Mark]](list)  # two functions may each have a variable of one name
+    marks = collections.defaultdict[str, list[Mark]](list)  # Two functions may each have a variable of one name.
     by_id: dict[int, tuple[Any, Mark]] = {}
     exempt_ids = set(map(id, exempt))
     for root, whole in variables:

@@ -148,7 +148,7 @@ class FlatValue(FusedValue):
         places = places_of(layout)
         if places.scalars.stop > MOST_HEADER_BYTES:
             raise NotFlat("a partial result's keys and classes take more than 4 MiB")
-        if places.nbytes > sys.maxsize:  # which no message could even state
+        if places.nbytes > sys.maxsize:  # No message could even state that size.
             raise OutOfMemory("a Window's shape is larger than any array can be")
         header = memoryview(bytearray((places.prefix + skeleton).ljust(places.scalars.stop, b"\0")))
         for start, (scalar, _) in zip(places.scalars, scalars, strict=True):
@@ -175,7 +175,7 @@ class FlatValue(FusedValue):
 
 def read_flat(layout: Layout, partial: memoryview, codec: Codec) -> Any:
     places = places_of(layout)
-    if not any(leaf.is_tensor for leaf in layout.arrays):  # torch says nothing of an overflow
+    if not any(leaf.is_tensor for leaf in layout.arrays):  # torch says nothing of an overflow.
         report_flags(flags_of(partial))
     arrays = (_read(partial[start:], leaf) for start, leaf in zip(places.arrays, layout.arrays, strict=True))
     if not layout.skeleton_bytes:

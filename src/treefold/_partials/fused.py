@@ -159,7 +159,7 @@ class FusedValue:
     def _fold(self, leaf: ArrayLeaf, target: Runs, operands: list[Runs], tiles: tuple[int, int]) -> int:
         how = leaf.operation
         if len(operands) == 1 and operands[0].elements.ctypes.data == target.elements.ctypes.data:
-            return 0  # it was made in its place
+            return 0  # It was made in its place.
         return fold_tiles(
             target, [*operands], self._merges, prod(leaf.shape), tiles, how.ufunc, how.swapped, how.keeps_zeros
         )

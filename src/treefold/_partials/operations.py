@@ -48,7 +48,7 @@ class Operation(Struct, frozen=True, array_like=True):
         with noting_flags() as flags:
             if out.size > 1:
                 self.ufunc(first, second, out=out)
-            else:  # numpy has another loop for one element in place, so do just what `op` does
+            else:  # numpy has another loop for one element in place, so do just what `op` does.
                 first = first.copy()
                 out[...] = self.ufunc(first, second, out=first if self.in_place else None)
         return flags.bits
@@ -59,7 +59,7 @@ def is_allowed(name: str, like: Any) -> bool:
     if name in _FOR_SCALARS:
         is_ordered = not isinstance(like, complex | np.complexfloating)
         return isinstance(like, int | float | complex | np.generic) and (name == "+" or is_ordered)
-    code = like.dtype.char if hasattr(like, "dtype") else ""  # a ufunc would turn Python's numbers into numpy's
-    if name == "multiply" and code in "FD":  # in some numpys, the rounding depends on where the result is stored
+    code = like.dtype.char if hasattr(like, "dtype") else ""  # A ufunc would turn Python's numbers into numpy's.
+    if name == "multiply" and code in "FD":  # In some numpys, the rounding depends on where the result is stored.
         return False
     return f"{code}{code}->{code}" in UFUNCS[name].types

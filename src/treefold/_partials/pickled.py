@@ -43,7 +43,7 @@ class PickledValue:
         for frame in (self._prefix, *self._frames):
             if len(frame) < _LONG_COPY_BYTES:
                 out[start : start + len(frame)] = frame
-            else:  # numpy releases the GIL
+            else:  # numpy releases the GIL.
                 write_array(out[start:], np.frombuffer(frame, np.uint8))
             start += len(frame)
         for (array, order), (start, _) in zip(self._arrays, self._buffers, strict=True):

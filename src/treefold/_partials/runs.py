@@ -73,7 +73,7 @@ def order_for(window: Window) -> Index:
     A box that is thin along the last axes would be a run for every few elements, so those axes are stored first.
     """
     box = window._boxes.get(())
-    if box is None or box[2].nbytes < LEAST_HELD_WINDOW_BYTES or window._has_nan:  # a NaN's bits depend on its place
+    if box is None or box[2].nbytes < LEAST_HELD_WINDOW_BYTES or window._has_nan:  # A NaN's bits depend on its place.
         return ()
     if box[2].shape[-1] * window.dtype.itemsize >= _LEAST_RUN_BYTES:
         return ()
@@ -141,6 +141,6 @@ def _window(runs: Runs, shape: Index) -> Window:
     window = window_of(boxes, shape, runs.elements.dtype, has_nan=False)
     fold_tiles(filled := runs_of_window(window), [runs], b"\0", prod(shape), (0, prod(shape)))
     window._has_nan, offset = normalize(filled.elements, filled.elements), 0
-    for _, _, data in boxes.values():  # numpy skips this for one box, which is the same memory
+    for _, _, data in boxes.values():  # numpy skips this for one box, which is the same memory.
         data[...] = filled.elements[offset : (offset := offset + data.size)].reshape(data.shape)
     return window

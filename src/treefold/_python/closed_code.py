@@ -51,7 +51,7 @@ def closed(code: CodeType) -> Closed | None:
             is_allowed = step.argval not in code.co_freevars
         elif name == "CALL_INTRINSIC_1":
             is_allowed = step.argrepr in _INTRINSICS
-        elif name == "IS_OP":  # since 3.14, `tuple(x for ...)` first asks whether `tuple` is the usual one
+        elif name == "IS_OP":  # Since 3.14, `tuple(x for ...)` first asks whether `tuple` is the usual one.
             other = steps[index - 1]
             is_constant = other.opname in ("LOAD_CONST", "LOAD_COMMON_CONSTANT") and not step.is_jump_target
             is_allowed = is_constant and other.argrepr in ("None", "tuple", "list")

@@ -13,7 +13,7 @@ _HEAP_GROWTH, _OBJECT_BYTES = 1.25, 64
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _due_at_bytes = 0
 _libc = ctypes.CDLL(None)
-_IS_WIDE = hasattr(_libc, "mallinfo2")  # before glibc 2.33 the counts wrap round at 4 GiB
+_IS_WIDE = hasattr(_libc, "mallinfo2")  # Before glibc 2.33 the counts wrap round at 4 GiB.
 
 
 @contextlib.contextmanager

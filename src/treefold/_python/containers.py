@@ -124,7 +124,7 @@ def with_children(container: Any, keys: list[Any], children: list[Any]) -> Any:
 
 def put(container: Any, key: Any, child: Any) -> None:
     if container_kind(container.__class__) == "dataclass":
-        object.__setattr__(container, key, child)  # works on frozen ones too
+        object.__setattr__(container, key, child)  # This works on frozen ones too.
     else:
         container[key] = child
 

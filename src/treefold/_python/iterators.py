@@ -31,13 +31,14 @@ def runs_no_code(iterator: Any) -> bool:
     if type(iterator) is _INDEXER:
         return all(type(each) in STORED for each in gc.get_referents(iterator))
     if type(iterator) is types.GeneratorType and iterator.gi_code.co_name == "<genexpr>" and iterator.gi_frame:
-        # Such as `((shot, model) for shot in shots)`, which only packs what it is given.
+        # `((shot, model) for shot in shots)`, for example, only packs what it is given.
         steps = [each.opname for each in dis.get_instructions(iterator.gi_code)]
         only_packs = [*itertools.filterfalse(_PACKING_STEPS.fullmatch, steps)] in (
             ["FOR_ITER"],
             ["GET_ITER", "FOR_ITER"],
         )
-        source = iterator.gi_frame.f_locals.get(".0")  # an iterator, or from Python 3.15 on the iterable itself
+        # This is an iterator, or from Python 3.15 on the iterable itself.
+        source = iterator.gi_frame.f_locals.get(".0")
         return only_packs and (type(source) in STORED or runs_no_code(source))
     if type(iterator) is types.GeneratorType and iterator.gi_frame:
         return iterator.gi_code.co_qualname in row_of(iterator.gi_frame.f_globals.get("__name__")).readers

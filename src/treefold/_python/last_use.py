@@ -49,7 +49,7 @@ def _most_references(code: CodeType, offset: int) -> tuple[int, int]:
 
 
 class _Sample:
-    def __new__(cls, *_: Any, **__: Any) -> Self:  # as Window has, which changes how Python makes the call
+    def __new__(cls, *_: Any, **__: Any) -> Self:  # Window has one too, and it changes how Python makes the call.
         return object.__new__(cls)
 
     def __init__(self, data: object, other: object) -> None:

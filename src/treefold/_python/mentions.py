@@ -48,7 +48,7 @@ def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
     strings = {each for each in constants if isinstance(each, str) and each.replace(".", "").isidentifier()}
     if not names.isdisjoint(
         ("query", "eval", "evaluate")
-    ):  # pandas and numexpr look an expression's words up in the frame
+    ):  # pandas and numexpr look an expression's words up in the frame.
         used.update(re.findall(r"\w+", " ".join(each for each in code.co_consts if isinstance(each, str))))
     steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
     loads = [each for each in steps if each.opname in ("LOAD_GLOBAL", "LOAD_ATTR")]
@@ -58,7 +58,7 @@ def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
             used.add(step.argval)
         if step.opname in ("STORE_GLOBAL", "STORE_ATTR") and step.argval in read:
             filled.add(step.argval)
-        elif step.opname == "STORE_SUBSCR" or step.argval == "setdefault":  # the container begins where this step does
+        elif step.opname == "STORE_SUBSCR" or step.argval == "setdefault":  # The container begins where this step does.
             filled.update(f"{each.argval}[" for each in loads if _start(each) == _start(step))
         elif step.opname == "IMPORT_NAME":
             module, members = "." * steps[index - 2].argval + step.argval, steps[index - 1].argval

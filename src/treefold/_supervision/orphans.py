@@ -18,7 +18,7 @@ _FIRST_MARK = 1 << 30
 
 
 def mark_descendants(worker: int) -> None:
-    with contextlib.suppress(ValueError):  # a site has lowered the hard limit
+    with contextlib.suppress(ValueError):  # A site has lowered the hard limit.
         resource.setrlimit(_RLIMIT_LOCKS, (_FIRST_MARK + worker, resource.getrlimit(_RLIMIT_LOCKS)[1]))
 
 
@@ -29,7 +29,7 @@ def end_orphans(dead: Collection[int], spared: Collection[int]) -> set[int]:
         for pid, worker in orphans.items():
             if worker in dead:
                 os.kill(pid, signal.SIGKILL)
-        if not _reap(orphans):  # otherwise their own children have passed to this process
+        if not _reap(orphans):  # Otherwise their own children have passed to this process.
             return set(dead).intersection(orphans.values())
 
 
@@ -37,7 +37,7 @@ def end_all_children() -> None:
     deadline = time.monotonic() + LONGEST_WAIT_S
     while (children := _children()) and time.monotonic() < deadline:
         for pid in children:
-            with contextlib.suppress(PermissionError):  # it has changed its user
+            with contextlib.suppress(PermissionError):  # It has changed its user.
                 os.kill(pid, signal.SIGKILL)
         if not _reap(children):
             time.sleep(0.001)
@@ -48,7 +48,7 @@ def _children() -> list[int]:
 
 
 def _worker_of(pid: int) -> int | None:
-    with contextlib.suppress(OSError):  # it has changed its user
+    with contextlib.suppress(OSError):  # It has changed its user.
         return resource.prlimit(pid, _RLIMIT_LOCKS)[0] - _FIRST_MARK
     return None
 

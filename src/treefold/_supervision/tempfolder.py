@@ -17,9 +17,9 @@ from typing import NamedTuple
 
 _RECORD = ".before"
 _UNFINISHED, _FINISHED = b"u", b"f"
-_MOST_WATCHED = 16  # folders; items share a few, and where there are many, each is one item's
-_SETTLED_NS = 2 * 10**9  # a folder's time is coarse, so it may not show a change that soon follows another
-_REMOVED_AT_EXIT = "pymp-"  # multiprocessing's, but a worker runs no exit handlers
+_MOST_WATCHED = 16  # Items share a few folders, and where there are many, each is one item's.
+_SETTLED_NS = 2 * 10**9  # A folder's time is coarse, so it may not show a change that soon follows another.
+_REMOVED_AT_EXIT = "pymp-"  # multiprocessing removes these at exit, but a worker runs no exit handlers.
 
 
 class _Listing(NamedTuple):
@@ -39,13 +39,13 @@ class TempFolder:
 
     def begin_task(self) -> None:
         if not (now := self._look()):
-            with contextlib.suppress(OSError):  # fn will hear of it, if it needs the folder
+            with contextlib.suppress(OSError):  # fn will hear of it, if it needs the folder.
                 os.makedirs(os.path.dirname(self._path), 0o700, exist_ok=True)
                 os.mkdir(self._path)
             now = self._look()
         if now != self._before or not self._state:
             self._record(_FINISHED, json.dumps(now, default=list).encode())
-        self._before = now  # also if equal: the same sets compare at once
+        self._before = now  # It is kept even if equal, since the same sets compare at once.
         self._record(_UNFINISHED)
 
     def has_grown(self) -> bool:

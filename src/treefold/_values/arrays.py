@@ -42,7 +42,7 @@ def can_hold_result(left: Any, right: Any) -> bool:
     return (
         type(left) is np.ndarray
         and type(right) is np.ndarray
-        and left.size > 1  # numpy adds one element in place with another loop, which keeps the other of two NaNs
+        and left.size > 1  # numpy adds one element in place with another loop, which keeps the other of two NaNs.
         and left.shape == right.shape
         and left.strides == right.strides
         and left.dtype.char == right.dtype.char
@@ -57,7 +57,7 @@ def memory_order(array: Array) -> Index:
     """The axes from slowest to fastest, as a copy would have them. Empty for C order."""
     if array.flags.c_contiguous:
         return ()
-    packed = np.empty_like(array)  # its pages are never touched
+    packed = np.empty_like(array)  # Its pages are never touched.
     if packed.flags.c_contiguous:
         return ()
     if packed.flags.f_contiguous:
@@ -80,7 +80,7 @@ def usable_array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index
 def write_array(out: memoryview, array: Array, order: Index = ()) -> None:
     if not array.nbytes:
         return
-    if array.dtype.names:  # copying field by field would leave old bytes between the fields
+    if array.dtype.names:  # Copying field by field would leave old bytes between the fields.
         array = array.view(f"V{array.itemsize}")
     array_over(out, array.dtype, array.shape, order)[...] = array
 

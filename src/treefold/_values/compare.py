@@ -92,7 +92,8 @@ def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order
     elif kind in ATOMS or kind is bytearray:
         summary[path] = _digest(repr(value).encode(errors="replace"))
     elif kind is np.ndarray and not (value.dtype.hasobject or value.dtype.names):
-        is_short = value.dtype.kind == "V" and np.can_cast(value.dtype, "f")  # such as bfloat16, from another library
+        # Another library may have added the type, as with bfloat16.
+        is_short = value.dtype.kind == "V" and np.can_cast(value.dtype, "f")
         array = value.astype("f") if is_short else value
         summary[path] = _array(array, in_order, _SHORT_FLOAT_TOLERANCE if is_short else _tolerance(array))
     elif is_tensor(value):
@@ -100,14 +101,14 @@ def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order
         summary[path] = _array(array, in_order, _SHORT_FLOAT_TOLERANCE if is_short else _tolerance(array))
     elif isinstance(value, Set):
         summary[path] = _digest(repr(sorted(map(_text, value))).encode())
-    elif not in_order and isinstance(value, Iterator):  # such as a chain, which is nested as it was grouped
+    elif not in_order and isinstance(value, Iterator):  # A chain, for example, is nested as it was grouped.
         summary[path] = "an iterator"
     elif id(value) not in seen:
         seen[id(value)] = value
         for step, part in _parts(sorted(value, key=_rank) if isinstance(value, list) and not in_order else value):
-            if in_order or step != ".index":  # row labels may be left over from the grouping
+            if in_order or step != ".index":  # Row labels may be left over from the grouping.
                 _add(summary, path + step, part, seen, in_order)
-        if kind in (tuple, list, dict):  # these are visited again, unless that would be a cycle
+        if kind in (tuple, list, dict):  # These are visited again, unless that would be a cycle.
             del seen[id(value)]
 
 
@@ -127,7 +128,8 @@ def _along_a_slope(number: complex) -> float:
 
 def _sorted(array: Any) -> Any:
     flat = array.flatten()
-    for part in (flat.real, flat.imag) if flat.dtype.kind == "c" else (flat,):  # or rounding would swap conjugates
+    # Sorted together, conjugates could swap by rounding.
+    for part in (flat.real, flat.imag) if flat.dtype.kind == "c" else (flat,):
         part.sort()
     return flat
 
@@ -159,7 +161,7 @@ def _parts(value: Any) -> list[tuple[str, Any]]:
 
 def _array(array: Any, in_order: bool, tolerance: float) -> _Numbers | str:
     flat = array.ravel() if in_order or array.size > _MOST_SORTED else _sorted(array)
-    padded = flat.dtype.char in "gG"  # a long double has arbitrary bytes behind it
+    padded = flat.dtype.char in "gG"  # A long double has arbitrary bytes behind it.
     exact = f"{array.dtype}{array.shape}{_digest((flat.astype(complex) if padded else flat).view(np.uint8).data)}"
     if flat.dtype.kind not in "biufc" or not len(flat):
         return exact

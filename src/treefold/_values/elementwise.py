@@ -94,7 +94,7 @@ def _defer_leaves(op: Callable[[Any, Any], Any], left: Any, right: Any) -> Any:
     if arrays[0].shape != arrays[-1].shape:
         raise ValueError(f"treefold.elementwise cannot combine shapes {arrays[0].shape} and {arrays[-1].shape}")
     orders = {each.order if type(each) is Pending else memory_order(each) for each in arrays}
-    if len(orders) > 1:  # each merge has its own chunks
+    if len(orders) > 1:  # Each merge has its own chunks.
         return Pending(op, list(map(_evaluate, operands)), arrays[0].shape, ())
     return Pending(op, operands, arrays[0].shape, orders.pop())
 
@@ -130,7 +130,7 @@ def _chunks(tree: Any, leaf: Pending, owned: bool) -> Iterator[Array]:
 def fill(row: Array, chunks: Iterator[Array]) -> Array:
     start = 0
     for chunk in chunks:
-        row[start : start + len(chunk)] = chunk  # numpy skips this if they are the same memory
+        row[start : start + len(chunk)] = chunk  # numpy skips this if they are the same memory.
         start += len(chunk)
     return row
 

@@ -116,7 +116,7 @@ class Ownership:
                 else:
                     copied.append(part)
         memo.update(kept | (replacements or {}))
-        memo.setdefault(id(memo), []).append(value)  # so that no id in it is used again
+        memo.setdefault(id(memo), []).append(value)  # No id in the memo can then be used again.
         try:
             value = copy.deepcopy(value, memo)
         except (TypeError, copy.Error) as error:
@@ -127,7 +127,7 @@ class Ownership:
         return value
 
     def note_origin(self, duplicate: Any, origin: Any) -> None:
-        with contextlib.suppress(TypeError):  # it allows no weak references
+        with contextlib.suppress(TypeError):  # It allows no weak references.
             if duplicate is not origin:
                 self.origins[duplicate] = origin
 

@@ -182,7 +182,7 @@ def _numbers(data: ArrayLike) -> Array:
     values = np.asarray(data, order="C")
     if values.dtype.char not in PLAIN_CODES:
         raise TypeError(f"a Window holds booleans, integers, floats or complex numbers, not {values.dtype}")
-    return values.astype(values.dtype.char, copy=not values.flags.aligned)  # in native byte order
+    return values.astype(values.dtype.char, copy=not values.flags.aligned)  # The copy is in native byte order.
 
 
 def _indices(name: str, value: Any) -> Index:

@@ -88,7 +88,7 @@ def protected() -> Iterator[None]:
     finally:
         vars(os).update(outer)
         for fd, status, path, flags in diverted:
-            with contextlib.suppress(OSError):  # it has been closed
+            with contextlib.suppress(OSError):  # It has been closed.
                 if os.path.samestat(os.fstat(fd), status):
                     flush_all()
                     os.dup2(real := _os_open(path, flags), fd, inheritable=False)

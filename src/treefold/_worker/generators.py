@@ -20,7 +20,7 @@ _MERSENNE_TWISTER_BYTES = 625 * 4
 
 def _numpy_state() -> bytes:
     bits = np.random.get_bit_generator()  # type: ignore[attr-defined]
-    if type(bits) is np.random.MT19937:  # its `state` is built word by word, which a tiny job would feel
+    if type(bits) is np.random.MT19937:  # Its `state` is built word by word, which a tiny job would feel.
         return ctypes.string_at(bits.ctypes.state_address, _MERSENNE_TWISTER_BYTES)
     return pickle.dumps(bits.state)
 

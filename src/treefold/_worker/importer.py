@@ -47,7 +47,7 @@ class _SentTextLoader(importlib.abc.SourceLoader):
                 ExtensionFileLoader(module.__name__, self._path).exec_module(module)
             else:
                 super().exec_module(module)
-        if self._file.is_loaded:  # the caller may have changed these again since its own import
+        if self._file.is_loaded:  # The caller may have changed these again since its own import.
             swap_variables(finder.variables)
             apply_settings(finder.settings, ["os"])
         elif not self._file.is_compiled:

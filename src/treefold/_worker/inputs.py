@@ -28,11 +28,11 @@ FileRange = tuple[int, int, int]
 _PAGE = mmap.PAGESIZE
 _PAGES_A_READ = 8192
 _BYTES_A_READ = 1 << 20
-_GAP = -1  # in the place of a descriptor
+_GAP = -1  # It stands in the place of a descriptor.
 _PAGEMAP_SCAN, _IS_FILE, _IS_PRESENT, _IS_SWAPPED = 0xC0606610, 4, 8, 16
 _PAGEMAP = "/proc/self/pagemap"
 _PRIVATE_KB = re.compile(rb"^(\w+)-(\w+) .*?^Anonymous: +(\d+).*?^Swap: +(\d+)", re.MULTILINE | re.DOTALL)
-_MOST_RUNS = 50_000  # Linux allows a process 65,530 mappings
+_MOST_RUNS = 50_000  # Linux allows a process 65,530 mappings.
 
 
 def read_extents(extents: list[FileRange]) -> bytes:
@@ -84,7 +84,7 @@ class Mapping:
     def scan(self) -> None:
         pages, found = -(-self.nbytes // _PAGE), []
         if not _has_pagemap():
-            self.written = np.arange(pages)  # any may be, so digests compare them all
+            self.written = np.arange(pages)  # Any may have been written to, so digests compare them all.
             return
         with open(_PAGEMAP, "rb", buffering=0) as pagemap:
             if not len(self.written) and self._is_surely_unwritten(pagemap.fileno()):
@@ -105,7 +105,8 @@ class Mapping:
         """Linux 6.7 can search for a private page itself, and then takes a huge page in one step."""
         found, stop = np.zeros(3, np.uint64), self.address + whole_pages(self.nbytes)
         where = 96, 0, self.address, stop, 0, found.ctypes.data, 1, 1
-        what = _IS_FILE, _IS_FILE, _IS_PRESENT | _IS_SWAPPED, _IS_PRESENT  # inverted, all of, any of, to report
+        # The masks are: inverted, all of, any of, and to report.
+        what = _IS_FILE, _IS_FILE, _IS_PRESENT | _IS_SWAPPED, _IS_PRESENT
         with contextlib.suppress(OSError):
             return not fcntl.ioctl(pagemap, _PAGEMAP_SCAN, bytearray(struct.pack("12Q", *where, *what)))
         return False

@@ -38,7 +38,7 @@ class HeldLeaves:
 
     def hold(self, value: Any, span: Span) -> bool | None:
         """Whether another leaf could wait beside this one, or None if it cannot wait. Those that do are all alike."""
-        if self._first and self._first.is_like(value):  # encoding it now, with cold caches, would take twice as long
+        if self._first and self._first.is_like(value):  # Encoding it now, with cold caches, would take twice as long.
             self._leaves[span] = value
             held_bytes = addresses = int(value.nbytes)
         else:

@@ -126,17 +126,18 @@ class LoadedJob(Originals):
             if with_warnings:
                 np.seterrcall(self.roots["error_callback"])
         if not with_warnings:
-            warnings.simplefilter("ignore")  # the caller's imports have shown theirs
+            warnings.simplefilter("ignore")  # The caller's imports have shown theirs.
 
     def close(self) -> tuple[Inputs, list[Any]]:
         """Its inputs, and the cells and namespaces through which a function that something has kept could hold them."""
-        kept_caches.give_back(self._state, self.leaves() if self.roots else ())  # while its classes have their members
+        # Its classes must still have their members.
+        kept_caches.give_back(self._state, self.leaves() if self.roots else ())
         self.namespaces.leave()
         finder.fetch, finder.before_fork = lambda name: None, lambda: None
         _kept_tables.give_back(self.tables)
         left = self.inputs, [*self.cells, *self.spaces.values()]
         vars(self.namespaces).clear()
-        vars(self).clear()  # these refer to each other
+        vars(self).clear()  # These refer to each other.
         return left
 
     def fold(self, span: Span, page: memoryview | None) -> Any:
@@ -259,12 +260,12 @@ class LoadedJob(Originals):
         parts, names = self._ask_once("globals", space, name) or (0, [])
         self._load_later_parts(parts)
         held = self.namespace(space) if len(names) > 1 else {}
-        for each in filter(held.__contains__, names):  # into the caller's order
+        for each in filter(held.__contains__, names):  # This puts them into the caller's order.
             held[each] = held.pop(each)
 
     def _ask_once(self, *question: Any) -> Any:
         if question not in self._asked:
-            with contextlib.suppress(LookupError):  # no task is running
+            with contextlib.suppress(LookupError):  # No task is running.
                 answer = self._ask(*question)[0]
                 self._asked.add(question)
                 return answer

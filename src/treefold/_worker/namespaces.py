@@ -66,7 +66,7 @@ class _Builtins(dict[str, Any]):
 
     def __missing__(self, name: str) -> Any:
         value = _missing(self._module, name)
-        globals_of(self._module)["__builtins__"] = self  # for any function that this code goes on to define
+        globals_of(self._module)["__builtins__"] = self  # They serve any function that this code goes on to define.
         return vars(builtins)[name] if value is ABSENT else value
 
     def _globals(self) -> dict[str, Any]:
@@ -101,7 +101,7 @@ _replaced: set[str] = set()
 @contextlib.contextmanager
 def importing(module: types.ModuleType) -> Iterator[None]:
     """Meanwhile, the caller's modules are as their imports left them, unless other threads of `fn` may need them."""
-    with _lock:  # which is not held meanwhile, since the module may wait for a thread of its own
+    with _lock:  # The lock is not held during the import, since the module may wait for a thread of its own.
         job = Namespaces.current
         others = [each for each in threading.enumerate() if not each.daemon and each is not threading.current_thread()]
         if is_alone := not _importing and bool(job and (job.is_loading or not others)):
@@ -113,7 +113,7 @@ def importing(module: types.ModuleType) -> Iterator[None]:
     vars(module)["__builtins__"] = fallback = _Builtins(module)
     try:
         yield
-        for name in vars(module).keys() & fallback.keys() - MADE_BY_IMPORT:  # a global hides the builtin
+        for name in vars(module).keys() & fallback.keys() - MADE_BY_IMPORT:  # A global hides the builtin.
             del fallback[name]
         if is_user_module(name := module.__name__):
             _emptied[name] = sys.modules[name], {}
@@ -150,7 +150,7 @@ def note_workers_own(module: types.ModuleType, imports: set[str]) -> None:
     _workers_own[module.__name__] = module
     if Namespaces.current:
         Namespaces.current.on_new_variables(list(_variables_of(module.__name__, module)))
-        if not imports.isdisjoint(_emptied):  # it may have read or changed this job's values
+        if not imports.isdisjoint(_emptied):  # It may have read or changed this job's values.
             Namespaces.current.keep_workers_own_modules()
 
 
@@ -208,7 +208,7 @@ class Namespaces:
             while self._quick and not was_loading:
                 if id(held := self._quick.pop()) not in self._any_name:
                     held["__builtins__"] = vars(builtins)
-            while self._provisional and not was_loading:  # the caller has deleted it
+            while self._provisional and not was_loading:  # The caller has deleted it.
                 space, name = self._provisional.pop()
                 globals_of(self.module(space)).pop(name, None)
 
@@ -227,7 +227,7 @@ class Namespaces:
     def function(self, code: types.CodeType, held: dict[str, Any], closure: Any) -> types.FunctionType:
         """One of the job's. It and those that it defines get Python's own builtins, unless it calls `eval` or such."""
         as_imported = imported.get(space := held.get("__name__", ""), {})
-        if self.is_loading and as_imported and globals_of(self.module(space)) is held:  # a `__reduce__` may name it
+        if self.is_loading and as_imported and globals_of(self.module(space)) is held:  # A `__reduce__` may name it.
             for name in (as_imported.keys() & mentions(code).globals) - held.keys():
                 held[name] = as_imported[name]
                 self._provisional.add((space, name))

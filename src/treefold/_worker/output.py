@@ -37,7 +37,7 @@ class OutputMemory:
         if view is None or view is not self._view or not guess or guess[:2] != (job, len(view)):
             offer_output(0, 0, 0)
             return
-        if self._trimmed_for != job:  # the heap has room for a leaf that it no longer needs
+        if self._trimmed_for != job:  # The heap has room for a leaf that it no longer needs.
             self._trimmed_for = job
             return_freed_memory()
         offer_output(np.asarray(view).ctypes.data + guess.offset, guess.array_bytes, guess.rank)

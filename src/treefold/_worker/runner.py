@@ -98,7 +98,7 @@ class Runner:
         guard = self.load()
         leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
         values = guard.fold(span, page, observers, leaves.hold)
-        if guard.pair and any(map(guard.pair.waits_in, values)):  # held leaves cannot carry it
+        if guard.pair and any(map(guard.pair.waits_in, values)):  # Held leaves cannot carry it.
             first = min(values)
             return _ending_task({first: self._encode(values[first], first, guard.job)}, guard.job)
         return _ending_task(leaves.encode(values, span[1]), guard.job)
@@ -119,7 +119,7 @@ class Runner:
         while self._jobs:
             self._discard(self._jobs[-1])
         libraries.let_go()
-        for step in (collector.collect_if_due, collector.collect, self._cut_leftovers):  # each is needed less often
+        for step in (collector.collect_if_due, collector.collect, self._cut_leftovers):  # Each is needed less often.
             step()
             if not any(mapping.is_in_use() for mapping in self._mappings):
                 return True
@@ -141,7 +141,7 @@ class Runner:
         encoded = encode(value, None if is_awaited or folder.has_stricter_errors() else folder.plan, job, span)
         if not is_awaited:
             form, last = encoded.form, self._last_form
-            if form.signature and form.signature == last.signature and not form.side_bytes:  # the same leaves
+            if form.signature and form.signature == last.signature and not form.side_bytes:  # It has the same leaves.
                 facts = last.joinable
             else:
                 facts = joinable(folder.plan.gathering, value, form.nbytes, operand_bytes)
@@ -168,7 +168,7 @@ class Runner:
         self._holders = set(map(collector.likeness, holders if inputs.mappings or self._mappings else ()))
         del holders
         if self._jobs and any(mapping.is_in_use() for mapping in inputs.mappings):
-            libraries.let_go()  # or a replay's work arrays would stay beside the job's own until it ends
+            libraries.let_go()  # Otherwise a replay's work arrays would stay beside the job's own until it ends.
             collector.collect()
         self._mappings = [each for each in (*self._mappings, *inputs.mappings) if each.is_in_use()]
 

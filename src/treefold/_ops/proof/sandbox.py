@@ -149,7 +149,7 @@ class Sandbox:
         return copy
 
     def _method(self, name: str, real: Any) -> Any:
-        forbidden = refuse if name.startswith("__") else _Forbidden()  # `==` may ignore a lookup that raises
+        forbidden = refuse if name.startswith("__") else _Forbidden()  # `==` may ignore a lookup that raises.
         try:
             if type(real) in (classmethod, staticmethod):
                 return type(real)(self.of(real.__func__))

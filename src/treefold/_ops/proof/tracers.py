@@ -36,7 +36,8 @@ class LeafTracer(Tracer):
         return self._like.shape
 
     def copy(self) -> "LeafTracer":
-        if not (type(self._like) is np.ndarray and self._like.flags.c_contiguous):  # or the copy has another order
+        # Any other array's copy has another order.
+        if not (type(self._like) is np.ndarray and self._like.flags.c_contiguous):
             refuse()
         return LeafTracer(self._place, self._like, self._holds)
 
@@ -61,9 +62,9 @@ def _combine(name: str, first: Any, second: Any, out: Any = None) -> LeafTracer:
         refuse()
     if out is None:
         return LeafTracer(first._place, like, operation)
-    if type(like) is Window:  # which takes only `+=`
+    if type(like) is Window:  # A Window takes only `+=`.
         can_write = name == "add" and out is first
-    else:  # with one element, numpy's loop may depend on which argument is overwritten
+    else:  # With one element, numpy's loop may depend on which argument is overwritten.
         can_write = type(like) is np.ndarray and (like.size > 1 or out is first)
     out._holds = operation if can_write else refuse()
     return out  # type: ignore[no-any-return]
