@@ -2,10 +2,10 @@
 
 from collections.abc import Iterator
 
-from .._call.hashers import AT_ONCE_BYTES, Hashers
+from .._call.hashers import Hashers
 from .._core.blocks import digest
 from .._core.messages import JobId, Names
-from .._pack.buffers import Buffer
+from .._pack.buffers import AT_ONCE_BYTES, Buffer
 
 INSTALMENTS = (1 / 32, 1 / 4)  # each takes about as long to send as one core takes to hash the next
 
