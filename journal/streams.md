@@ -42,7 +42,14 @@ What remains is mostly the GIL: every call of numpy hands it over.
 | 10 MB, 16 nodes, 100 Mbit/s | 0.80 | 1.02 | 0.98 |
 | The same at 200 Mbit/s, with three or four runnable threads a core | 0.40 | 0.54-0.61 | **0.66-0.86** |
 
-The last row is a loss, whose cause we did not find. The lead, the size of frames, the lock and the least time-out each made no clear difference.
+The last row is a loss. With one flow to a peer, a chunk costs a node about 40% more processor time than it did, spread over many small steps. The lead, the size of
+frames, the lock and the least time-out each made no clear difference. Least chunks of 64 KiB in place of 32 win a part of it back, and we took them:
+
+| 16 nodes, overloaded machine | 874b21c | 32 KiB | 64 KiB |
+|---|---|---|---|
+| 4 MB at 500 Mbit/s | 0.24 | 0.24 | 0.20 |
+| 10 MB at 200 Mbit/s | 0.54 | 0.64 | 0.60 |
+| 4 MB at 50 Mbit/s | 0.89 | 0.86 | 0.94 |
 
 ## Why 1% loss tripled the round
 

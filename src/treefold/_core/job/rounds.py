@@ -11,7 +11,7 @@ from ..messages import DRIVER, Flow, NodeId, Peer, Round
 from ..tree import Span, ceil_power_of_two, children, floor_power_of_two
 
 LEAST_PERIOD, MOST_PERIOD = 4, 32
-LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES, LEAST_CHUNKS = 32 << 10, 1 << 20, 16
+LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES, LEAST_CHUNKS = 64 << 10, 1 << 20, 16
 MOST_LANES, LANE_BYTES = 4, 8 << 20  # one connection is slower than a fast link
 MOST_BUFFER_BYTES, BUFFER_SHARE = 64 << 20, 1 / 32  # of a node's memory
 LEAST_WEIGHT = 1 / 64  # each chunk costs something, however few of its bytes travel
