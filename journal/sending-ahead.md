@@ -12,7 +12,7 @@ had 4 to 24 to send. Nearly all had been finished for several transfers' time, a
 - **Folding a fetched piece into the receiver's own tree** saves an add. But the piece then depends on items that may yet be moved, and the node needs rules for that.
 - **Copies, and an add only when the sum is to go further** (kept). Both make ordinary pieces, which never change. The node only obeys, and a failure needs no repair.
 
-The driver acts only on a node that would send over 1.25 results, so an even job still sends one partial a node. It stops when the first round is planned,
+The driver acts only on a node that would send over 1.25 results, so an even job still sends one partial a node. `rebalance=False` turns it off. It stops when the first round is planned,
 and for a node whose pieces take a quarter of its memory.
 
 ## Results

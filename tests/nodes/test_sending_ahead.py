@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._core.job.assignment import Assignment
 from treefold._core.job.reduction import Reduction
 from treefold._core.job.roster import Roster
 from treefold._core.tree import length
@@ -58,8 +59,9 @@ def test_scattered_pieces_are_gathered_before_the_round(cluster, monkeypatch, tm
             time.sleep(0.01)
         return fn(item)
 
+    monkeypatch.setattr(Assignment, "help_the_late", lambda *_: None)
     monkeypatch.setattr(Roster, "give", deal_in_turn)
     monkeypatch.setattr(Reduction, "plan", open_the_gate_when_sent)
-    total = cluster.map_reduce(late_at_the_end, op, range(COUNT), rebalance=False, timeout=60)
+    total = cluster.map_reduce(late_at_the_end, op, range(COUNT), timeout=60)
     np.testing.assert_equal(total, treefold.serial_map_reduce(fn, op, range(COUNT)))
     assert sum(node.partials for node in cluster.last_report.nodes) < COUNT

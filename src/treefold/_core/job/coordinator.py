@@ -84,6 +84,7 @@ class Coordinator:
         assignment_type = SpeculativeAssignment if policy.speculate else Assignment
         self._assignment = assignment_type(admit, roster, self.attempts, policy, link_rate)
         self._relays = Relays(admit, roster)
+        self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster)
         self._started = self._over = self._pieces_changed = False
 
@@ -236,7 +237,7 @@ class Coordinator:
             self._assignment.drop_finished_elsewhere(live, now)
         if not self.reduction.is_tiled:
             self._assignment.help_the_late(live, now)
-        if not self.reduction.rounds:
+        if self._may_send_ahead and not self.reduction.rounds:
             self.reduction.sending_ahead.plan(live, self.link_rate, now)
 
     def _hopeless(self, now: float) -> errors.JobError | None:
