@@ -45,7 +45,36 @@ are about to be found silent, so that a rack is dealt out once. Before any item 
 
 ## What each gains
 
-RESULTS
+**Real nodes,** `python -m benchmarks.busy_cores`: 7 nodes of 16 workers and an ideal of 55 s. Means of six new seeds, with the worst. The runs went side by side,
+23 clusters on 32 cores that were two thirds busy, so all columns carry some contention. The first two differ by every change since 874b21c, and the last two by the costs alone.
+
+| Shots | 874b21c, over the queue | First call, over the queue | With `costs=`, over the ideal |
+|---|---|---|---|
+| Even | 7.8% (10.0) | 3.6% (4.4) | |
+| Mild | 9.0% (14.6) | 4.6% (7.2) | 4.9% (9.0); the first call had 6.8% |
+| Heavy-tailed | 3.4% (7.0) | 2.9% (11.0) | 3.9% (6.1); 15.4% |
+| Clustered | 8.1% (11.6) | 4.6% (6.1) | 3.7% (5.2); 5.6% |
+| Heavy-tailed and dense, one node; one seed, and two | | 0.8% | 2.2% (2.5) |
+
+The aims were 2 to 4% and 3%. With even shots about 1% goes between tasks and 1% to the round. A remembered second call was 3.2 to 3.9% over the ideal, on one seed.
+
+**The simulator,** `python -m simulator.survey`, with dense 400 MB partials and an ideal of 375 s. One seed each, unless there is a range.
+
+| Change | Job | Before, s | After, s |
+|---|---|---|---|
+| Priced moves and long cuts, before pieces travelled during the map | 30 nodes, even; before with 32 workers and after with 8 | 388 | 378.2 |
+| Known costs | 30x8, heavy-tailed; clustered | 400; 387 | 382; 383 |
+| Known costs | 30x32, clustered, a quarter of the nodes 30% slower (ideal 408) | 440 | 414.5 |
+| Known costs | 30x32, clustered, a node lost at nine tenths (ideal 388) | 424 | 391 |
+| Known costs | 300x32, clustered (queue 413) | 455 | 392 |
+| Room for short items beside long ones | 8x32, with a run of 150 items of 65 s | 395 | 382 |
+
+The 392 s came before the last row's change, which was made for it: in plans, an item that takes a share s of a worker's time counts 1 + 2s times.
+First calls at 30x32 on clustered shots were 0.9 to 4.7% over the queue. With 12 of 48 nodes cut off, a job took 16.8 s, against 17.9 at 874b21c and 11.1 when healthy; 2.7 s of the difference is math.
+
+**On 300 machines** the idle tail was 0.6 s, with a twentieth of the shots ten times as costly. The repeated call was worse than the first, 6.1 partials a node and a round of 10.9 s against 7.6, because
+planning ahead cut long spans although no item was long. So plans are now made only if items of over 1% of the job's time hold over 1% of the work. A lost rack gave 11 partials a node: it was dealt at the price of the
+shortest pieces. Neither cure has been timed on those machines.
 
 ## Wrong guesses
 
@@ -61,4 +90,4 @@ RESULTS
 ## What is left
 
 Without a hint, a costly run at the end of a span is found too late. We have as many such ends as nodes, and the queue has one. Only sampling ahead could mend that, and each sample splits the spans that thieves take.
-A wrong hint is not detected: heavy-tailed noise on even shots took 387 s for 378. The ratio of a node's speed and its items' costs cannot be told apart in one call, so the next call's paces have to undo it.
+A wrong hint is noticed only through a node's latest pace, and is never dropped: heavy-tailed noise on even shots took 387 s for 378. The ratio of a node's speed and its items' costs cannot be told apart in one call, so the next call's paces have to undo it.

@@ -88,7 +88,7 @@ def test_a_lost_span_is_shared_by_the_survivors():
 def test_short_spans_do_not_pile_up_on_nodes_that_are_freer(lost, freer_s):
     loads = [load(f"n{i}", 2, unit_s=0.01, free_in_s=0.0 if i < 4 else freer_s) for i in range(300 - lost)]
     shares = spread([(0, 4096 * lost)], Costs(1_200_000), loads, 0.01, 0.25)
-    assert max(map(len, shares.values())) <= 2 + (lost > 1)
+    assert max(map(len, shares.values())) <= (3 if lost > 1 else 1 if freer_s < 1 else 2)
     even_s = (sum(one.free_in_s for one in loads) + 4096 * lost * 0.01 / 2) / len(loads)
     assert all(one.finish_s(n := ranges.size(shares.get(one.node, [])), n * 0.01) < even_s + 1 for one in loads)
 

@@ -63,3 +63,10 @@ def test_a_pause_is_not_taken_for_an_items_cost():
     (member,) = coordinator.members.values()
     assert member.pause[0] >= 2.0
     assert member.pace.mapped_s == pytest.approx(3.0, abs=0.3)
+
+
+def test_items_that_a_wrong_hint_calls_free_are_still_shared():
+    """One node alone would take 23 s."""
+    hint, costs = np.array([1.0] * 3840 + [0.0] * 256), np.array([0.01] * 3840 + [0.08] * 256)
+    job = {"elapsed_s": [0, *costs.cumsum().tolist()], "partial_bytes": 8}
+    assert play(healthy_job(8, 1, 4096, 0.01, "even"), costs=hint, **job)[0] < 1.3 * costs.sum() / 8

@@ -75,7 +75,9 @@ class Assignment:
         if member.timings:
             cost = self._costs.total([(start, stop) for start, stop, _ in member.timings])
             window = 1.0 if self._costs.is_known else 0.1  # unknown costs drift from one region to the next
-            member.pace.add(cost, sum(seconds for _, _, seconds in member.timings), window)
+            seconds = sum(seconds for _, _, seconds in member.timings)
+            member.pace.add(cost, seconds, window)
+            member.latest_pace.add(cost, seconds, window / 100)
             self._cost_left -= cost
 
     def plan(self, live: list[Member], now: float) -> None:

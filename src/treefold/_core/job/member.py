@@ -78,6 +78,7 @@ class Member:
     pause: tuple[float, float] = (0.0, 0.0)
     """The length and the end of the last, by its own clock."""
     pace: Pace = field(default_factory=Pace)
+    latest_pace: Pace = field(default_factory=Pace)
     ready_at: float | None = None
     progress_clock: float = 0.0
     """When, by its own clock, it last finished a task or had none to finish."""

@@ -52,6 +52,8 @@ class Outlook:
         unit_s = max(member.pace.unit_s or usual_unit_s, LEAST_UNIT_S)
         if costs.is_known and abs(unit_s - usual_unit_s) < ALIKE * usual_unit_s:
             unit_s = usual_unit_s
+        if costs.is_known:  # the hint may be far too low for the items that it has come to
+            unit_s = max(unit_s, member.latest_pace.unit_s / 2)
         if status and not costs.is_known:  # the mean over many items is slow to show that they have grown costly
             unit_s = max(unit_s, status.item_s / 2 if member.pace.unit_s else status.item_s)
         load = Load(member.id, member.cores, unit_s, member.unstarted, rack=member.rack)
