@@ -19,7 +19,7 @@ _SAMPLED_PAIRS = 128
 _MOST_SEARCHED_BYTES = 32 << 20
 _WORTH_SHARING_BYTES = 4096
 _SEARCHED_EACH_WAY, _SEARCHED_TOGETHER = 32_768, 64
-_SHORT_TUPLE = 64
+SHORT_TUPLE = 64
 NEAR_OBJECTS = 4096
 
 
@@ -120,7 +120,7 @@ def _is_slight(obj: Any) -> bool:
 
 def _holds_nothing_to_share(item: Any) -> bool:
     """A quick look, which must not read through a long tuple that every item holds."""
-    if type(item) is tuple and len(item) <= _SHORT_TUPLE:
+    if type(item) is tuple and len(item) <= SHORT_TUPLE:
         return all(map(_holds_nothing_to_share, item))
     return _is_slight(item)
 

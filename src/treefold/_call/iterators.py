@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._call.common import NEAR_OBJECTS, objects_in, shared_parts
+from treefold._call.common import NEAR_OBJECTS, SHORT_TUPLE, objects_in, shared_parts
 from treefold._errors import InputChanged, InputTooLarge, JobTimeout
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.code import Shipment
@@ -37,8 +37,7 @@ _PICKLING_COST = 32
 _CHECKS_BYTES, _CHECKS_BYTES_AN_ITEM, _LEAST_CHECK_BYTES = 256 << 20, 1 << 10, 1 << 20
 """How much of what `fn` captures is read while items are drawn. It is always read after the last one."""
 _CHECKS_GROWTH = 4
-_LONG_TUPLE = 64
-_MOST_HELD_BYTES, _RECORD_BYTES = 256 << 20, 4096
+_MOST_HELD_BYTES, _LEAST_SPOOLED_BYTES = 256 << 20, 4096
 """Once the caller holds so much in records, which are items of at least this size, further ones move to the file."""
 _LAG, _SMALL_ITEMS_STEP = 2, 64
 """A generator's variables still hold its last items. Between records, only one item in so many is weighed."""
@@ -241,7 +240,7 @@ class _Drawing:
 
     def _let_go(self, items: list[Any], index: int) -> bool:
         """Count a record that only the list holds, or move it to the file. False for any other item."""
-        if other_references(items, index) or not is_larger([items[index]], _RECORD_BYTES):
+        if other_references(items, index) or not is_larger([items[index]], _LEAST_SPOOLED_BYTES):
             return False
         pickled = shared_parts(items[index], objects_in(items[index + 1 : index + 2], NEAR_OBJECTS), ())
         if pickled.common:
@@ -282,6 +281,6 @@ class _Drawing:
             return is_immutable(value)
         if id(value) in self._long_constants:
             return True
-        if (is_constant := all(map(self._is_constant, value))) and len(value) > _LONG_TUPLE:
+        if (is_constant := all(map(self._is_constant, value))) and len(value) > SHORT_TUPLE:
             self._long_constants[id(value)] = value
         return is_constant

@@ -41,7 +41,7 @@ _LIGHT_PAGE_SHARE = 1 / 8
 _MOST_INLINE_ITEMS = 1024
 _MOST_INLINE_BYTES = 16 << 10
 """A page costs more than loading this much does, however many workers load it."""
-_MOST_KEPT_BYTES = 32 << 20
+_MOST_SURVEY_BYTES = 32 << 20
 """Of the survey's pickles. Others are made again to be sent."""
 _MANY_PAGES = 1024
 _SMALL_PAGE_BYTES = 64 << 10
@@ -230,7 +230,7 @@ class ItemPages:
             # The caller's memory costs nothing to keep. What pickling has allocated does.
             own_bytes = size - int(self._uses[number].extents[:, 2].sum())
             own_bytes *= own_bytes > _LIGHT_PAGE_SHARE * size
-            if self._snapshot or kept_bytes + own_bytes <= _MOST_KEPT_BYTES:
+            if self._snapshot or kept_bytes + own_bytes <= _MOST_SURVEY_BYTES:
                 self._kept[number] = page
                 kept_bytes += own_bytes
         if self._share(overlaps := Overlaps(self._uses), if_writable=True):
