@@ -1,5 +1,6 @@
 """`treefold.elementwise` and `treefold.Collect`."""
 
+import copy
 import operator
 
 import numpy as np
@@ -9,7 +10,7 @@ import treefold
 from tests.values.samples import assert_same, awkward, fold, store
 from tests.values.test_proofs import Sums, by_a_node
 from treefold import Collect, Window, elementwise, serial_map_reduce
-from treefold._values.elementwise import carry_out, plan
+from treefold._values.elementwise import combine
 
 
 def largest_magnitude(a, b):
@@ -32,19 +33,19 @@ def test_the_chunks_never_change(size, lengths):
 
 
 @pytest.mark.parametrize("orders", ["CCCCC", "FFFFF", "CFFFC"])
-def test_one_pass_gives_the_trees_value_and_changes_no_operand(orders):
+def test_working_in_place_gives_the_trees_value_and_changes_no_operand(orders):
     op, rng = elementwise(shows_its_chunks), np.random.default_rng(0)
     values = [{"image": rng.random((300, 251)).copy(order)} for order in orders]
     before = [value["image"].copy() for value in values]
     expected = fold(op, values)
-    assert_same(carry_out(fold(lambda a, b: plan(op.op, a, b), values)), expected)
+    assert_same(fold(lambda a, b: combine(op.op, a, b, owned=True), copy.deepcopy(values)), expected)
     assert_same(serial_map_reduce(values.__getitem__, op, range(5), check_op=False), expected)
     assert all((value["image"] == image).all() for value, image in zip(values, before, strict=True))
 
 
 def test_an_op_may_reuse_its_output():
     out, values = np.empty(40_000), [np.full(70_000, i + 0.0) for i in range(8)]
-    assert (carry_out(fold(lambda a, b: plan(lambda x, y: np.add(x, y, out=out[: len(x)]), a, b), values)) == 28).all()
+    assert (fold(elementwise(lambda x, y: np.add(x, y, out=out[: len(x)])), values) == 28).all()
 
 
 def test_containers_go_leaf_by_leaf():

@@ -24,7 +24,7 @@ from treefold._python.notes import add_note, merge_place, note_place
 from treefold._python.objects import ATOMS, first_large_array, is_larger
 from treefold._values.arrays import owner_of
 from treefold._values.collect import with_lists
-from treefold._values.elementwise import carry_out, defer, elementwise, sample
+from treefold._values.elementwise import combine, elementwise, sample
 from treefold._values.float_state import SMALLEST, default_float_state, reset_float_state
 from treefold._values.operators import ELEMENTWISE, LEAFWISE_ADD, combine_owned
 from treefold._values.ownership import Ownership
@@ -66,7 +66,7 @@ class Folder:
         self._initial, self._check_op = initial, check_op
         self._op_in_place = functools.partial(combine_owned, self.op_name) if self.op_name else op
         if type(op) is elementwise:
-            self._op_in_place = lambda left, right: carry_out(defer(op.op, left, right), owned=True)
+            self._op_in_place = functools.partial(combine, op.op, owned=True)
         self._leafwise = self.op_name == LEAFWISE_ADD
         self._pair_stop = TRIED_PAIR_STOP if initial is NO_INITIAL else 2
         self._promote = None

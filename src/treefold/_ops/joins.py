@@ -5,7 +5,7 @@ import functools
 import itertools
 import operator
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -21,9 +21,8 @@ from treefold._python.collector import no_collections
 from treefold._python.notes import merge_place, note_place
 from treefold._values.add import add
 from treefold._values.arrays import Array, is_plain
+from treefold._values.elementwise import Op
 from treefold._values.float_state import default_float_state
-
-Op = Callable[[Any, Any], Any]
 
 
 def load(stored: Iterable[memoryview], span: Span, codec: Codec, op: Op) -> Any:
