@@ -1,0 +1,61 @@
+# The layout of the code around users' programs
+
+**Problem.** At 874b21c this half of `src/` had 12,125 lines in six folders, and a review could not say where a change belonged. `_ship` had 30 files,
+was described as the caller's side, and was imported 38 times by the worker. `_ship` and `_fold` imported each other, and a node imported from both `_worker` and `_fold`.
+Just before this change 30 files read bytecode, frames, reference counts or the collector, so each new Python was a risk to answers in 30 places.
+
+**Decision.** Layers, with four rules that `tests/test_imports.py` enforces: what each folder may import, no circles, the interpreter's insides only in `_python`,
+and other libraries' names only in `_libraries`. `docs/architecture.md` has the table. The rule about the interpreter found two new readers within minutes of being written.
+
+## Where it differs from the review's proposal
+
+| Proposed | Built | Why |
+|---|---|---|
+| `_checks` | None | The checks need a loaded job, and the loaded job needs `page_writes` and `generators`, so the two folders would import each other. The checks stay in `_worker`. |
+| `_pack` for both sides | `_pack` and `_call` | Nine files run only in the caller. With them apart, a worker imports none of them, and `_pack` needs nothing from `_ops`. |
+| `_values` for all partials | `_values` and `_partials` | One is about users' objects and the other about bytes. They were 27 files together. |
+| The table of libraries in `_pack` | `_libraries`, the lowest layer | The fold, the comparison of values and the stored forms all need to know a tensor. |
+| `_native` in `_values` | On its own | The wire's codec uses it too. |
+| No home named | `_supervision` | A node and its workers share messages, temporary folders and orphans. |
+
+## What each step did
+
+| Step | Before | After | Lines |
+|---|---|---|---|
+| Moving files | 6 folders | 10, in layers | +10 |
+| One folder for the interpreter | 30 files | 8 files in one | |
+| One walk of what a value reaches | 4 loops over the collector's referents | `objects.walk` | |
+| One table of libraries | numba, JAX, torch or Devito named in about ten other files | A row each, with long code in a file for each library | |
+| Picklers | 9 classes | 6 | |
+| One `flatten` and `unflatten` | 5 recursions, in the stored form, the proof and its cache | 2 | +310 for these five together |
+| Whole sentences in comments, and names | | | +30 |
+| No tree of pending merges in `elementwise` | Left over from merging four at once | A loop over chunks | -60 |
+
+Reference counts are read through `references.py`, which takes a holder and a key. The count of an argument differs between Pythons, but that of `container[key]` does not, even inside a helper.
+`Window` is the exception: it must count in its own frame, and compares with a sample call made in the same way.
+
+## The line count went up
+
+The aim was 11,000 lines. The half had 12,831 lines of Python before the move and 13,253 after, of which about 140 are a new part of the check of `fn`.
+The review's estimate, that merging duplicates would remove 900, was wrong, and so was the guess that fewer mechanisms means fewer lines here.
+
+- A tool that looks for repeated runs of six lines listed, among its longest matches, nothing in this half but a list of imports. The "duplicates" share a shape and no text.
+- The walkers are 5 to 15 lines each, and most of each is its own rule: when to stop, what counts as a leaf, and which error to raise. Giving that rule to a shared walk takes as many lines as the loop did.
+- Putting a one-line check behind a name in `_python` or `_libraries` costs a signature, a docstring and an import. Imports are now 1,300 of the lines.
+- A search for names that nothing uses found one function, which led to the only real deletion.
+
+What remains is features. Dropping tables, bundles, joins and memory maps, which users would notice, would remove only about 750 of the 2,250 lines.
+
+## Not merged
+
+- **Six picklers, not three.** They are the base, inputs, results and snapshots, and two small subclasses. A part's pickler needs `persistent_id`, which costs a call for every object, so pages of items must not have it.
+  A table's pickler skips all of the base's rules, which would otherwise run for each date and numpy scalar in it.
+- **Walks over two values** (`add`, `elementwise`, `promote`) match keys as they go, and `add` is on the hot path. Those that stop early or keep paths (`splitting`, `gathering`, `plain_data`) also stay. All use `take_apart`.
+- **Two hand-written thread pools.** `_node/threads` and the collector's must go on when the system refuses a thread, and `ThreadPoolExecutor` raises. Hashing and stacking use the standard one.
+- **The simulator's parts refer back to their `World`**, in annotations only. Breaking that would take five protocols that repeat about 55 attributes, in code that no type checker reads.
+- **The settings of the standard library and numpy** are rows of the same type in `_pack/settings`, beside the code that carries them.
+
+## Cost
+
+Seven small loops in one process (the serial fold of small arrays and of Windows, packing a list, a generator and a tiny job, encoding, and the walk) were timed alternately three times on a very busy machine.
+The spread between runs of one version, up to 1.8 times, was larger than any difference but the walk's: 3,000 lists of floats took 7.1 to 7.5 ms, and 10 to 19 before.
