@@ -276,8 +276,12 @@ def driver_link_spared(history: History) -> Findings:
 
 def striped_if_elementwise(history: History) -> Findings:
     for call in (call for call in history.succeeded if call.report and call.report["reduction"] != "none"):
-        due = "striped" if call.spec["kind"] in STRIPED_KINDS else "whole"
-        yield _unless(call.report["reduction"] == due, call, f"its reduction was not {due}")
+        due = {"striped" if call.spec["kind"] in STRIPED_KINDS else "whole"}
+        if call.spec["kind"] == "list":
+            due.add("gathered")
+        if call.spec["habit"] in ("work array", "impure") and "check of fn" in call.report["reduction_reason"]:
+            due.add("whole")
+        yield _unless(call.report["reduction"] in due, call, f"its reduction was {call.report['reduction']}")
 
 
 def only_changes_travel(history: History) -> Findings:

@@ -167,6 +167,7 @@ class SoundRecord:
             sizes = {"model_bytes": MODEL_BYTES, "result_bytes": 4000, "reduction": "striped", "rounds": 1}
             link = {"driver_model_bytes_sent": received, "driver_partial_bytes_received": 4000}
             events["report"] = report | sizes | link | {"driver_bytes_relayed": 0, "item_costs": spec["count"]}
+            events["report"]["reduction_reason"] = ""
             self.add("report", call=number, report=events["report"])
         self.now += 0.5
         return events
@@ -252,6 +253,10 @@ PLANTED = {
     "a needless relay": ("driver_link_spared", lambda r: r.last["report"].update(driver_bytes_relayed=1)),
     "a second model sent": ("driver_link_spared", lambda r: r.last["report"].update(driver_model_bytes_sent=2 << 24)),
     "a sum merged whole": ("striped_if_elementwise", lambda r: r.plain["report"].update(reduction="whole")),
+    "a sum merged whole for a check that it needed not": (
+        "striped_if_elementwise",
+        lambda r: r.plain["report"].update(reduction="whole", reduction_reason="the check of fn needed it"),
+    ),
     "a cache miss": ("only_changes_travel", lambda r: r.plain["node"].update(model_bytes_received=MODEL_BYTES)),
     "two partials": ("one_partial", lambda r: r.plain["node"].update(partials=2)),
     "a partial sent twice": ("one_partial", lambda r: r.plain["node"].update(partial_bytes_sent=9000)),
