@@ -14,7 +14,45 @@ old nodes meet. The soak does, and its checker was written from the contract, ap
 - **Items sleep rather than compute.** A 30-minute soak of 8 nodes used 2 cores on average.
 - **Kernel counters need a job that runs alone.** With four drivers, a host's bytes cannot be put down to one job, so the
   last 15% runs one 64 MiB broadcast at a time, under the same faults.
-- **The checker is tested** with 46 planted violations, each of which must break its own promise and no other.
+- **The checker is tested** with 56 planted violations, each of which must break its own promise and no other.
+
+## Impure functions, small nodes and shares
+
+After 874b21c the engine gained paths that no job of the soak took: its models were noise, its partials under 8 MB, its functions pure, its
+lists short, and its nodes roomy. Each is now drawn, and the checker prints how many results had it, so that a path that was never taken shows.
+
+| Added | How it is judged | Why that way |
+|---|---|---|
+| Unseeded draws | Each attempt adds one draw to the high half of every cell. The low half is compared with the tree, and the high halves with each other. | No reference can know the draws, yet a dropped item must still show. |
+| An impure `fn` | Every item depends on a captured count, so the call must be refused. | The check of `fn` is a sample. With a dependence that few items show, a miss would be no broken promise. |
+| A work array that `fn` returns | The tree's bits, and a warning if and only if it is not in `scratch=` | Warnings come from any thread, so the variable is named after the job's seed. |
+| Lists of up to 17,000 records | One word is edited in place between calls, and all are inverted while submitted jobs run. | Pages are pickled late and cached on nodes, so a stale one is the likely fault. |
+| Every fourth node has 250 MB | The kernel's figures every 50 ms | With all nodes small, cache hits could not be judged. The small ones had partials on disk in 12 to 23% of all seconds, and no node passed 91% of `--memory`. |
+| Six drivers, racks, models that compress, hints, partials of up to 20 MB | The old checks | |
+
+Arrays now repeat after 65,537 elements, a prime, since the checker would otherwise spend minutes on drawing dense partials. At first every item of a long
+list wrote a temporary file. A job with `rebalance=False` that had fallen to one survivor then took 83 s, nearly all in those files, so now one in 16 does.
+
+No run had a wrong bit, a hang or a node beyond its memory. These are the other findings, on a machine with a load of 30 to 70:
+
+| Finding | How it showed | Outcome |
+|---|---|---|
+| With three or more callers and no fault, the driver sent up to 3.0 models | `driver_link_spared`, 41 of 132 healthy calls | Nodes that first turned the job away pulled from the driver, though others had the model. They now pull from ready nodes. One that comes before any is ready still costs half a model: 30 of 120 calls sent 1.0 to 2.0. |
+| A 1% edit of 16 MiB sent 6.5% | `only_changes_travel`, 27 of 184 | The least block had grown to 512 KiB. Fixed. |
+| A timeout inside a generator did not say how far it had got | `errors_explain`, 5 of 68 | Fixed |
+| A sum with an unlisted work array went whole, and the report blamed `op` | `striped_if_elementwise`, 4 of 37 such calls | The check of `fn` needs two nodes' partials in one worker. That stays, and the report says so. |
+| A node that joined at a job's end was said to be of another kind | By reading the notes: 3 of 475 calls | The note is mended. |
+| With a wrong hint, 9,000 short items ran on one worker for 9 s beside seven ready nodes | By reading the slowest call | A hint may cost time, so no promise broke. |
+
+Checks that changed with the engine, or were wrong:
+
+- The cache's bound is now a quarter for each caller, as the manual says. With six callers that bounds nothing, so it bites only in the last part of a soak.
+- Calls in which a node waited used to be left out of `driver_link_spared`. They are now held to half a model more for each such node.
+- The driver's count of partials now includes the padding of stripes to 64 bytes, and a long list may be gathered.
+- `only_changes_travel` allowed 64 KiB for code, and the soak's own modules outgrew that. It now allows exactly what is not the model.
+
+With six callers, some node turns away about 96% of the jobs at first, which excuses them from `one_partial`. Of 39 healthy calls with
+`rebalance=False`, 29 still had one partial a node, and the rest up to four.
 
 ## Overlapping attempts and sick nodes
 
