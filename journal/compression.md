@@ -76,3 +76,18 @@ length against the payload's end. Tests run both builds against pages that may n
   the link carried them. Both showed only on 300 separate machines. Both now follow the ratio.
 - **A race.** While one thread made the first plan, others sent up to 15 chunks plain. A test of the relay's bytes found it.
 - **Tests that count bytes** needed noise. So did the benchmark's result.
+
+## How near the limit
+
+2 GB to three nodes of 8 virtual cores, until the last has begun an item. Medians of three alternating runs on a quiet machine, in seconds:
+
+| | Before | Now | Limit |
+|---|---|---|---|
+| 10 Gbit/s: smooth; inverted; noise | 1.95-2.16 for any | 1.08-1.13; 1.21-1.28; 1.90-1.98 | 0.58; 0.80; 1.67 |
+| 25 Gbit/s: smooth; noise | 1.52-1.71 for any | 1.14-1.20; 1.31-1.37 | 0.24; 0.68 |
+| Smooth at 10 Gbit/s, from a driver with two cores | | 1.30-1.34 | |
+| Unchanged | 0.11-0.12 | 0.10-0.11 | |
+
+A smooth model takes as long at 25 Gbit/s as at 10, and little longer from two cores, so the nodes hold it. On this machine the prototype took 0.90 s, not 0.73, and it checks no digest.
+A node spends 1.9 s of processor on a GB: 0.36 decoding, 0.21 hashing, 0.2 on new pages, 0.14 encoding again for children that lag, and the rest on the cipher, TCP, the
+test bed's router and Python. That is only 42% of its cores, so some of the gap is waiting, and we have not found for what.
