@@ -47,3 +47,16 @@ Now a flow between named racks blames nobody, and a source is acquitted if its o
 A late node hung off its neighbour in each direction, and off the driver if it had none. Once jobs began on a share of the nodes and grew, that made chains as long as the
 cluster, and the soak saw drivers send two or three models. Now each run of late nodes has two trees of its own, and a node that is ready may feed it from either side.
 Until one is ready, a run at the end of the order still costs the driver half a model.
+
+## Measured
+
+The whole call at 200 Mbit/s, with 50 MB and 10 MB of noise, as a multiple of the floor. Three runs each, but one for the old racks:
+
+| | Before | Now |
+|---|---|---|
+| 57 nodes, flat | | 1.26-1.41 |
+| In racks of 20 with uplinks 4 to 1: named; not named | 2.68 | 1.26-1.34; 1.32-1.56 |
+| 64 nodes of two workers, flat | 1.21-1.33 | 1.36-1.47 |
+
+The last row is worse. Its three further hops and larger chunks are one suspect. The machine's host also kept its processors waiting far longer in that run, and the round and
+the placement had changed too. We have not told these apart.
