@@ -389,6 +389,73 @@ def test_a_lost_update_is_never_silent(clusters, tmp_path, program, name):
     assert name in said if name else not said
 
 
+SWITCHES = {
+    "float": ("s = 0.0", "work[:] *= s", "s = 0.5"),
+    "number of a mode": ("s = 1", "s == 1 and work.fill(0)", "s = 2"),
+    "entry": ("s = {'clear': True}", "s['clear'] and work.fill(0)", "s['clear'] = False"),
+    "enum": ("import enum\nM = enum.Enum('M', 'A B')\ns = M.A", "s is M.A and work.fill(0)", "s = M.B"),
+    "function": ("both = [lambda: work.fill(0),\nlambda: work.size]\ns = both[0]", "both and s()", "s = both[1]"),
+    "small array": ("s = np.zeros(4)", "work[:] *= s", "s[0] = 1"),
+    "environment": ("os.environ['C'] = '1'", "int(os.environ['C']) and work.fill(0)", "os.environ['C'] = '0'"),
+}
+THIRD_CALL = """
+work = np.zeros(4)
+{}
+def fn(i):
+    {}
+    work[:] += i + 1
+    return float(work.sum())
+def program(run):
+    global s
+    assert run(fn, operator.add, range(24)) == run(fn, operator.add, range(24))
+    {}
+    return run(fn, operator.add, range(24))
+"""
+
+
+@table({name: THIRD_CALL.format(*row) for name, row in SWITCHES.items()})
+def test_a_pass_does_not_cover_other_small_values(check, program):
+    check.refused(program, treefold.ImpureFunction, "work")
+
+
+COUNTS = "def fn(item):\n    item[1]['n'] += 1\n    return item[1]['n']\nitems = [(i, dict(n=0)) for i in range(N)]\n"
+STATIONS = """
+class Station:
+    visits = 0
+stations = [Station() for _ in range(N // 2 + 1)]
+items = [[stations[i % len(stations)]] for i in range(N)]
+"""
+FAR_APART = {
+    "dict": COUNTS + "items[-9] = 0, items[11][1]",
+    "item": COUNTS + "items[-9] = items[11]",
+    "list": "items = [[] for _ in range(N // 2 + 1)] * 2\nfn = lambda item: item.append(1) or len(item)",
+    "attribute": STATIONS + "for s in stations: s.n = 0\ndef fn(item):\n    item[0].n += 1\n    return item[0].n",
+}
+CHANGED_ITEMS = {
+    "its own": (COUNTS, ""),
+    "beside a shared one": (COUNTS + "items[-9] += (shared := [],)\nitems[11] += (shared,)", ""),
+    "listed": (STATIONS + "fn, options = lambda it: setattr(it[0], 'x', 1) or 1, dict(scratch=stations[:])", ""),
+    "memo": (STATIONS + "fn = lambda item: vars(item[0]).setdefault('x', 1)", "may give another answer"),
+    "captured": ("items = [[] for _ in range(N)]\nfn = lambda it: it.append(1) or len(items)", "fn hold too"),
+}
+
+
+@table(FAR_APART)
+@pytest.mark.parametrize("count", [1000, 10_000])
+def test_a_change_to_an_object_that_distant_items_share_is_refused(clusters, layout, tmp_path, program, count):
+    program = program._replace(text=f"N = {count}\n{program.text}")
+    Check(clusters(layout), 0, "script", tmp_path).refused(program, treefold.ImpureFunction, "items share")
+
+
+@table(CHANGED_ITEMS, "program, words")
+def test_other_changes_to_items_give_the_loops_value(clusters, layout, tmp_path, program, words):
+    with warnings.catch_warnings(record=True) as seen:
+        warnings.simplefilter("always")
+        Check(clusters(layout), 0, "script", tmp_path).same(program._replace(text=f"N = 1000\n{program.text}"))
+    said = " ".join(str(each.message) for each in seen if "fn changed" in str(each.message))
+    assert words in said if words else not said
+
+
 def test_scratch_excuses_only_what_it_lists(check):
     text = "memo, seen = {}, []\nfn = lambda i: memo.update({i: i}) or seen.append(i) or len(seen)"
     check.refused(Program(text + "\noptions = dict(scratch=[memo])"), treefold.ImpureFunction, "seen")

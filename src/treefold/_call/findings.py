@@ -2,9 +2,12 @@
 
 import pickle
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
+from treefold._core.tree import Span
+from treefold._errors import ImpureFunction
+from treefold._pack.item_objects import containers_in
 from treefold._pack.manifest import Finding
 from treefold._pack.variables import is_a_generator, quoted
 from treefold._python.references import held_only_through
@@ -48,6 +51,38 @@ def conclude(notes: Iterable[bytes], passes: Passes, needs_a_pass: bool) -> str:
         f"fn changed {quoted(names)} in a worker, and the change does not come back to the caller.{doubt} "
         "If it is work space or a memo, list it in scratch=."
     )
+
+
+def judge_changed_items(
+    items: Sequence[Any],
+    changed: dict[Span, dict[int, bool]],
+    left_out: set[int],
+    captured: list[Any],
+    exempt: list[Any],
+) -> str:
+    """Raises if `fn` has changed a container that several items hold, but for filling a memo. It may give a warning."""
+    has_only_grown: dict[int, bool] = {}
+    for (start, stop), places in changed.items():
+        for place, container in enumerate(containers_in(items[start:stop], left_out)):
+            if place in places:
+                has_only_grown[id(container)] = places[place] and has_only_grown.get(id(container), True)
+    for container in containers_in(exempt, ()):
+        has_only_grown.pop(id(container), None)
+    seen, with_fn, doubt = set[int](), {*map(id, containers_in(captured, ()))}, ""
+    for index, item in enumerate(items):
+        for key in filter(has_only_grown.__contains__, map(id, containers_in([item], left_out))):
+            if key in seen and not has_only_grown[key]:
+                raise ImpureFunction(
+                    f"fn changed an object of item {index} that other items share. Workers have copies, so those items "
+                    "did not see the change. Work on a copy, or list the object in scratch= if it is work space."
+                )
+            if not doubt and (key in seen or key in with_fn):
+                doubt = (
+                    f"fn changed an object of item {index} that other items or fn hold too. They have their own "
+                    "copies, so a loop may give another answer. If it is work space or a memo, list it in scratch=."
+                )
+            seen.add(key)
+    return doubt
 
 
 def holds_a_generator(originals: dict[int, Any], packaging: list[Any], exempt: Iterable[Any]) -> bool:

@@ -15,9 +15,10 @@ import numpy as np
 from treefold._call.answers import Answers
 from treefold._call.common import shared_objects
 from treefold._call.copies import Copies, cut_into_blocks
-from treefold._call.findings import Passes, conclude, holds_a_generator
+from treefold._call.findings import Passes, conclude, holds_a_generator, judge_changed_items
 from treefold._call.iterators import as_sequence
 from treefold._call.pages import ItemPages
+from treefold._core.tree import Span
 from treefold._errors import ImpureFunction
 from treefold._libraries.torch import filled_with_first, is_tensor
 from treefold._ops import joins
@@ -39,6 +40,7 @@ from treefold._pack.packages import is_library_module, requirements
 from treefold._pack.packet import Packet, copy_memory, payload_for, to_message
 from treefold._pack.settings import apply_settings, capture_settings, capture_variables, current_folder
 from treefold._pack.snapshot import freeze
+from treefold._pack.variables import leaves
 from treefold._python.frames import callers
 from treefold._python.notes import show_place
 from treefold._python.objects import is_larger, reachable
@@ -103,6 +105,7 @@ class PackedJob:
         check_arguments(fn, op, options.setup)
         self._source, self._passes, self._writers = items, passes or Passes(), dict[int, int]()
         self._warnings: list[str] = []
+        self._changed_in_items: dict[Span, dict[int, bool]] = {}
         self.notes: set[bytes] = set()
         """What workers have found as they checked `fn`."""
         self.items = items = as_sequence(items, {"fn": fn, "op": op}, deadline)
@@ -123,6 +126,7 @@ class PackedJob:
         parts = [shipment.add(roots)]
         self._pages = ItemPages(items, shipment, common, workers, memory, self._needs_copies)
         parts += self._pages.parts
+        self._common = common.objects
         self._shipment, self._answers = shipment, Answers(shipment, len(parts))
         self._expected: dict[int, tuple[str, str]] = {}
         verify = min(options.verify, self.count)
@@ -204,6 +208,8 @@ class PackedJob:
                 return self.page(number)
             case ("wrote", number, places):
                 return to_message(lambda _: self._pages.note_writes(number, places))
+            case ("changed", span, places):
+                return to_message(lambda _: self._changed_in_items.setdefault(span, {}).update(places))
             case ("imports",):
                 names = [name for name in list(sys.modules) if name in self._loaded_modules and is_library_module(name)]
                 job = self._manifest
@@ -240,6 +246,8 @@ class PackedJob:
         """The job's result. It keeps using the memory of `root` if that is writable."""
         self._mapped_files.check()
         self._pages.check_writes()
+        if self._changed_in_items and isinstance(self.items, list | tuple):
+            self.add_warning(self._judge_changed_items())
         self._show_warnings()
         folder, initial = Folder(self._fn, self._frozen_op()), self._initial
         if self._initials_ownership:
@@ -253,6 +261,13 @@ class PackedJob:
         except BaseException as error:
             show_place(error)
             raise
+
+    def _judge_changed_items(self) -> str:
+        reach = self._shipment.reach
+        variables = [("fn", self._fn), ("op", self._op), *reach.variables()]
+        captured = [leaf for name, value in variables for _, leaf in leaves(name, value, ())]
+        with_fn = {*map(id, reach.originals.values()), *map(id, self._common)}
+        return judge_changed_items(self.items, self._changed_in_items, with_fn, captured, self._scratch)
 
     def _show_warnings(self) -> None:
         is_checked = self._manifest.check_fn

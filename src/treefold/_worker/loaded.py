@@ -22,6 +22,7 @@ from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL
 from treefold._pack.arrays import buffers_at
 from treefold._pack.identity import Originals, Space, globals_of
+from treefold._pack.item_objects import ContainerWrites
 from treefold._pack.left_behind import Unavailable, resemblance, steps_in
 from treefold._pack.manifest import Manifest
 from treefold._pack.packet import Packet, Page, Payload, copy_memory, from_message
@@ -69,10 +70,11 @@ class LoadedJob(Originals):
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
         self.tables: list[tuple[bytes, Table]] = []
-        self._variables: dict[str, str | None] = pickle.loads(variables) if variables else {}
+        self.environment: dict[str, str | None] = pickle.loads(variables) if variables else {}
         self._regions: list[memoryview] = []
         self._state = State(regions=self._regions)
         self._parts, self.roots = 0, dict[str, Any]()
+        self._own_ids = 0, set[int]()
         self._asked: set[object] = set()
         self._pid, self._names = os.getpid(), dict[Space, list[str]]()
         self._unset: list[tuple[str, Any, str, str, Any]] = []
@@ -115,11 +117,11 @@ class LoadedJob(Originals):
 
     def enter(self, *, with_warnings: bool = True) -> None:
         self.namespaces.enter()
-        finder.settings, finder.variables, finder.fetch = self.manifest.settings, self._variables, self._fetch_file
+        finder.settings, finder.variables, finder.fetch = self.manifest.settings, self.environment, self._fetch_file
         finder.before_fork = self._before_fork
         if LoadedJob._in_force is not self.manifest:
             swap_variables(LoadedJob._undo_variables)
-            LoadedJob._in_force, LoadedJob._undo_variables = self.manifest, swap_variables(self._variables)
+            LoadedJob._in_force, LoadedJob._undo_variables = self.manifest, swap_variables(self.environment)
             apply_settings(self.manifest.settings, [name for name in LIBRARIES if with_warnings or name != "warnings"])
             if missing_folder:
                 guard_looks()
@@ -148,8 +150,12 @@ class LoadedJob(Originals):
         self.enter()
         self.folder.ownership.loans.clear()
         items = self._unused_items(*span, page)
+        is_watched = self.manifest.check_fn and isinstance(items, list | tuple)
+        writes = ContainerWrites(items if is_watched else (), self._left_out() if is_watched else ())
         try:
             value = fold(items)
+            if changed := writes.changed():
+                self._ask("changed", span, changed)
             if page and self._page_writes and (places := self._page_writes.new(page)):
                 self._ask("wrote", span[0] // self.manifest.page_items, places)
             return value
@@ -166,6 +172,12 @@ class LoadedJob(Originals):
     def leaves(self) -> Variables:
         """The variables, with the user's functions and plain objects taken apart."""
         return (leaf for name, value in self.variables() for leaf in leaves(name, value, ()))
+
+    def _left_out(self) -> set[int]:
+        """The ids of what came with `fn`, which the check of `fn` covers."""
+        if self._own_ids[0] != self._parts:
+            self._own_ids = self._parts, {*map(id, self.objects.values()), *map(id, self.roots["items"])}
+        return self._own_ids[1]
 
     def _unused_items(self, start: int, stop: int, page: memoryview | None) -> Sequence[Any]:
         inline, per_page = self.manifest.inline_items, self.manifest.page_items
@@ -275,8 +287,8 @@ class LoadedJob(Originals):
         while self._parts < count:
             (packet, bundle, variables), beside = self._ask("part", self._parts)
             finder.add(bundle)
-            new = {name: value for name, value in variables.items() if name not in self._variables}
-            self._variables |= new
+            new = {name: value for name, value in variables.items() if name not in self.environment}
+            self.environment |= new
             LoadedJob._undo_variables = swap_variables(new) | LoadedJob._undo_variables
             known = {name for name, _ in self.namespaces.variables()}
             self._load_part(packet, beside.__getitem__, beside.__getitem__)

@@ -7,6 +7,7 @@ It never maps an item that another worker may be running. So each worker checks 
 be on two workers waits for the merge in which they meet. `journal/impure-functions.md` has the alternatives.
 """
 
+import enum
 import functools
 import pickle
 import time
@@ -27,6 +28,7 @@ from treefold._pack.manifest import Finding
 from treefold._pack.variables import Change, quoted
 from treefold._partials.plain_data import plain_bytes
 from treefold._python.mentions import text_of
+from treefold._python.objects import ATOMS
 from treefold._worker import generators
 from treefold._worker.loaded import SHARED, Ask, LoadedJob
 from treefold._worker.replays import Outcome, Replay, Replayer, ReplayRaised
@@ -37,6 +39,7 @@ _ITEMS_A_REPLAY = 100
 _CHEAP_ITEM_S = 1.0
 """The first items are mapped again as a `Pair` only if shorter than this. With a worker for each item that would
 multiply the call's time. No bits depend on it: a replay has its own copy of the state, and can only refuse."""
+_KEY_BYTES, _FEW_VALUES, _DEEPEST = 16, 64, 4
 _Observers = dict[int, Callable[[Any], object]]
 
 
@@ -62,7 +65,7 @@ class Guard:
         self.pair: Pair | None = None
         self._changes: dict[str, Change] = {}
         self._key = b""
-        """What the caller remembers a pass by: the code, and the variables that it changes."""
+        """What the caller remembers a pass by: the code with the variables that it changes, then the small values."""
         self._due: list[int] = []
         """Which of the items to come are to be replayed, counting the next one as 0."""
         self._awaits_nonzero = self._has_mapped = self._has_raised = self._has_waited = False
@@ -184,6 +187,10 @@ class Guard:
             observers[index] = functools.partial(observe, index, observers.get(index))
         return seen
 
+    def _has_passed(self) -> bool:
+        """With these small values or with others. Then one replay will do."""
+        return any(key[:_KEY_BYTES] == self._key[:_KEY_BYTES] for key in self.job.manifest.passes)
+
     def _check_new_changes(self, new: dict[str, Change], values: dict[Span, Any], page: memoryview | None) -> None:
         manifest, start, stop = self.job.manifest, min(values)[0], max(values)[1]
         is_due = manifest.passes.get(self._key)
@@ -191,6 +198,7 @@ class Guard:
             self._due = []
             self._say(Finding("passed", key=b"" if is_due else self._key))
             return
+        is_due = self._has_passed()
         drawn = [name for name, change in new.items() if change.is_generator]
         written = [name for name in new if name not in drawn]
         if manifest.item_count == 1:  # no other item can see its changes, and a captured generator is the caller's
@@ -218,7 +226,9 @@ class Guard:
         """Other workers may map all the items but the first, so its changes are tried on those that follow it."""
         manifest = self.job.manifest
         is_due, names = manifest.passes.get(self._key), [n for n, c in self._changes.items() if not c.is_generator]
-        is_worthwhile = is_due is not False if self._share == 1 else is_due is None and not self._replays_are_dear()
+        is_worthwhile = (
+            is_due is not False if self._share == 1 else not (self._has_passed() or self._replays_are_dear())
+        )
         if names and is_worthwhile and min(manifest.item_count, manifest.workers) > 1:
             reader = 1 if self._share < 4 else 3
             self.pair = Pair(0, reader, names, self._key, with_those_between=True)
@@ -296,7 +306,25 @@ def _key_of(job: LoadedJob, names: list[str]) -> bytes:
     """Switches count as code: `if clear: work[:] = 0` passes with one setting only."""
     code = {text_of(each.__code__) for each in job.objects.values() if type(each) is types.FunctionType}
     switches = sorted((name, _as_a_switch(value)) for name, value in job.leaves() if name not in names)
-    return blake3(ascii((sorted(code), names, switches)).encode()).digest(16)
+    scratch = {*map(id, job.roots["scratch"])}
+    variables = (*job.leaves(), *job.variables())
+    values = sorted((name, _if_small(each)) for name, each in variables if not (name in names or id(each) in scratch))
+    halves = (sorted(code), names, switches), (values, sorted(job.environment.items()))
+    return b"".join(blake3(ascii(half).encode()).digest(_KEY_BYTES) for half in halves)
+
+
+def _if_small(value: Any, depth: int = 0) -> str:
+    """A model changes from call to call, so of a large value only the size counts."""
+    kind = type(value)
+    if kind is types.FunctionType or issubclass(kind, type):
+        return str(value.__qualname__) + str(getattr(value, "__code__", None) and value.__code__.co_firstlineno)
+    if kind is np.ndarray:
+        return str(value.tobytes() if value.size <= _FEW_VALUES and not value.dtype.hasobject else value.shape)
+    if kind in (list, tuple, dict, set, frozenset, str, bytes) and (len(value) > _FEW_VALUES or depth > _DEEPEST):
+        return str(len(value))
+    if kind in (list, tuple, dict, set, frozenset):
+        return str([_if_small(each, depth + 1) for each in (value.items() if kind is dict else value)])
+    return hex(value) if kind is int else repr(value) if kind in ATOMS or issubclass(kind, enum.Enum) else ""
 
 
 def _as_a_switch(value: Any) -> str:

@@ -31,6 +31,7 @@ from treefold._worker.replays import Replayer
 
 _MOST_CARRIED_BYTES = 64 << 10
 """Larger values for the trial of `op` are tried as soon as there are enough, and so stay off the network."""
+_WHY_CHECKED = "the check of fn needed two nodes' partials in one worker; list its work space in scratch="
 
 Operands = dict[Span, Callable[[], list[memoryview]]]
 """Each gives copy-on-write views of a stored partial."""
@@ -136,7 +137,9 @@ class Runner:
         first_values = first_values if span[1] <= trial_stop(span[0]) else {}
         pair = self._guard and self._guard.pair
         if (pair := pair if pair and pair.waits_in(span) else None) or first_values:
-            return encode(_WithTrials(value, first_values, pair), None, job)
+            carried = encode(_WithTrials(value, first_values, pair), None, job)
+            carried.form = replace(carried.form, why_whole=_WHY_CHECKED) if pair else carried.form
+            return carried
         is_awaited = folder.awaits_its_trial(value, span)
         encoded = encode(value, None if is_awaited or folder.has_stricter_errors() else folder.plan, job, span)
         if not is_awaited:

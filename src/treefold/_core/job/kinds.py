@@ -59,7 +59,11 @@ class Kinds:
                 self._roster.clear(member, Cause.UNLIKE, now)
             else:
                 self._roster.mark(member, Cause.UNLIKE, now)
-                member.causes[Cause.UNLIKE] = str(kind or "slow to look for the caller's working folder")
+                member.causes[Cause.UNLIKE] = (
+                    f"the job ran on nodes of another kind: this one is {kind}"
+                    if kind
+                    else "it had yet to say whether it has the caller's working folder"
+                )
         self._is_mixed = any(kind != self._chosen for kind in self._of.values())
         return True
 

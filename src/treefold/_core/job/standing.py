@@ -44,6 +44,6 @@ TERMS = {
     Cause.RESTARTING: Terms("lost", True, True, "it kept restarting", "it had kept restarting"),
     Cause.UNSTOPPABLE: Terms("lost", True, False, "a worker could not be stopped", "a worker was slow to stop"),
     Cause.SILENT: Terms("lost", False, False, "it went silent{}", "it was silent for a while"),
-    Cause.UNLIKE: Terms("sat out", True, False, "the job ran on nodes of another kind: this one is {}"),
+    Cause.UNLIKE: Terms("sat out", True, False, "{}"),
     Cause.WAITING: Terms("ok", True, False, ""),
 }
