@@ -7,6 +7,14 @@ import treefold
 TRACES = "data = np.zeros((COUNT + 1) * SIZE, np.float32)\n"
 
 ITEMS = {
+    "refilled view with gaps": """
+        def gathers():
+            buffer = np.zeros((300, 1000), "f")
+            for i in range(COUNT):
+                buffer[:] = np.random.default_rng(i).random(buffer.shape)
+                yield buffer[::-1, :777]
+        items, fn = gathers(), lambda gather: [gather.sum()]
+    """,
     "refilled buffer": """
         def read():
             buffer = np.empty(SIZE)
@@ -106,6 +114,35 @@ SHARED_AND_CHANGED = {
 }
 
 SETS_STATE = {
+    "for one late item": """
+        gain = 1
+        def shots():
+            global gain
+            for i in range(5000):
+                gain = 2 if i == 3001 else 1
+                yield i
+        items, fn = enumerate(shots()), lambda item: gain
+    """,
+    "for one late item, in a helper": """
+        model = np.ones(5_000_000)
+        def perturb(by):
+            model[7] += by
+        def shots():
+            for i in range(40):
+                perturb(i == 30)
+                yield i
+                perturb(-(i == 30))
+        items, fn = shots(), lambda i: model[7]
+    """,
+    "an attribute for one late item": """
+        class Settings:
+            def __init__(self):
+                self.gain = 1
+        settings = Settings()
+        def prepare(i):
+            settings.gain = 1 + (i == 3001)
+        items, fn = map(prepare, range(5000)), lambda _: settings.gain
+    """,
     "dict": """
         settings = {}
         def shots():

@@ -18,15 +18,15 @@ import numpy as np
 
 from treefold._call.common import NEAR_OBJECTS, SHORT_TUPLE, objects_in, shared_parts
 from treefold._errors import InputChanged, InputTooLarge, JobTimeout
-from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
+from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map, tight_zeros_like
 from treefold._pack.code import Shipment
 from treefold._pack.snapshot import Snapshot, digest_of
-from treefold._pack.variables import changes, take_marks
+from treefold._pack.variables import changes, leaves, take_marks
 from treefold._python.collector import no_collections
-from treefold._python.iterators import STORED, runs_no_code
+from treefold._python.iterators import STORED, assigned_by, runs_no_code
 from treefold._python.objects import ATOMS, is_immutable, is_larger
 from treefold._python.references import other_references
-from treefold._values.arrays import Array, array_over, bases_of, memory_order
+from treefold._values.arrays import Array, Index, array_over, bases_of, memory_order
 from treefold._values.ownership import holds_only_private_parts
 
 _SPOOLED_IN_MEMORY_BYTES = 32 << 20
@@ -137,7 +137,11 @@ class _Spool:
         if version and version.fetch:
             return version.fetch
         order = memory_order(array)
-        fetch = functools.partial(self._read, self._file.seek(0, 2), array.nbytes, array.dtype, array.shape, order)
+        fetch: Callable[[], Array] = functools.partial(
+            self._read, self._file.seek(0, 2), array.nbytes, array.dtype, array.shape, order
+        )
+        if not array.flags.forc:  # The bits of its sum depend on its gaps.
+            fetch = functools.partial(_with_gaps, fetch, array.strides)
         self._file.write((array.transpose(order) if order else array).ravel().view(np.uint8).data)
         if version:
             version.live, version.fetch = weakref.ref(array), functools.partial(self._unless_unchanged, version, fetch)
@@ -165,6 +169,12 @@ class _Spool:
             self._file.seek(offset)
             self._file.readinto(memory := np.empty(nbytes, np.uint8).data)
         return array_over(memory, *layout)
+
+
+def _with_gaps(fetch: Callable[[], Array], strides: Index) -> Array:
+    spread = tight_zeros_like(packed := fetch(), strides)
+    spread[...] = packed
+    return spread
 
 
 def _key(array: Array) -> object:
@@ -197,7 +207,7 @@ class _Drawing:
         self._reread_bytes = 0
 
     def draw(self, iterator: Iterator[Any], code: dict[str, Any]) -> Sequence[Any]:
-        items = list(itertools.islice(iterator, 1))
+        assigned, items = assigned_by(iterator), list(itertools.islice(iterator, 1))
         if not items:
             return items
         self._save(items)
@@ -215,6 +225,18 @@ class _Drawing:
                         "the value in the item, as in `yield frequency, shot`."
                     )
 
+        def suspects() -> list[tuple[str, Any]]:
+            """A mark for each variable that the iterator's code may set. These are looked at for every item."""
+            variables = (*code.items(), *shipment.reach.variables())
+            found = ((name.rpartition(".")[2], part) for each in variables for name, part in leaves(*each, ()))
+            return [
+                (name, take_marks([(name, part)]) if f"{name}[" in assigned or type(part) in ATOMS else id(part))
+                for name, part in found
+                if name in assigned or f"{name}[" in assigned
+            ]
+
+        assigned &= {each + end for each in shipment.reach.mapping_names for end in ("", "[")}
+        suspected = suspects() if assigned else []
         for item in iterator:
             items.append(item)
             is_flat = (kind := type(item)) in ATOMS or (kind in (tuple, list) and ATOMS.issuperset(map(type, item)))
@@ -223,6 +245,8 @@ class _Drawing:
                 self._save(items)
             if len(items) > self._weigh_at:
                 self._weigh_at += 1 if self._let_go(items, len(items) - 1 - _LAG) else _SMALL_ITEMS_STEP
+            if suspected and suspected != (suspected := suspects()):
+                check()
             if len(items) >= check_at:
                 check()
                 checks += 1

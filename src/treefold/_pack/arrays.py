@@ -257,6 +257,13 @@ def _extent(shape: Index, strides: Index, itemsize: int) -> tuple[int, int]:
     return -sum(reach for reach in reaches if reach < 0), sum(map(abs, reaches)) + itemsize
 
 
+def tight_zeros_like(array: Array, strides: Index) -> Array:
+    """Numpy loops over them as it would over an array with those strides."""
+    strides = _tight_strides(as_strided(array, array.shape, strides))
+    before, nbytes = _extent(array.shape, strides, array.itemsize)
+    return np.ndarray(array.shape, array.dtype, np.zeros(nbytes, np.uint8), before, strides)
+
+
 def _tight_strides(array: Array) -> Index:
     """The smallest strides that numpy loops over in the same way: same order and direction, and gaps kept."""
     strides = [0] * array.ndim

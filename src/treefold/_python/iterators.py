@@ -12,11 +12,13 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.table import row_of
+from treefold._python.mentions import mentions
 
 STORED = (list, tuple, set, frozenset, dict, str, bytes, range, collections.deque, np.ndarray, np.memmap)
 _READERS: set[type] = {type(iter(each)) for each in ([0], (0,), {0}, {0: 0}, {0: 0}.values(), {0: 0}.items(), range(0))}
 _READERS |= {itertools.count, itertools.repeat, itertools.product, itertools.combinations}
 _INDEXER = type(iter(np.zeros(1)))
+_MOST_SOURCES = 16
 _PACKING_STEPS = re.compile(
     "LOAD_(FAST.*|DEREF|GLOBAL|CONST|COMMON_CONSTANT|SMALL_INT)|STORE_FAST.*|BUILD_(TUPLE|LIST|MAP|CONST_KEY_MAP)"
     "|UNPACK_SEQUENCE|COPY_FREE_VARS|RETURN_.*|RESUME|POP_(TOP|ITER)|YIELD_VALUE|JUMP_BACKWARD|END_FOR"
@@ -43,3 +45,29 @@ def runs_no_code(iterator: Any) -> bool:
     if type(iterator) is types.GeneratorType and iterator.gi_frame:
         return iterator.gi_code.co_qualname in row_of(iterator.gi_frame.f_globals.get("__name__")).readers
     return type(iterator) in _READERS
+
+
+def assigned_by(iterator: Any) -> set[str]:
+    """The names that its code, or a function that this names, assigns, and `name[` where it sets an entry."""
+    assigned, seen, pending = set[str](), dict[int, Any](), [iterator]
+    while pending:
+        if id(each := pending.pop()) in seen:
+            continue
+        seen[id(each)] = each
+        if type(each) is types.GeneratorType and each.gi_frame:
+            code, names = each.gi_code, each.gi_frame.f_globals
+            pending += (part for part in each.gi_frame.f_locals.values() if isinstance(part, Iterator))
+        elif type(each) is types.FunctionType:
+            code, names = each.__code__, each.__globals__
+            pending += filter(None, [vars(each).get("__wrapped__")])
+        else:
+            if type(each).__module__ in ("builtins", "itertools") and isinstance(each, Iterator):
+                parts = (part for held in gc.get_referents(each) for part in (held if type(held) is tuple else [held]))
+                pending += itertools.islice(parts, _MOST_SOURCES)
+            elif isinstance(each, Iterator):
+                pending.append(type(each).__next__)
+            continue
+        assigned |= mentions(code).assigned
+        named = (names.get(name) for name in mentions(code).globals)
+        pending += (part for part in named if type(part) is types.FunctionType)
+    return assigned

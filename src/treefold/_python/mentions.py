@@ -20,6 +20,8 @@ class Mentions(NamedTuple):
     """What it may fill on first use: names that it both reads and assigns, and `name[` if it puts an entry in one."""
     imports: frozenset[str]
     """A relative name begins with dots."""
+    assigned: frozenset[str]
+    """The globals, attributes and outer variables that it assigns, and `name[` if it sets an entry of a variable."""
 
     @property
     def imports_by_name(self) -> bool:
@@ -53,6 +55,10 @@ def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
     steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
     loads = [each for each in steps if each.opname in ("LOAD_GLOBAL", "LOAD_ATTR")]
     read = strings | {each.argval for each in loads}
+    assigned = {each.argval for each in steps if each.opname in ("STORE_GLOBAL", "STORE_ATTR", "STORE_DEREF")}
+    stores = {_start(each) for each in steps if each.opname in ("STORE_SUBSCR", "STORE_SLICE")}
+    variables = (each for each in steps if each.opname in ("LOAD_GLOBAL", "LOAD_DEREF"))
+    assigned.update(f"{each.argval}[" for each in variables if _start(each) in stores)
     for index, step in enumerate(steps):
         if step.opname.endswith(("_GLOBAL", "LOAD_NAME", "_OR_GLOBALS")):
             used.add(step.argval)
@@ -65,9 +71,16 @@ def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
             dot = "." if step.argval else ""
             imports |= {module, *(module + dot + name for name in (members if type(members) is tuple else ()))}
     for inner in map(mentions, nested_code(code) if with_nested else ()):
-        for mine, theirs in zip((names, strings, used, filled, imports), inner, strict=True):
+        for mine, theirs in zip((names, strings, used, filled, imports, assigned), inner, strict=True):
             mine.update(theirs)
-    return Mentions(frozenset(names), frozenset(strings), tuple(sorted(used)), frozenset(filled), frozenset(imports))
+    return Mentions(
+        frozenset(names),
+        frozenset(strings),
+        tuple(sorted(used)),
+        frozenset(filled),
+        frozenset(imports),
+        frozenset(assigned),
+    )
 
 
 def _start(step: dis.Instruction) -> object:
