@@ -145,3 +145,24 @@ Seconds for a first and a second call on 4 workers, on a machine under other loa
 
 The price is paid where tasks cannot grow, and in merges under an `op` of the user's, which also end with a look. A scan of a 2 GB model that has small pages took 80 ms.
 The clock that is left, of one second, only adds a replay, which has its own copy of the state. It can turn a warning into a refusal, and cannot change a value.
+
+## What new programs still got wrong
+
+About 100 new programs were compared with the loop, on one worker and on three nodes of two. Large leaves, zeros, Windows, tensors and cached pages all held. These did not:
+
+| Program | Before | Now |
+|---|---|---|
+| `fn` counts in a dict that two of 1,000 items share | 1,000 for 1,001, with no warning. Sharing is found in a sample of 256 items. | A worker compares the containers of its items after the task. Only if one changed does the caller look for other holders. |
+| `work *= decay` passes with 0.0, and the third call has 0.5 | 1,867 for 2,312, with the usual warning | A pass is remembered with the small values. If they differ, each worker repeats one item. A change in a large array still goes unchecked until the next due call. |
+| A generator sets a global for item 3,001 of 5,000 only | 5,000 for 5,001 | What its code assigns is looked at for every item, and the rest is still sampled |
+| A generator refills a view with gaps | Other last bits of a sum | The saved copy keeps the gaps |
+| `os.path.exists("statics")` where no node has the folder | False | `EnvironmentMismatch`, since `exists` and `glob` swallow any `OSError` |
+
+Searching all items before the job would have been simpler, but a long list would no longer start at once, and shared records would stop streaming.
+For 400,000 dicts that each hold a list, with `len` as `fn` on 4 workers of a busy machine, a call took 0.4 to 0.6 s without the comparison, 1.3 s with a walk
+object by object, and 0.9 to 1.1 s with one level by level. If `fn` changes every item it took 0.4, 5 and 2.5 s. Numbers and tuples cost no more than before.
+
+With other small values, at first only item 0's worker repeated an item. On six workers it often got no second one, and the wrong value was delivered.
+
+**Not built: sending a module's large arrays because it is handed to `getattr`.** A module of ten models, of which a call uses one, would send all ten, and be refused
+where they exceed a node's memory. So a model that is found by a computed name still goes from the caller to each node.

@@ -99,7 +99,8 @@ def test_relative_paths_do_not_fall_back_on_the_nodes_folder(tmp_path, monkeypat
         gone.rmdir()
         assert not cluster.map_reduce(fn, max, range(1))
         monkeypatch.setattr(os, "getcwd", lambda: str(gone))  # as if only the caller's machine had the folder
-        assert not cluster.map_reduce(fn, max, range(1))
+        with pytest.raises(treefold.EnvironmentMismatch, match="gone"):
+            cluster.map_reduce(fn, max, range(1))
         monkeypatch.undo()
 
 

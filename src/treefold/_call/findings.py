@@ -7,7 +7,7 @@ from typing import Any
 
 from treefold._core.tree import Span
 from treefold._errors import ImpureFunction
-from treefold._pack.item_objects import containers_in
+from treefold._pack.item_objects import Containers
 from treefold._pack.manifest import Finding
 from treefold._pack.variables import is_a_generator, quoted
 from treefold._python.references import held_only_through
@@ -61,16 +61,19 @@ def judge_changed_items(
     exempt: list[Any],
 ) -> str:
     """Raises if `fn` has changed a container that several items hold, but for filling a memo. It may give a warning."""
+    everything, with_fn = Containers(items, left_out), Containers(captured).ids
+    if not everything.has_repeats and with_fn.isdisjoint(everything.ids):
+        return ""
     has_only_grown: dict[int, bool] = {}
     for (start, stop), places in changed.items():
-        for place, container in enumerate(containers_in(items[start:stop], left_out)):
+        for place, container in enumerate(Containers(items[start:stop], left_out)):
             if place in places:
                 has_only_grown[id(container)] = places[place] and has_only_grown.get(id(container), True)
-    for container in containers_in(exempt, ()):
+    for container in Containers(exempt):
         has_only_grown.pop(id(container), None)
-    seen, with_fn, doubt = set[int](), {*map(id, containers_in(captured, ()))}, ""
+    seen, doubt = set[int](), ""
     for index, item in enumerate(items):
-        for key in filter(has_only_grown.__contains__, map(id, containers_in([item], left_out))):
+        for key in filter(has_only_grown.__contains__, Containers([item], left_out).ids):
             if key in seen and not has_only_grown[key]:
                 raise ImpureFunction(
                     f"fn changed an object of item {index} that other items share. Workers have copies, so those items "

@@ -4,53 +4,75 @@ import collections
 import itertools
 import operator
 import types
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from typing import Any
 
 from treefold._pack.variables import is_plain_user_class
 from treefold._python.objects import ATOMS
 
-_FLAT = (set, bytearray)
-"""A set's order differs from process to process, so what it holds is left out."""
-_SEQUENCES = (list, collections.deque)
+_flatten = itertools.chain.from_iterable
 
 
-def containers_in(values: Iterable[Any], left_out: Container[int]) -> list[Any]:
-    """In an order that is the same for a copy. One of the user's plain objects counts as its `__dict__`."""
-    found: dict[int, Any] = {}
-    pending = [each for each in values if type(each) not in ATOMS]
-    while pending:
-        if (key := id(value := pending.pop())) in left_out or key in found:
-            continue
-        parts: Iterable[Any] = ()
-        if issubclass(kind := type(value), tuple):
-            parts = value
-        elif issubclass(kind, dict):
-            found[key], parts = value, dict.values(value)
-        elif kind in _SEQUENCES or kind in _FLAT:
-            found[key], parts = value, value if kind in _SEQUENCES else ()
-        elif kind is types.SimpleNamespace or (kind.__dictoffset__ and is_plain_user_class(kind)):  # type: ignore[arg-type]
-            parts = [vars(value)]
-        if not ATOMS.issuperset(map(type, parts)):
-            pending += [each for each in parts if type(each) not in ATOMS]
-    return [*found.values()]
+class Containers:
+    """They come in an order that is the same for a copy. One of the user's plain objects counts as its `__dict__`."""
+
+    def __init__(self, values: Iterable[Any], left_out: Set[int] = frozenset()) -> None:
+        self.dicts: list[Any] = []
+        self.others: list[Any] = []
+        self.ids: set[int] = set()
+        self.has_repeats = False
+        """Whether any is held more than once."""
+        level = [*values]
+        while level:
+            kinds, below = [*map(type, level)], list[Any]()
+            for kind in [each for each in dict.fromkeys(kinds) if each not in ATOMS]:
+                group = [*itertools.compress(level, map(operator.is_, kinds, itertools.repeat(kind)))]
+                if not left_out.isdisjoint(map(id, group)):
+                    group = [each for each in group if id(each) not in left_out]
+                below += self._add(kind, group)
+            level = below
+
+    def __iter__(self) -> Iterator[Any]:
+        return itertools.chain(self.dicts, self.others)
+
+    def _add(self, kind: Any, group: list[Any]) -> Iterable[Any]:
+        """Gives what they hold, except for a set, whose order differs from process to process."""
+        if issubclass(kind, tuple):
+            return _flatten(group)
+        if issubclass(kind, dict):
+            self.dicts += (new := self._new(group))
+            return _flatten(map(dict.values, new))
+        if kind in (list, collections.deque, set, bytearray):
+            self.others += (new := self._new(group))
+            return () if kind in (set, bytearray) else _flatten(new)
+        is_plain = kind is types.SimpleNamespace or (kind.__dictoffset__ and is_plain_user_class(kind))
+        return map(vars, group) if is_plain else ()
+
+    def _new(self, group: list[Any]) -> list[Any]:
+        ids = {*map(id, group)}
+        if len(ids) < len(group) or not ids.isdisjoint(self.ids):
+            self.has_repeats, group = True, [*{id(each): each for each in group if id(each) not in self.ids}.values()]
+        self.ids |= ids
+        return group
 
 
 class ContainerWrites:
-    def __init__(self, items: Iterable[Any], left_out: Container[int]) -> None:
-        self._containers = containers_in(items, left_out)
-        self._before = [[*_entries(each)] for each in self._containers]
+    def __init__(self, items: Iterable[Any], left_out: Set[int]) -> None:
+        self._containers = Containers(items, left_out)
+        self._lengths, self._entries = [*map(len, self._containers)], [*_flatten(self._read())]
 
     def changed(self) -> dict[int, bool]:
-        """By place in `containers_in`: whether it is a dict that has only gained keys, as a memo does."""
-        changed = {}
-        for place, (container, before) in enumerate(zip(self._containers, self._before, strict=True)):
-            now = [*_entries(container)]
-            is_kept = all(map(operator.is_, now, before))
-            if not is_kept or len(now) != len(before):
-                changed[place] = is_kept and len(now) > len(before) and isinstance(container, dict)
+        """By its place among the containers: whether it is a dict that has only gained keys, as a memo does."""
+        lengths, dicts = [*map(len, self._containers)], len(self._containers.dicts)
+        if lengths == self._lengths and all(map(operator.is_, _flatten(self._read()), self._entries)):
+            return {}
+        changed, stop = {}, 0
+        for place, (now, length, old_length) in enumerate(zip(self._read(), lengths, self._lengths, strict=True)):
+            start, stop = stop, stop + old_length * (2 if place < dicts else 1)
+            is_kept = all(map(operator.is_, now, self._entries[start:stop]))
+            if not is_kept or length != old_length:
+                changed[place] = is_kept and length > old_length and place < dicts
         return changed
 
-
-def _entries(container: Any) -> Iterator[Any]:
-    return itertools.chain.from_iterable(dict.items(container)) if isinstance(container, dict) else iter(container)
+    def _read(self) -> Iterator[Iterable[Any]]:
+        return itertools.chain(map(_flatten, map(dict.items, self._containers.dicts)), self._containers.others)

@@ -86,7 +86,7 @@ def _set_folder(_: Any, path: str | None) -> None:
         os.chdir(path or "")
     except OSError:
         os.chdir(NOWHERE)
-        missing_folder.append(path or "which has been removed")
+        missing_folder.extend([path] if path else [])  # In a folder that has been removed, a loop finds nothing either.
 
 
 def explain_missing_folder(error: BaseException) -> None:

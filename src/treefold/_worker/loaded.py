@@ -151,10 +151,10 @@ class LoadedJob(Originals):
         self.folder.ownership.loans.clear()
         items = self._unused_items(*span, page)
         is_watched = self.manifest.check_fn and isinstance(items, list | tuple)
-        writes = ContainerWrites(items if is_watched else (), self._left_out() if is_watched else ())
+        writes = ContainerWrites(items, self._left_out()) if is_watched else None
         try:
             value = fold(items)
-            if changed := writes.changed():
+            if writes and (changed := writes.changed()):
                 self._ask("changed", span, changed)
             if page and self._page_writes and (places := self._page_writes.new(page)):
                 self._ask("wrote", span[0] // self.manifest.page_items, places)
