@@ -427,6 +427,8 @@ items = [[stations[i % len(stations)]] for i in range(N)]
 """
 FAR_APART = {
     "dict": COUNTS + "items[-9] = 0, items[11][1]",
+    "slot": "@dataclasses.dataclass(slots=True)\nclass Station:\n    n: int = 0\n"
+    "items = [Station() for _ in range(N // 2 + 1)] * 2\ndef fn(item):\n    item.n += 1\n    return item.n",
     "item": COUNTS + "items[-9] = items[11]",
     "list": "items = [[] for _ in range(N // 2 + 1)] * 2\nfn = lambda item: item.append(1) or len(item)",
     "attribute": STATIONS + "for s in stations: s.n = 0\ndef fn(item):\n    item[0].n += 1\n    return item[0].n",

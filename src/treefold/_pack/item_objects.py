@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Set
 from typing import Any
 
 from treefold._pack.variables import is_plain_user_class
+from treefold._python.containers import attributes
 from treefold._python.objects import ATOMS
 
 _flatten = itertools.chain.from_iterable
@@ -18,6 +19,7 @@ class Containers:
 
     def __init__(self, values: Iterable[Any], left_out: Set[int] = frozenset()) -> None:
         self.dicts: list[Any] = []
+        self.with_slots: list[Any] = []
         self.others: list[Any] = []
         self.ids: set[int] = set()
         self.has_repeats = False
@@ -33,7 +35,7 @@ class Containers:
             level = below
 
     def __iter__(self) -> Iterator[Any]:
-        return itertools.chain(self.dicts, self.others)
+        return itertools.chain(self.dicts, self.with_slots, self.others)
 
     def _add(self, kind: Any, group: list[Any]) -> Iterable[Any]:
         """Gives what they hold, except for a set, whose order differs from process to process."""
@@ -45,8 +47,12 @@ class Containers:
         if kind in (list, collections.deque, set, bytearray):
             self.others += (new := self._new(group))
             return () if kind in (set, bytearray) else _flatten(new)
-        is_plain = kind is types.SimpleNamespace or (kind.__dictoffset__ and is_plain_user_class(kind))
-        return map(vars, group) if is_plain else ()
+        if not (kind is types.SimpleNamespace or is_plain_user_class(kind)):
+            return ()
+        if kind.__dictoffset__ and not any(vars(base).get("__slots__") for base in kind.__mro__):
+            return map(vars, group)
+        self.with_slots += (new := self._new(group))
+        return _flatten(map(dict.values, map(attributes, new)))
 
     def _new(self, group: list[Any]) -> list[Any]:
         ids = {*map(id, group)}
@@ -59,11 +65,11 @@ class Containers:
 class ContainerWrites:
     def __init__(self, items: Iterable[Any], left_out: Set[int]) -> None:
         self._containers = Containers(items, left_out)
-        self._lengths, self._entries = [*map(len, self._containers)], [*_flatten(self._read())]
+        self._lengths, self._entries = self._read_lengths(), [*_flatten(self._read())]
 
     def changed(self) -> dict[int, bool]:
         """By its place among the containers: whether it is a dict that has only gained keys, as a memo does."""
-        lengths, dicts = [*map(len, self._containers)], len(self._containers.dicts)
+        lengths, dicts = self._read_lengths(), len(self._lengths) - len(self._containers.others)
         if lengths == self._lengths and all(map(operator.is_, _flatten(self._read()), self._entries)):
             return {}
         changed, stop = {}, 0
@@ -75,4 +81,10 @@ class ContainerWrites:
         return changed
 
     def _read(self) -> Iterator[Iterable[Any]]:
-        return itertools.chain(map(_flatten, map(dict.items, self._containers.dicts)), self._containers.others)
+        return itertools.chain(map(_flatten, map(dict.items, self._dicts())), self._containers.others)
+
+    def _read_lengths(self) -> list[int]:
+        return [*map(dict.__len__, self._dicts()), *map(len, self._containers.others)]
+
+    def _dicts(self) -> Iterator[dict[Any, Any]]:
+        return itertools.chain(self._containers.dicts, map(attributes, self._containers.with_slots))
