@@ -114,7 +114,7 @@ def _repeat(world: "World", strike_once: Callable[[], Mend], least_s: float, mos
 
     def again() -> None:
         if not (stopped or world.healed) and (mend := strike_once()):
-            world.clock.after(down_s, mend)
+            world.clock.after(down_s, world.while_jobs_run, mend)
             world.clock.after(down_s + up_s, again)
 
     again()

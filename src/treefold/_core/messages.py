@@ -302,6 +302,8 @@ class Status(Message):
     """When it was given the job, by its clock. If it forgets the job and makes a piece again, this tells them apart."""
     lag_s: float = 0.0
     """How late its own event loop has lately been running."""
+    failed_at: float = 0.0
+    """When an attempt last failed here, by its clock. The driver may hear of that much later."""
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

@@ -113,6 +113,7 @@ class Assignment:
             trusted = [member for member in live if not member.is_doubted] or live
             proven = [member for member in trusted if member.work.items or not member.is_newcomer] or trusted
             admitted = [member for member in proven if member.state != "asked"] or proven
+            admitted = self._attempts.proven_for(orphans, admitted)
             takers = self._worth_using(admitted, orphans) or admitted
             if ranges.subtract(orphans, self._turned_away()):
                 self._give_spares(orphans, takers, now)
@@ -219,7 +220,7 @@ class Assignment:
         for move in steal(costs, loads, price_s, lead_s=inf if ahead else lead_s, slack_s=max(slack_s, doubt_s)):
             victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
             is_free = (victim.id in supplied or victim.state != "ready") and not self._is_coming(victim, move.span)
-            if is_free and self._is_new_to(thief, move.span):
+            if is_free and self._is_new_to(thief, move.span) and self._is_as_proven(thief, victim, move.span):
                 is_blocked = victim.is_blocked(LEAST_OVERDUE_S)
                 self._reliefs[victim] += is_blocked
                 victim.steals_from = now + ROBBED_S * 2 ** min(is_blocked * self._reliefs[victim], MOST_DOUBLINGS)
@@ -293,6 +294,9 @@ class Assignment:
 
     def _is_new_to(self, member: Member, items: Span) -> bool:
         return not (ranges.intersect([items], member.wanted) or self._attempts.has_failed_on(member, items))
+
+    def _is_as_proven(self, thief: Member, victim: Member, items: Span) -> bool:
+        return thief in self._attempts.proven_for([items], [thief, victim])
 
     def _worth_using(self, live: list[Member], orphans: Ranges) -> list[Member]:
         """A node with a slow link has to save the others more time than it takes to send a partial."""

@@ -59,6 +59,14 @@ class Attempts:
             items[0] <= span[0] < items[1] and work.tries_on(member) for span, work in self._items.items()
         )
 
+    def proven_for(self, items: Ranges, members: list[Member]) -> list[Member]:
+        """Work that has failed goes to nodes that have finished its like. Elsewhere it may hang again, for longer."""
+        if any(ranges.contains(items, span) for span in self._merges):
+            members = [member for member in members if member.work.merges] or members
+        if any(ranges.contains(items, span) for span in self._items):
+            members = [member for member in members if member.work.items] or members
+        return members
+
     def note(self, member: Member) -> str:
         against = self._records[member].against if member in self._records else []
         return f"items that failed there succeeded elsewhere: {against[0].summary}" if against else ""
@@ -67,11 +75,6 @@ class Attempts:
 
     def heard(self, member: Member, status: Status, now: float) -> None:
         self._clock_offsets[member] = min(now - status.clock, self._clock_offsets.get(member, inf))
-        if status.failed or member in self._records:
-            record = self._records[member]
-            if status.failed and not record.has_more_to_tell:
-                record.failing_clock = status.clock
-            record.has_more_to_tell = bool(status.failed)
         for failure in status.failed:
             if failure.serial > self._records[member].acknowledged:
                 self._records[member].acknowledged = failure.serial
@@ -200,7 +203,7 @@ class Attempts:
     def _give_up(self, failures: list[Attempt], now: float) -> None:
         """But first, nodes that have not been tried lately get a last chance."""
         failing = [member for member in self._present if self._records[member].recent]
-        stale = [m for m in failing if now - self._records[m].failing_clock - self._clock_offsets[m] > RETRY_S]
+        stale = [m for m in failing if m.status and now - m.status.failed_at - self._clock_offsets[m] > RETRY_S]
         if self._last_chance != self._done and (doubted := self._roster.set_aside() + stale):
             self._last_chance, self._has_hope = self._done, True
             self._roster.recall(doubted, now)

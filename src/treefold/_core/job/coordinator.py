@@ -169,7 +169,7 @@ class Coordinator:
         """The driver's own part in a round has failed, in a flow from `source` if that is known."""
         self._health.wake(now)
         self.reduction.collection_broke(round_id, now)
-        if source and round_id == self.reduction.rounds and not self._over:
+        if source and round_id == self.reduction.current and not self._over:
             self._health.challenge(self.members[source], now)
             self._health.dead_end(self.members[source], "fetching the result from it", self.reduction.progress_at, now)
 
@@ -292,7 +292,7 @@ class Coordinator:
             self.reduction.moved(now)
 
     def _transfer_broke(self, member: Member, broken: Broken, now: float) -> None:
-        is_current = broken.round == self.reduction.rounds
+        is_current = broken.round == self.reduction.current
         is_repeated = is_current and self.reduction.fruitless_rounds >= MOST_FRUITLESS_ROUNDS
         other = self.members.get(broken.peer)
         if not (broken.unreachable or is_repeated) or (other and not other.answers):

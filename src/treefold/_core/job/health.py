@@ -126,7 +126,8 @@ class Health:
             return
         if record.stuck_since is None or record.stuck_since < progress_at:
             record.stuck_since = now
-        hopes = (other for other in self._roster.live if other is member or not other.is_doubted)
+        usable = (other for other in self._roster.members.values() if other.cause in (None, Cause.WAITING))
+        hopes = (other for other in usable if other is member or not other.is_doubted)
         if all(self._stuck_s(other, now) >= NO_PROGRESS_S for other in hopes):
             self.error = NoProgress(
                 f"node {member.address} answers, but {what} has kept failing for {NO_PROGRESS_S:.0f} s, and no better"

@@ -75,10 +75,6 @@ class NodeRecord:
     stand_in: Member | None = None
     """Where its items were last retried. Neighbours that go to one node make one piece."""
     trial_item: Span | None = None
-    failing_clock: float = 0.0
-    """When, by its own clock, it began to tell of its latest failures. A paused driver hears of them much later."""
-    has_more_to_tell: bool = False
-    """Its last status had failures, and there may have been no room for all."""
 
     def review(self, member: Member) -> None:
         if member.recalls != self.recalls:

@@ -38,6 +38,8 @@ class Reduction:
         self._count, self._roster, self._members = admit.count, roster, roster.members
         self.sending_ahead = SendingAhead(admit.count, roster)
         self.rounds = 0
+        self.current: int | None = None
+        """The last round's number, unless that has been called off."""
         self.reducing_since: float | None = None
         self.holders: dict[Span, NodeId] = {}
         """The pieces of the current round."""
@@ -72,8 +74,10 @@ class Reduction:
         self._moved_at = now
 
     def stands_still(self, now: float) -> bool:
-        is_still = self.is_tiled and self._round_broken_at is None
-        return is_still and now - self._moved_at > STILL_S + self._flow_patience_s
+        return self.is_tiled and self._round_broken_at is None and self._is_still(now)
+
+    def _is_still(self, now: float) -> bool:
+        return now - self._moved_at > STILL_S + self._flow_patience_s
 
     def collection_broke(self, round_id: int, now: float) -> None:
         if round_id == self.rounds and self._round_broken_at is None:
@@ -83,9 +87,24 @@ class Reduction:
         """`changed`: the live nodes, or their pieces, are not those of the last call."""
         broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
         merges_move = self.is_tiled and bool(self.why_whole) and self._pass_over_the_stuck(live, now)
+        collect = None
         if changed or broken or merges_move:
-            return self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
-        return None
+            collect = self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
+        if self.current and not (self.is_tiled or self.why_whole) and (broken or self._is_still(now)):
+            self._call_off(now)
+        return collect
+
+    def _call_off(self, now: float) -> None:
+        """A striped round pins its pieces and buffers, and nodes may need that memory to map the lost items."""
+        self.collection_broke(self.rounds, now)
+        self.current = None
+        self._hand_out({})
+
+    def _hand_out(self, parts: dict[NodeId, Round]) -> None:
+        for member in self._members.values():
+            if member.round or member.id in parts:
+                member.round = parts.get(member.id)
+                self._roster.touched.add(member.id)
 
     def _pass_over_the_stuck(self, live: list[Member], now: float) -> bool:
         """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
@@ -117,7 +136,8 @@ class Reduction:
             return None
         self.is_tiled = True
         self.sending_ahead.stop()
-        intact = all(member.live for member in self._members.values() if member.round) and all(
+        needed = set() if self.current else set(self.holders.values())
+        intact = all(member.live for member in self._members.values() if member.round or member.id in needed) and all(
             span in self._members[node].pieces for span, node in self.holders.items()
         )
         if broken and intact:
@@ -170,15 +190,12 @@ class Reduction:
                 member.cut_from.clear()
             self._flow_patience_s *= 2
             return self._start_round(holders, live, now)
-        self.rounds += 1
+        self.current = self.rounds = self.rounds + 1
         for node, part in parts.items():
             part.participant = node
             if chunk_bytes and node != DRIVER:
                 part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
-        for member in self._members.values():
-            if member.round or member.id in parts:
-                member.round = parts.get(member.id)
-                self._roster.touched.add(member.id)
+        self._hand_out(parts)
         with_sides = [span for span, each in pieces.items() if chunk_bytes and each.side_bytes]
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
         sizes = {span: each.nbytes for span, each in pieces.items() if joined}

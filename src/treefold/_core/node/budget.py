@@ -161,6 +161,8 @@ class MemoryBudget:
         job, grown = culprit.job, culprit.private_bytes - culprit.bytes_before_task
         assert job is not None and culprit.task is not None
         had_it_all = not (others or culprit.bytes_before_task) and self._leaving_bytes() == culprit.private_bytes
+        # A round may have begun since the task did, and its memory cannot be spilled.
+        had_it_all &= not any(each.admitted and each.folding.is_in_striped_round() for each in self._jobs.values())
         if (had_it_all and culprit.promised_bytes >= self._usable) or sum(
             job.admit.buffer_sizes
         ) + grown > self._usable:

@@ -50,6 +50,7 @@ class NodeJob:
     """A limit, once the system has refused it something."""
     refused_at: float = float("inf")
     """When that first happened with one worker."""
+    failed_at: float = 0.0
     served_at: float = float("-inf")
     reported_at: float = float("-inf")
     reported: object = None
@@ -178,6 +179,7 @@ class NodeJob:
             timings=folding.timings,
             cores=cores,
             since=self.asked_at,
+            failed_at=self.failed_at,
             notes=list(self.notes),
             most_jobs=most_jobs,
             padding=self.padding,

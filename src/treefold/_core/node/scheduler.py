@@ -205,7 +205,7 @@ class Scheduler:
             self.workers.rest(worker, now)
             if passing:
                 self.workers.end(worker)
-                job.progress_at = now
+                job.progress_at = job.failed_at = now
                 job.folding.failed(task, item, "raised", f"raised {passing}", exception)
             else:
                 self.job_failed(task.job, Failure("raised", exception=exception))
@@ -221,7 +221,7 @@ class Scheduler:
             if worker.ending:
                 job.folding.interrupted(task)
             else:
-                job.progress_at = now
+                job.progress_at = job.failed_at = now
                 text = f"killed its worker, which {how}"
                 if task.kind == "map" and item is None:
                     text = f"lost its worker outside fn, as in setup, an import or pickling. The worker {how}"
