@@ -110,7 +110,8 @@ def spread(
     `unit_s` is what they are thought to take, where their costs are not known, and `piece_s` the price of a piece.
     Up to the share `slack` of the time that is left may stay uneven, for later moves that know more.
     """
-    even_s = balanced_s(loads, costs.total(orphans) * unit_s)
+    work_s = costs.total(orphans) * unit_s
+    even_s = max(balanced_s(loads, work_s), _soonest_s(loads, work_s))
     best_s, best = inf, dict[NodeId, list[Span]]()
     slack_s = 2 * costs.total(orphans) * unit_s / min(load.slots for load in loads)
     least_slack_s = min(
@@ -124,6 +125,17 @@ def spread(
         if total_s < best_s:
             best_s, best = total_s, shares
     return best
+
+
+def _soonest_s(loads: list[Load], work_s: float) -> float:
+    """When the nodes that are first free could have done so much more. No span would fit under an earlier limit."""
+    soonest_s, slots = inf, 0.0
+    for busy_s, more_slots in sorted(
+        (load.free_in_s + load.cost * load.unit_s / load.slots, load.slots) for load in loads
+    ):
+        work_s, slots = work_s + busy_s * more_slots, slots + more_slots
+        soonest_s = min(soonest_s, work_s / slots)
+    return soonest_s
 
 
 def _deal(

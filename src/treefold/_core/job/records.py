@@ -75,11 +75,14 @@ class NodeRecord:
     stand_in: Member | None = None
     """Where its items were last retried. Neighbours that go to one node make one piece."""
     trial_item: Span | None = None
+    failed_trials: int = 0
+    """Since it last mapped an item."""
 
     def review(self, member: Member) -> None:
         if member.recalls != self.recalls:
             self.recalls, self.recent, self.against = member.recalls, [], []
         self.recent = [attempt for attempt in self.recent if not attempt.is_confirmed]
+        self.failed_trials *= bool(self.recent)
         self.streak = _waves(attempt for attempt in self.recent if attempt.is_first or attempt.is_sound)
         # One that came late may be given only retries, and must not have to fail them all before it is doubted.
         has_had_its_turn = not member.work.items and (member.is_idle or _waves(self.recent) >= WAVES)
@@ -100,7 +103,7 @@ class NodeRecord:
     def trial(self, member: Member, now: float) -> Span | None:
         """A failing node tries one more of its items after longer and longer pauses, since its trouble may pass."""
         if not (self.trial_item and ranges.contains(member.outstanding, self.trial_item)):
-            pause_s = min(FIRST_TRIAL_S * 2 ** min(self.streak - WAVES, 10), MOST_TRIAL_S)
+            pause_s = min(FIRST_TRIAL_S * 2 ** min(self.failed_trials, 10), MOST_TRIAL_S)
             last = self.recent[-1]
             is_due = member.unstarted and now >= last.at + (STALL_TRIAL_S if last.stalled_s else pause_s)
             self.trial_item = (first := member.unstarted[0][0], first + 1) if is_due else None
