@@ -104,3 +104,31 @@ At e991329, 2 of the first 100,000 seeds fail. Both are in the driver's rules fo
   Its failure was probably heard late: `Attempts._give_up` goes by when the driver heard of it.
 - **53601** outlasts the limit. Merges hang on four of six nodes, and one merge goes from one of those to the next while its allowance doubles.
   Nothing prefers a node that has finished merges.
+
+## 100,000 seeds with stalls, crowds and hints
+
+At c939470, 22 of the first 100,000 seeds failed or ran for minutes. None gave wrong bits. We suspected stalled threads and
+admission by shares. That was mostly wrong: the commonest cause needs only tight memory and one loss during a round.
+`tests/core/test_rare_states.py` has the engine's causes as written scenarios, each of which failed before its fix.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 8691, 9852, 19259, 29637, 74345, 75276, 80328, 80874, 90897, 94745, 98124, 98266 | A node was lost in a striped round. The others stayed in it, which pins their pieces and buffers, so they had no room to map the lost items. | A striped round whose pieces no longer tile is called off once it breaks or stands still. Not at once, since the lost node may have sent its all. |
+| 92039 | A hung merge went from one untried node to the next, at doubling allowances, though one node had finished merges | Its items go to nodes that have finished a merge: 42 s |
+| 16694 | A stopped item was given to a proven node, and a wrong hint had an unproven one steal it, again and again | The same rule holds for steals: 93 s |
+| 36943 | `NoProgress`, while a sound node was only waiting for memory | Waiting nodes count as hope |
+| 47500 | `OSError`, while a node that had recovered 3 s before was back from a cut. Its old failures came in a fresh status. | The status says when an attempt last failed |
+| 13546 | `OutOfMemory`: another job's round began during a task's last try, and its buffers squeezed the task out | Such a try does not count |
+| 16738 | 2,048 lost items were dealt as 2,036 spans. The limit for a share ignored the running tasks of takers that could not steal. | The limit is never earlier than the takers could finish: 1 s of processor time for the seed, from 139 s |
+| 40703, 73749 | The simulator's own: a restart loop booted nodes after the jobs, and they ticked through the simulated day | They stay down |
+| 14086, 16177 | The check's own, see below | |
+
+In 14086 the only item hangs on one node after another, so the manual allows it 600 s and then 1,200 s. In 16177 an item takes
+minutes on a slow node, so a hung one is allowed ten times that. The limit of 900 s was wrong for both. The simulator now waits out
+just those two allowances, from its own records. Its earlier excuse, for any task that hung twice, would have covered 16694 and 92039 too.
+
+16177 also shows what a very wrong hint costs. It calls a running item thousands of times longer than the others, so no move seems to
+shorten the job, and four idle nodes leave a slow one its items for 460 s. That is left as it is.
+
+A written scenario found one more. A failing node's pause doubled with each wave of failures, so a burst of nine made the first
+pause 32 s, and a 3 s outage cost the node its place. The pause now doubles with each failed trial.

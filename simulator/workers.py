@@ -194,7 +194,9 @@ class Workers:
     def _computed(self, worker: Worker, spec: JobSpec, bits: int, seconds: float) -> None:
         if not worker.killed:
             self._node.world.overlaps.ended(worker)
-            self._node.world.jobs_with_a_value.add(worker.task.job)
+            if (task := worker.task).kind == "map":
+                longest = self._node.world.longest_item_s
+                longest[task.job] = max(longest.get(task.job, 0), seconds / (task.span[1] - task.span[0]))
             self._measure(worker)
             worker.result = spec, bits, seconds
             self.place(worker)

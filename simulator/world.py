@@ -22,6 +22,7 @@ from .workers import Mishap
 
 LONGEST_S = 900.0
 """After the healing. One node could do any drawn scenario's work several times over in this long."""
+AFTER_A_STOP_S = LONGEST_S - 600  # what is left after a first hang
 TIDY_S = 3 * LAST_RETRY_S
 
 
@@ -46,7 +47,8 @@ class World:
         self.mishaps: dict[JobId, list[Mishap]] = defaultdict(list)
         self.hangs: Counter[tuple[JobId, int]] = Counter()
         """By the first item of the task."""
-        self.jobs_with_a_value: set[JobId] = set()
+        self.longest_item_s: dict[JobId, float] = {}
+        """Of those that have finished, each as the mean of its task."""
         self.contacts, self.overlaps = Contacts(self.clock), Overlaps(self)
         self.ended: dict[JobId, Run | None] = {}
         self._phases: set[Phase] = set()
@@ -66,6 +68,8 @@ class World:
         self.healed = True
         faults.heal(self, self.machines[:1])
         self.clock.run(LONGEST_S, until=self._all_ended)
+        if not self._all_ended():
+            self._wait_out_allowances()
         if not self._all_ended():
             raise Violation(f"hang: {sorted(self.specs.keys() - self.ended.keys())} did not end")
 
@@ -111,6 +115,25 @@ class World:
     def _strike(self, fault: Fault) -> None:
         if not self.healed:
             faults.strike(self, fault)
+
+    def _wait_out_allowances(self) -> None:
+        """The manual's wait for a hung item may pass the limit. If that explains every late job, they get the rest.
+
+        Once an item has finished there is a proven node for a retry, so a second hang explains nothing.
+        """
+        crews = [machine.host.workers for machine in self.machines if machine.host]
+        due_at: dict[JobId, float] = {}
+        for worker in (worker for crew in crews for worker in crew.processes.values()):
+            if worker.is_hung and not worker.killed and worker.task.kind == "map":
+                job = worker.task.job
+                longest_s, hangs = self.longest_item_s.get(job), self.hangs[job, worker.task.span[0]]
+                allowance_s = 600 * 2 ** (hangs - 1) if longest_s is None else 10 * longest_s * (hangs == 1)
+                if (stop_at := worker.hung_at + allowance_s + 5) > self.clock.now and not self.specs[job].speculate:
+                    due_at[job] = max(due_at.get(job, 0), stop_at + AFTER_A_STOP_S)
+        if self.specs.keys() - self.ended.keys() <= due_at.keys():
+            for crew in crews:
+                crew.hanging.clear()  # an item that hangs on every node may hang the job
+            self.clock.run(max(due_at.values()) - self.clock.now, until=self._all_ended)
 
     def _all_ended(self) -> bool:
         return len(self.ended) == len(self.specs)
