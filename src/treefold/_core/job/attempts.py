@@ -35,8 +35,8 @@ class Attempts:
         """What to add to each node's clock to get the driver's, by the quickest of its reports."""
         self._is_due = False
         self._retry_at = 0.0
-        self._last_chance: Ranges | None = None
-        """What was done when doubted nodes last got one."""
+        self._last_chances: dict[Member, Ranges] = {}
+        """What was done when each doubted node last got one."""
         self.fatal: Attempt | None = None
 
         # These hold for one decision.
@@ -204,8 +204,9 @@ class Attempts:
         """But first, nodes that have not been tried lately get a last chance."""
         failing = [member for member in self._present if self._records[member].recent]
         stale = [m for m in failing if m.status and now - m.status.failed_at - self._clock_offsets[m] > RETRY_S]
-        if self._last_chance != self._done and (doubted := self._roster.set_aside() + stale):
-            self._last_chance, self._has_hope = self._done, True
+        if doubted := [m for m in self._roster.set_aside() + stale if self._last_chances.get(m) != self._done]:
+            self._last_chances.update(dict.fromkeys(doubted, self._done))
+            self._has_hope = True
             self._roster.recall(doubted, now)
             self._present += doubted
             self._available += doubted
