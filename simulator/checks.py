@@ -105,6 +105,13 @@ def _is_justified(world: "World", run: Run, error: Exception) -> bool:
     return False
 
 
+def is_too_small(world: "World", run: Run, node: NodeId) -> bool:
+    """It has given the job up, and for a good reason."""
+    member = run.coordinator.members.get(node)
+    has_failed = member is not None and Cause.FAILED in member.causes
+    return has_failed and world.hosts[node].spec.memory < _enough_memory(world, run, node)
+
+
 def _enough_memory(world: "World", run: Run, node: NodeId) -> int:
     """A worker that merges gathered values loads a partial for each of their items, and not just two in all."""
     spec, partials = run.spec, 2

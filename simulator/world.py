@@ -9,7 +9,7 @@ from treefold._core.messages import JobId
 from treefold._core.timings import FORGET_S
 
 from . import faults
-from .checks import check_nothing_is_left, check_outcome
+from .checks import check_nothing_is_left, check_outcome, is_too_small
 from .clock import Clock
 from .driver import Driver
 from .network import LAST_RETRY_S, POLL_S, Host, Machine, Network, put_in_racks
@@ -69,6 +69,8 @@ class World:
         faults.heal(self, self.machines[:1])
         self.clock.run(LONGEST_S, until=self._all_ended)
         if not self._all_ended():
+            self._mend_all_if_the_first_is_too_small()
+        if not self._all_ended():
             self._wait_out_allowances()
         if not self._all_ended():
             raise Violation(f"hang: {sorted(self.specs.keys() - self.ended.keys())} did not end")
@@ -115,6 +117,13 @@ class World:
     def _strike(self, fault: Fault) -> None:
         if not self.healed:
             faults.strike(self, fault)
+
+    def _mend_all_if_the_first_is_too_small(self) -> None:
+        """A merge of gathered values may not fit on the mended node. The job then rightly waits for the lost ones."""
+        late = [self.drivers[spec.driver].runs.get(job) for job, spec in self.specs.items() if job not in self.ended]
+        if all(run and is_too_small(self, run, self.machines[0].host.id) for run in late):
+            faults.heal(self, self.machines)
+            self.clock.run(LONGEST_S, until=self._all_ended)
 
     def _wait_out_allowances(self) -> None:
         """The manual's wait for a hung item may pass the limit. If that explains every late job, they get the rest.

@@ -221,9 +221,7 @@ class Assignment:
             victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
             is_free = (victim.id in supplied or victim.state != "ready") and not self._is_coming(victim, move.span)
             if is_free and self._is_new_to(thief, move.span) and self._is_as_proven(thief, victim, move.span):
-                is_blocked = victim.is_blocked(LEAST_OVERDUE_S)
-                self._reliefs[victim] += is_blocked
-                victim.steals_from = now + ROBBED_S * 2 ** min(is_blocked * self._reliefs[victim], MOST_DOUBLINGS)
+                self._relieve(victim, now, is_blocked=victim.is_blocked(LEAST_OVERDUE_S))
                 self._offer([move.span], victim, thief, unit_s=move.unit_s if victim.pace.mapped_s else 0.0)
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
@@ -239,12 +237,17 @@ class Assignment:
         if not (takers := [other for other in free if self._reliefs[other] == fewest]):
             return
         if member.unstarted:
-            self._reliefs[member] += 1
+            self._relieve(member, now, is_blocked=True)
             for taker, span in self._spread(member.unstarted, takers, now):
                 self._offer([span], member, taker)
         elif not member.outstanding and (unmerged := ranges.subtract(member.unfinished, self._may_be_mapping())):
             self._reliefs[member] += 1
             self._give_spares(unmerged, takers, now)
+
+    def _relieve(self, member: Member, now: float, *, is_blocked: bool) -> None:
+        """A node that loses items must not steal them straight back."""
+        self._reliefs[member] += is_blocked
+        member.steals_from = now + ROBBED_S * 2 ** min(is_blocked * self._reliefs[member], MOST_DOUBLINGS)
 
     def _drop(self, member: Member, needless: Ranges, live: list[Member], now: float) -> None:
         self._roster.take(member, needless, has_other_holder=True)
