@@ -133,10 +133,11 @@ shorten the job, and four idle nodes leave a slow one its items for 460 s. That 
 A written scenario found one more. A failing node's pause doubled with each wave of failures, so a burst of nine made the first
 pause 32 s, and a 3 s outage cost the node its place. The pause now doubles with each failed trial.
 
-Later seeds found three more. The first two are pinned only as seeds, since the written scenarios that we tried did not reach them.
+Later seeds found four more. The first two are pinned only as seeds, since the written scenarios that we tried did not reach them.
 
 | Seed | What happened | Fix |
 |---|---|---|
 | 101594 | `WorkerCrashed`, with a node untried for over a second. The one last chance had gone to nodes that grew stale before it. | Each node has its own |
 | 111041 | A node with no free core was relieved of an item and stole it back in the same decision, for ever | Relief bars it from stealing for a while, as a steal does |
 | 111222 | The check's own. A gathered merge did not fit on the mended node, and the job rightly waited for a lost one. | Only then, the simulator mends the other nodes too |
+| 121369 | The check's own. Nodes that a gathered merge did not fit on sat out, and their items counted as mapped twice. | Such a job does not count as undisturbed |

@@ -25,9 +25,9 @@ def check_outcome(world: "World", run: Run, outcome: set[int] | Exception) -> No
             raise Violation(f"needless error: {run.id} ended with {outcome!r}")
     elif outcome != {reference(world.salt(run.id), 0, run.spec.count)}:
         raise Violation(f"wrong bits: {run.id}")
-    elif _is_undisturbed(world) and _mapped_items_twice(run):
+    elif _is_undisturbed(world, run) and _mapped_items_twice(run):
         raise Violation(f"a healthy job mapped items twice: {run.id}")
-    elif not run.spec.rebalance and _is_undisturbed(world):
+    elif not run.spec.rebalance and _is_undisturbed(world, run):
         partials = Counter(run.coordinator.reduction.holders.values())
         if max(partials.values()) > 1:
             raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
@@ -49,9 +49,11 @@ def check_nothing_is_left(node: Node) -> None:
         raise Violation(f"left behind: {node.id} has { ({name: what for name, what in left.items() if what}) }")
 
 
-def _is_undisturbed(world: "World") -> bool:
-    """A node that is late, or that other jobs keep waiting, has its items done for it as if it had failed."""
+def _is_undisturbed(world: "World", run: Run) -> bool:
+    """A node that is late, too small, or kept waiting by other jobs has its items done for it as if it had failed."""
     scenario = world.scenario
+    if any(is_too_small(world, run, node) for node in run.coordinator.members):
+        return False
     return not scenario.faults and len(scenario.jobs) == 1 and not any(node.joins_at for node in scenario.nodes)
 
 
