@@ -155,9 +155,9 @@ class Node(Host):
                     status.joined_round = job_here.joined_round
                 if control := self.clients.get(driver):
                     control.send(status)
-            case do.Run(task, None):
+            case do.StartTask(task, None):
                 self._add(task)
-            case do.Run(task, worker):
+            case do.StartTask(task, worker):
                 self.workers.run(task, worker)
             case do.Prepare(_, worker):
                 self.workers.prepare(worker)

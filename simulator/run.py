@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes, chunk_size
 from treefold._core.job.coordinator import TICK_S, Fail, Reraise, Send
 from treefold._core.job.policy import Policy
-from treefold._core.job.reduction import Collect
+from treefold._core.job.reduction import CollectRoot
 from treefold._core.job.standing import Cause
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Round, Status
 from treefold._core.timings import DIAL_S, PATIENCE_S, beat_s
@@ -127,7 +127,7 @@ class Run:
                         self._world.contacts.ordered(node, message)
                     if link := self._driver.links.get(node):
                         link.send(message)
-                case Collect(part):
+                case CollectRoot(part):
                     self._world.trace(self.id, "collects", part)
                     self._world.reached("round")
                     self._collect(part, command.first_round)

@@ -10,7 +10,7 @@ from simulator.world import World
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.form import Form
 from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan
-from treefold._core.node.commands import EndWorker, Log, Report, Run
+from treefold._core.node.commands import EndWorker, Log, Report, StartTask
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.timings import ABSENCE_S, RECONNECT_S
 
@@ -35,7 +35,7 @@ class Node:
         for _ in range(3):
             for command in self.scheduler.decide(self.now):
                 match command:
-                    case Run():
+                    case StartTask():
                         self.runs.append(command)
                     case Report(_, status):
                         self.statuses[status.job] = status

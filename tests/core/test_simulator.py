@@ -17,7 +17,7 @@ from treefold._core.job.health import Health
 from treefold._core.job.records import Attempt
 from treefold._core.messages import Admit
 from treefold._core.node.budget import MemoryBudget
-from treefold._core.node.commands import Run
+from treefold._core.node.commands import StartTask
 from treefold._core.node.folding import Folding
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.tree import length, parent
@@ -66,7 +66,7 @@ def plant_a_double_count(patch):
 
     def add_twice(self, now):
         commands = decide(self, now)
-        return [*commands, *(run for run in commands if isinstance(run, Run) and run.task.kind == "add")]
+        return [*commands, *(run for run in commands if isinstance(run, StartTask) and run.task.kind == "add")]
 
     patch(Scheduler, "decide", add_twice)
 

@@ -2,7 +2,7 @@
 
 from treefold._core.form import Form
 from treefold._core.messages import Admit, Orders, RetryPlan
-from treefold._core.node.commands import EndWorker, Place, Run
+from treefold._core.node.commands import EndWorker, Place, StartTask
 from treefold._core.node.dispatch import RESULT_WAIT_S
 from treefold._core.node.scheduler import Scheduler
 
@@ -16,7 +16,7 @@ def first_wave(workers):
     node.heard("driver", Orders("job", 1, [(0, 64)], [], None, RetryPlan(), None), 0)
     node.decide(0)
     node.inputs_ready("job", 0)
-    runs = [command for command in node.decide(0) if isinstance(command, Run)]
+    runs = [command for command in node.decide(0) if isinstance(command, StartTask)]
     for run in runs * 40:
         node.measured(run.worker, 100 * MB)
     return node, runs
@@ -38,7 +38,7 @@ def test_results_wait_for_memory_and_none_goes_to_disk():
                 case EndWorker(worker):
                     assert worker not in tasks
                     node.worker_exited(worker, None, "ended", 1)
-                case Run(task, None):
+                case StartTask(task, None):
                     node.task_done(task, None, Form(100 * MB, b"sum", 100 * MB), 0, 1)
     assert not tasks
 

@@ -13,7 +13,7 @@ import pytest
 
 import treefold
 from tests.values.samples import rule
-from treefold._core.job.reduction import Collect
+from treefold._core.job.reduction import CollectRoot
 from treefold._core.job.rounds import plan_round
 from treefold._core.messages import DRIVER, Peer, Round, Traffic
 from treefold._driver.collector import Collector
@@ -103,7 +103,7 @@ def run_round(fn, count, nodes, period, buffer_bytes, breaks):
             in_background(*work)
         collector = Collector("job", network.pool, outcome.put, lambda *why: outcome.put(why), outcome.put)
         stack.callback(collector.close)
-        collector.collect(Collect(parts[DRIVER], next(iter(forms.values())), {}, [], 1), b"")
+        collector.collect(CollectRoot(parts[DRIVER], next(iter(forms.values())), {}, [], 1), b"")
         root = outcome.get(timeout=60)
     assert isinstance(root, memoryview), root
     return np.asarray(decode(root, Originals())), traffic

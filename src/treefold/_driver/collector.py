@@ -7,7 +7,7 @@ from collections.abc import Callable
 from itertools import accumulate
 
 from .._core.form import Form
-from .._core.job.reduction import Collect
+from .._core.job.reduction import CollectRoot
 from .._core.messages import DRIVER, Flow, JobId, NodeId, Round
 from .._core.tree import Span
 from .._errors import OutOfMemory
@@ -74,7 +74,7 @@ class Collector:
         self._prefix = (0, 0)
         self.received_bytes = 0
 
-    def collect(self, plan: Collect, root: bytes) -> None:
+    def collect(self, plan: CollectRoot, root: bytes) -> None:
         """`root` is the whole value, if that has come already."""
         self._scope.cancel()
         self._scope = Scope()
@@ -92,7 +92,7 @@ class Collector:
         self._scope.cancel()
         self._thread, self._root = None, memoryview(b"")
 
-    def _collect(self, plan: Collect, scope: Scope, earlier: threading.Thread | None) -> None:
+    def _collect(self, plan: CollectRoot, scope: Scope, earlier: threading.Thread | None) -> None:
         if earlier:
             earlier.join()  # only one round at a time may write to the result
         part = plan.part
@@ -104,7 +104,7 @@ class Collector:
             return
         self._on_root(root)
 
-    def _collect_whole(self, plan: Collect, scope: Scope) -> memoryview:
+    def _collect_whole(self, plan: CollectRoot, scope: Scope) -> memoryview:
         self._root, self._prefix = memoryview(b""), (0, 0)
         part = plan.part
         if not plan.sizes:
@@ -131,7 +131,7 @@ class Collector:
             self.received_bytes += len(piece)
         return piece
 
-    def _collect_striped(self, plan: Collect, scope: Scope) -> memoryview:
+    def _collect_striped(self, plan: CollectRoot, scope: Scope) -> memoryview:
         """The arrays come in stripes, and meanwhile each piece's sides come straight from its node."""
         form, sizes = plan.form, [nbytes for _, nbytes in plan.sides]
         nbytes, starts = _root_bytes(form, sum(sizes)), list(accumulate(sizes, initial=aligned(form.dense_bytes)))

@@ -14,7 +14,7 @@ from .._call.packed_job import PackedJob
 from .._core.blocks import digest
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
 from .._core.job.kinds import Kind
-from .._core.job.reduction import Collect
+from .._core.job.reduction import CollectRoot
 from .._core.job.standing import Cause
 from .._core.messages import DRIVER, End, Names, NodeId, Status
 from .._core.timings import DIAL_S, PATIENCE_S
@@ -267,7 +267,7 @@ class Run:
                 case Send(node, message):
                     if link := self._links.by_node.get(node):
                         link.send(message)
-                case Collect(part):
+                case CollectRoot(part):
                     self._kinds_warning = self.coordinator.kinds.warning()
                     holder = self.coordinator.members[part.inbound[0].peer.id].status
                     root = holder.root if holder and not part.chunk_bytes else b""

@@ -170,9 +170,9 @@ class Runtime:
                     status.root, status.joined_round = job_here.tiny_root(), job_here.joined_round
                 if client := self.clients.get(driver):
                     client.send(status)
-            case do.Run(task, None):
+            case do.StartTask(task, None):
                 self._values.add(task, self._jobs[task.job].client.storage)
-            case do.Run(task, int(worker)):
+            case do.StartTask(task, int(worker)):
                 self._tasks.run(task, worker)
             case do.Prepare(job_id, worker):
                 self._tasks.prepare(job_id, worker)
@@ -228,7 +228,7 @@ def _owner_of(command: do.Command) -> JobId | None:
             return command.status.job
         case do.Open():
             return command.admit.job
-        case do.Run() | do.Stop() | do.Place():
+        case do.StartTask() | do.Stop() | do.Place():
             return command.task.job
         case _:
             return command.job

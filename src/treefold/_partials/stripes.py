@@ -13,7 +13,7 @@ from treefold._partials.layout import Layout, combine_headers, places_of, read_i
 from treefold._values.arrays import Array
 
 
-class _Run(NamedTuple):
+class _ChunkSlice(NamedTuple):
     """Consecutive elements of one array, inside one chunk."""
 
     array: int
@@ -36,7 +36,7 @@ class _Bounds:
     def __init__(self, layout: Layout, chunk_bytes: int) -> None:
         places = places_of(layout)
         self._header_bytes, self._starts = places.scalars.stop, places.arrays
-        self._groups: list[tuple[list[_Run], range]] = []
+        self._groups: list[tuple[list[_ChunkSlice], range]] = []
         """Whole arrays, and where the chunks of the first begin. With several arrays there is one chunk."""
         self._first_chunks = [1]
         for number, (leaf, start) in enumerate(zip(layout.arrays, places.arrays, strict=True)):
@@ -47,11 +47,11 @@ class _Bounds:
                 runs = self._groups[-1][0]
                 offset = start - self._starts[runs[0].array]
                 if offset + leaf.nbytes <= chunk_bytes:
-                    runs.append(_Run(number, 0, size, dtype, offset))
+                    runs.append(_ChunkSlice(number, 0, size, dtype, offset))
                     continue
             step = max(1, chunk_bytes // dtype.itemsize // TILE_ELEMENTS) * TILE_ELEMENTS
             firsts = range(0, max(1, size - TILE_ELEMENTS + 1), step)
-            self._groups.append(([_Run(number, 0, size, dtype, 0)], firsts))
+            self._groups.append(([_ChunkSlice(number, 0, size, dtype, 0)], firsts))
             self._first_chunks.append(self._first_chunks[-1] + len(firsts))
 
     def __len__(self) -> int:
@@ -63,7 +63,7 @@ class _Bounds:
         start = self._starts[runs[0].array] + runs[0].first * runs[0].dtype.itemsize
         return start, start + runs[-1].offset + runs[-1].length * runs[-1].dtype.itemsize
 
-    def runs(self, i: int) -> list[_Run]:
+    def runs(self, i: int) -> list[_ChunkSlice]:
         if i == 0:
             return []
         group = bisect_right(self._first_chunks, i) - 1
@@ -72,7 +72,7 @@ class _Bounds:
             return runs
         first = firsts[i - self._first_chunks[group]]
         length = runs[0].length - first if first == firsts[-1] else firsts.step
-        return [_Run(runs[0].array, first, length, runs[0].dtype, 0)]
+        return [_ChunkSlice(runs[0].array, first, length, runs[0].dtype, 0)]
 
 
 _cut = lru_cache(maxsize=16)(_Bounds)
@@ -122,7 +122,7 @@ class Stripes:
             self.flags |= self._layout.arrays[run.array].operation.on_arrays(first, second, run.over(out))
         return out
 
-    def _part(self, run: _Run) -> Array | None:
+    def _part(self, run: _ChunkSlice) -> Array | None:
         return self._flat.arrays[run.array].part(run.first, run.length, prod(self._layout.arrays[run.array].shape))
 
 

@@ -16,7 +16,7 @@ from .member import Member
 from .places import place_nodes
 from .policy import Policy
 from .records import Attempt
-from .reduction import Collect, Reduction
+from .reduction import CollectRoot, Reduction
 from .relays import Relays
 from .roster import Roster
 from .speculation import SpeculativeAssignment
@@ -45,7 +45,7 @@ class Reraise:
     address: str
 
 
-Command = Send | Collect | Fail | Reraise
+Command = Send | CollectRoot | Fail | Reraise
 
 
 def refusal(admit: Admit, memories: list[int]) -> errors.InputTooLarge | None:

@@ -24,7 +24,7 @@ class _Rate(NamedTuple):
 
 
 @dataclass
-class _Window:
+class _Interval:
     source: NodeId
     clock: float
     decoded: int
@@ -38,7 +38,7 @@ class _Window:
 class LinkWatch:
     def __init__(self, chunk_bytes: int) -> None:
         self._chunk_bytes = chunk_bytes
-        self._windows: dict[_FlowKey, _Window] = {}
+        self._windows: dict[_FlowKey, _Interval] = {}
         self._rates: dict[_FlowKey, _Rate] = {}
         self._measured_from: dict[_FlowKey, NodeId] = {}
         self._usual = _Rate(0.0, 0.0)
@@ -68,7 +68,9 @@ class LinkWatch:
                 self._windows.pop(key, None)
             else:
                 starved_s = traffic.starved_s
-                self._windows[key] = _Window(sources[tree], status.clock, decoded, on_wire, starved_s, was_fed, before)
+                self._windows[key] = _Interval(
+                    sources[tree], status.clock, decoded, on_wire, starved_s, was_fed, before
+                )
 
     def culprits(self, rack_of: Callable[[NodeId], str]) -> set[NodeId]:
         """A node that crawls in both trees has a slow link. If it goes on crawling in one, its source there has.

@@ -20,7 +20,7 @@ MOST_RELAYED_ON_TRUST = 96  # flows
 
 
 @dataclass(frozen=True)
-class Collect:
+class CollectRoot:
     """Stop any earlier collection, and pull the root as `part.inbound` says."""
 
     part: Round
@@ -61,7 +61,7 @@ class Reduction:
         self.fruitless_rounds = 0
 
     def collected(self, first_round: int, chunks: int, now: float) -> None:
-        """The driver has the first `chunks` chunks of the root, as the pieces of that `Collect` make it."""
+        """The driver has the first `chunks` chunks of the root, as the pieces of that `CollectRoot` make it."""
         if chunks and (first_round, chunks) != self._collected:
             self.advanced(now)
         self._collected = (first_round, chunks)
@@ -83,7 +83,7 @@ class Reduction:
         if round_id == self.rounds and self._round_broken_at is None:
             self._round_broken_at = now
 
-    def plan(self, live: list[Member], now: float, *, changed: bool) -> Collect | None:
+    def plan(self, live: list[Member], now: float, *, changed: bool) -> CollectRoot | None:
         """`changed`: the live nodes, or their pieces, are not those of the last call."""
         broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
         merges_move = self.is_tiled and bool(self.why_whole) and self._pass_over_the_stuck(live, now)
@@ -127,7 +127,9 @@ class Reduction:
         self._merge_patience_s = min(2 * self._merge_patience_s, MOST_PATIENCE_S)  # the op may be merely slow
         return True
 
-    def _reduce_if_tiled(self, live: list[Member], now: float, *, broken: bool, merges_move: bool) -> Collect | None:
+    def _reduce_if_tiled(
+        self, live: list[Member], now: float, *, broken: bool, merges_move: bool
+    ) -> CollectRoot | None:
         self.is_tiled = False
         if self.held_items < self._count:
             return None
@@ -149,7 +151,7 @@ class Reduction:
             return self._start_round({span: held[span].id for span in tiling}, live, now)
         return None
 
-    def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> Collect:
+    def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> CollectRoot:
         self.holders, self._round_broken_at, self._moved_at = holders, None, now
         self.reducing_since = now if self.reducing_since is None else self.reducing_since
         pieces = {span: self._members[node].pieces[span] for span, node in holders.items()}
@@ -199,7 +201,7 @@ class Reduction:
         with_sides = [span for span, each in pieces.items() if chunk_bytes and each.side_bytes]
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
         sizes = {span: each.nbytes for span, each in pieces.items() if joined}
-        return Collect(parts[DRIVER], form, sizes, sides, self._first_round)
+        return CollectRoot(parts[DRIVER], form, sizes, sides, self._first_round)
 
 
 def _since(member: Member) -> float:

@@ -24,7 +24,7 @@ MEMORY_SHARE = 1 / 4
 LOOK_S_PER_NODE = 2e-3
 
 
-class _Part(NamedTuple):
+class _Subtree(NamedTuple):
     """A longest span whose items are all at one node, or will be."""
 
     span: Span
@@ -37,7 +37,7 @@ class _Part(NamedTuple):
 class _Known(NamedTuple):
     pieces: dict[Span, Form]
     wanted: Ranges
-    parts: list[_Part]
+    parts: list[_Subtree]
 
 
 class _Transfer(NamedTuple):
@@ -107,34 +107,34 @@ class SendingAhead:
             self._roster.touched.add(member.id)
             self._known.pop(member, None)
 
-    def _parts_of(self, member: Member, dense_bytes: int) -> list[_Part]:
+    def _parts_of(self, member: Member, dense_bytes: int) -> list[_Subtree]:
         """They are worked out only when they may have changed, since a look at all nodes has to be cheap."""
         known = self._known.get(member)
         if known and known.pieces is member.pieces and known.wanted is member.wanted:
             return known.parts
         pieces = ((span, form) for span, form in member.pieces.items() if span not in self._gone[member])
-        parts = [_Part(span, member, weight(form), form.signature) for span, form in pieces]
+        parts = [_Subtree(span, member, weight(form), form.signature) for span, form in pieces]
         coming = [transfer.span for transfer in self._transfers if transfer.target is member]
         unfinished = (span for items in member.unfinished for span in spans_of(items, self._count))
         usual_weight = min(member.work.partial_bytes / dense_bytes, 1.0)
-        parts += (_Part(span, member, usual_weight, b"") for span in (*unfinished, *coming))
-        stack: list[_Part] = []
+        parts += (_Subtree(span, member, usual_weight, b"") for span in (*unfinished, *coming))
+        stack: list[_Subtree] = []
         for part in sorted(parts, key=lambda part: (part.span[0], -part.span[1])):
             if stack and part.span[0] < stack[-1].span[1]:
                 continue
             while stack and stack[-1].span == self._sibling(part.span):
                 left = stack.pop()
                 signature = part.signature if part.signature == left.signature else b""
-                part = _Part((left.span[0], part.span[1]), member, min(left.weight + part.weight, 1.0), signature)
+                part = _Subtree((left.span[0], part.span[1]), member, min(left.weight + part.weight, 1.0), signature)
             stack.append(part)
         if member.work.partial_bytes:
             self._known[member] = _Known(member.pieces, member.wanted, stack)
         return stack
 
-    def _load(self, own: list[_Part], parts: dict[Span, _Part]) -> float:
+    def _load(self, own: list[_Subtree], parts: dict[Span, _Subtree]) -> float:
         """A round keeps a chain of merges on one node, so only its lowest operand costs a transfer."""
 
-        def is_above_own(part: _Part) -> bool:
+        def is_above_own(part: _Subtree) -> bool:
             other = self._sibling(part.span)
             below = children(other) if other and other not in parts and length(other) > 1 else ()
             return any(child in parts and parts[child].holder is part.holder for child in below)
@@ -161,7 +161,7 @@ class SendingAhead:
                 receiving.add(to.holder)
                 taken.add(part.span)
 
-    def _direction(self, part: _Part, other: _Part, parts: dict[Span, _Part]) -> tuple[_Part, _Part]:
+    def _direction(self, part: _Subtree, other: _Subtree, parts: dict[Span, _Subtree]) -> tuple[_Subtree, _Subtree]:
         """Which of two siblings goes to which. They meet where the next operand is, if they can."""
         above = parent(part.span, self._count)
         next_operand = parts.get(self._sibling(above) or above) if above else None

@@ -12,7 +12,7 @@ from ..messages import JobId
 from .commands import Spill, Task, ValueId
 from .job import NodeJob
 from .ledger import HEADROOM, Ledger
-from .workers import Worker, WorkerTable
+from .workers import WorkerState, WorkerTable
 
 ALLOCATION_RATE = 8e9  # bytes a second: about the most that one worker can touch
 STOPPING_TICKS = 3  # measurements from the last one that looks safe until a stopped worker's memory is back
@@ -53,7 +53,7 @@ class MemoryBudget:
     def unreserve(self, value: ValueId) -> None:
         self._ledger.resize(value, 0, on_disk=False)
 
-    def owed_bytes(self, worker: Worker) -> int:
+    def owed_bytes(self, worker: WorkerState) -> int:
         """What its result will take beyond its reservation, which was made when less was known."""
         job, task = worker.job, worker.task
         if worker.ending or job is None or task is None or task.id not in job.folding.running:
@@ -72,7 +72,7 @@ class MemoryBudget:
         rate = ALLOCATION_RATE * max(len(self._workers.busy), 1)
         return (self._usable - self.used_bytes()) / rate / STOPPING_TICKS
 
-    def make(self, nbytes: int, job: NodeJob, silent: list[NodeJob], warm: Worker | None = None) -> bool:
+    def make(self, nbytes: int, job: NodeJob, silent: list[NodeJob], warm: WorkerState | None = None) -> bool:
         """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
         if self.spill:
             return not self._is_spilling_inputs and self.free_bytes() >= nbytes
@@ -113,7 +113,7 @@ class MemoryBudget:
     def spilled(self) -> None:
         self.spill, self._spilling_bytes, self._is_spilling_inputs = None, 0, False
 
-    def reclaim(self, nbytes: int, keep: Collection[BlockKey] = (), warm: Worker | None = None) -> bool:
+    def reclaim(self, nbytes: int, keep: Collection[BlockKey] = (), warm: WorkerState | None = None) -> bool:
         """Give up what nothing is using. True if that has freed `nbytes` already."""
         target = self._ledger.used_bytes - nbytes
         self._ledger.evict(nbytes, keep)
@@ -156,7 +156,7 @@ class MemoryBudget:
                 return hopeless
         return None
 
-    def _stop(self, culprit: Worker, others: list[Worker]) -> tuple[NodeJob, str] | None:
+    def _stop(self, culprit: WorkerState, others: list[WorkerState]) -> tuple[NodeJob, str] | None:
         self._workers.end(culprit)
         job, grown = culprit.job, culprit.private_bytes - culprit.bytes_before_task
         assert job is not None and culprit.task is not None

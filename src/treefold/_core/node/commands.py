@@ -92,7 +92,7 @@ class Prepare:
 
 
 @dataclass(frozen=True)
-class Run:
+class StartTask:
     """A worker that has not been named before is to be started."""
 
     task: Task
@@ -191,7 +191,7 @@ Command = (
     | FetchPage
     | FetchPiece
     | Prepare
-    | Run
+    | StartTask
     | Stop
     | Place
     | EndWorker

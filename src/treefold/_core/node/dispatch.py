@@ -5,12 +5,12 @@ from math import inf
 
 from .. import ranges
 from .budget import MemoryBudget
-from .commands import Command, Place, Prepare, Run, Stop
+from .commands import Command, Place, Prepare, StartTask, Stop
 from .job import NodeJob
 from .shares import RecentUse
 from .sizing import TASK_S, TURN_S
 from .steps import Step
-from .workers import Worker, WorkerTable
+from .workers import WorkerState, WorkerTable
 
 PAUSE_SHARE = 0.02  # of an item's time, which is the most that a core stays idle for another user's next call
 LONG_BROADCAST_BYTES = 16 << 20  # smaller inputs come as quickly as a worker starts
@@ -112,7 +112,7 @@ class Dispatch:
         if silent and any(job.folding.backlog.queue and job not in silent for job in ready):
             self._workers.end_all(lambda worker: worker.is_asking and worker.job in silent)
 
-    def _kept_cores(self, job: NodeJob, paused: list[Worker], of_user: Counter[str], now: float) -> int:
+    def _kept_cores(self, job: NodeJob, paused: list[WorkerState], of_user: Counter[str], now: float) -> int:
         """A user who pauses between two calls keeps their cores, if they would else be gone for a long item."""
         if not (paused and of_user[job.user]):
             return 0
@@ -138,7 +138,7 @@ class Dispatch:
             return False
         task = job.folding.start(step, now)
         job.served_at = now
-        self._commands.append(Run(task, self._workers.assign(job, task, now).id))
+        self._commands.append(StartTask(task, self._workers.assign(job, task, now).id))
         return True
 
     def _start_add(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float) -> bool:
@@ -148,5 +148,5 @@ class Dispatch:
         free, task = self._budget.free_bytes(), job.folding.start(step, now)
         if nbytes > free:  # once its size is known, it goes to disk if need be
             self._budget.unreserve(task.id)
-        self._commands.append(Run(task, None))
+        self._commands.append(StartTask(task, None))
         return True

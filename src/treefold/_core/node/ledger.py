@@ -26,7 +26,7 @@ def least_bytes(admit: Admit) -> int:
 
 
 @dataclass
-class _Block:
+class _BlockEntry:
     pins: set[JobId] = field(default_factory=set)
     on_disk: bool = False
 
@@ -43,7 +43,7 @@ class Ledger:
     def __init__(self, usable: int, commands: list[Command]) -> None:
         self._usable = usable
         self._commands = commands
-        self._blocks: dict[BlockKey, _Block] = {}
+        self._blocks: dict[BlockKey, _BlockEntry] = {}
         self._cached: dict[BlockKey, None] = {}  # unpinned, least recently used first
         self._cached_values: dict[bytes, tuple[ValueId, int]] = {}
         """Each is also among the cached blocks, with its name in the place of a digest."""
@@ -68,7 +68,7 @@ class Ledger:
 
     def pin(self, job: JobId, keys: Iterable[BlockKey]) -> None:
         for key in keys:
-            block = self._blocks.setdefault(key, _Block())
+            block = self._blocks.setdefault(key, _BlockEntry())
             if key in self._cached:
                 del self._cached[key]
                 self.cached_bytes -= key[1]
@@ -107,7 +107,7 @@ class Ledger:
         if not key[1] or name in self._cached_values or self.cached_bytes + key[1] > most_bytes:
             return self.discard(value)
         del self._values[value]
-        self._blocks[key], self._cached[key], self._cached_values[name] = _Block(), None, (value, key[1])
+        self._blocks[key], self._cached[key], self._cached_values[name] = _BlockEntry(), None, (value, key[1])
         self.value_bytes, self.cached_bytes = self.value_bytes - key[1], self.cached_bytes + key[1]
         return None
 

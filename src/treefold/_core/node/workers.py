@@ -14,7 +14,7 @@ SAMPLE_S = 1.0
 
 
 @dataclass(eq=False)
-class Worker:
+class WorkerState:
     id: WorkerId
     driver: DriverId
     user: str
@@ -67,29 +67,29 @@ class WorkerTable:
         self._most_idle = most_idle
         self._commands = commands
         self._ids = count(1)
-        self.all: dict[WorkerId, Worker] = {}
-        self.busy: dict[WorkerId, Worker] = {}
+        self.all: dict[WorkerId, WorkerState] = {}
+        self.busy: dict[WorkerId, WorkerState] = {}
 
-    def working_for(self, job: NodeJob) -> list[Worker]:
+    def working_for(self, job: NodeJob) -> list[WorkerState]:
         return [worker for worker in self.busy.values() if worker.job is job]
 
-    def idle(self) -> Iterator[Worker]:
+    def idle(self) -> Iterator[WorkerState]:
         return (worker for worker in self.all.values() if not worker.task and not worker.ending)
 
-    def idle_for(self, job: NodeJob) -> list[Worker]:
+    def idle_for(self, job: NodeJob) -> list[WorkerState]:
         return [w for w in self.idle() if w.driver == job.driver and w.environment == job.admit.environment]
 
-    def warm_for(self, job: NodeJob) -> Worker | None:
+    def warm_for(self, job: NodeJob) -> WorkerState | None:
         return max(self.idle_for(job), key=lambda worker: worker.since, default=None)
 
-    def add(self, job: NodeJob, now: float) -> Worker:
+    def add(self, job: NodeJob, now: float) -> WorkerState:
         for surplus in sorted(self.idle(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
             self.end(surplus)
-        worker = Worker(next(self._ids), job.driver, job.user, job.admit.environment, now)
+        worker = WorkerState(next(self._ids), job.driver, job.user, job.admit.environment, now)
         self.all[worker.id] = worker
         return worker
 
-    def assign(self, job: NodeJob, task: Task, now: float) -> Worker:
+    def assign(self, job: NodeJob, task: Task, now: float) -> WorkerState:
         worker = self.warm_for(job) or self.add(job, now)
         worker.stop_at, worker.is_to_stop = now + job.folding.sizing.longest_s(task), False
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
@@ -98,16 +98,16 @@ class WorkerTable:
         self.busy[worker.id] = worker
         return worker
 
-    def rest(self, worker: Worker, now: float) -> None:
+    def rest(self, worker: WorkerState, now: float) -> None:
         worker.task, worker.job, worker.since, worker.waits_until = None, None, now, None
         self.busy.pop(worker.id, None)
 
-    def end(self, worker: Worker) -> None:
+    def end(self, worker: WorkerState) -> None:
         """It keeps its task and its memory until it is known to have exited."""
         if not worker.ending:
             worker.ending = True
             self._commands.append(EndWorker(worker.id))
 
-    def end_all(self, chosen: Callable[[Worker], bool]) -> None:
+    def end_all(self, chosen: Callable[[WorkerState], bool]) -> None:
         for worker in filter(chosen, self.all.values()):
             self.end(worker)
