@@ -9,7 +9,7 @@ from treefold._cores import use_own_cores
 from treefold._pack.buffers import AT_ONCE_BYTES, Buffer, memory_of
 
 HASH_THREADS = 8
-_SMALL_BLOCK_BYTES, _SMALL_BLOCKS_THREADS = 1 << 20, 4  # more would only queue for the GIL
+_SMALL_BLOCK_BYTES, _SMALL_BLOCKS_THREADS = 1 << 20, 4  # More threads would only queue for the GIL.
 _Result = TypeVar("_Result")
 
 

@@ -69,7 +69,8 @@ class Reach:
             self.loaded_modules.add(name)
         while name and name not in self.modules:
             self.modules.add(name)
-            if is_user_module(name) and not can_be_emptied(sys.modules[name]):  # so a worker cannot tell what it uses
+            # A worker cannot tell what such a module uses.
+            if is_user_module(name) and not can_be_emptied(sys.modules[name]):
                 held = globals_of(sys.modules[name])
                 data = [key for key, value in held.items() if not (key.startswith("__") or callable(value))]
                 self.pending += self.unsent(self.add_space(held), data)
@@ -83,7 +84,7 @@ class Reach:
             self.spaces[space] = namespace
             if isinstance(space, str) and space != SCRIPT:
                 self.add_module(space)
-            else:  # no import gives these
+            else:  # No import gives these.
                 self.pending += self.unsent(space, ("__name__", "__package__"))
         if as_object:
             self.as_objects[space] = None
@@ -105,7 +106,7 @@ class Reach:
             self.add_module(name, is_loaded=False)
             while name:
                 if name in sys.modules and (name == SCRIPT or is_user_module(name)):
-                    self.pending.append((None, "", sys.modules[name]))  # so that it is imported before `fn` runs
+                    self.pending.append((None, "", sys.modules[name]))  # It is then imported before `fn` runs.
                 name = name.rpartition(".")[0]
         if facts.imports_by_name and is_user_module(space):
             catalogue.read_neighbours(sys.modules[str(space)])
@@ -161,7 +162,7 @@ class Reach:
         for space in list(self.as_objects):
             held = self.spaces[space]
             names = sorted(self.names.intersection(held))
-            if is_library_module(space):  # `import scipy.linalg` in the script makes `scipy.linalg` work in fn
+            if is_library_module(space):  # `import scipy.linalg` in the script makes `scipy.linalg` work in fn.
                 submodules = [name for name in names if sys.modules.get(f"{space}.{name}", self) is held[name]]
                 yield from ((None, name, value) for _, name, value in self.unsent(space, submodules))
             elif not is_user_module(space) or can_be_emptied(sys.modules[str(space)]):
@@ -225,7 +226,8 @@ def is_users_member(kind: type, name: str, value: Any) -> bool:
     is_special = name.startswith("_") and name.endswith("_") and (type(value) not in ATOMS or name in _SET_BY_PYTHON)
     if type(inner) is types.FunctionType:
         is_generated = is_library_module(inner.__globals__.get("__name__")) or inner.__code__.co_filename[:1] == "<"
-        has_defaults = name in ("__init__", "__new__") and inner.__defaults__  # a record's are those of its fields
+        # A record's defaults are those of its fields.
+        has_defaults = name in ("__init__", "__new__") and inner.__defaults__
         return not (name.startswith("__annotate") or (is_generated and name.startswith("_") and not has_defaults))
     is_descriptor = hasattr(type(value), "__get__") and is_library_module(type(value).__module__)
     return not (is_special or is_descriptor or name == "_abc_impl" or issubclass(kind, enum.Enum))

@@ -37,14 +37,14 @@ class Replayer:
         try:
             generators.seed_all(0)
             return Outcome.of(replay(job))
-        except MemoryError:  # the task is tried again, as after any other fault
+        except MemoryError:  # The task is tried again, as after any other fault.
             raise
         except Exception:
             pass
         finally:
             generators.seed_all(secrets.randbits(32))
             self.discard(job)
-        raise ReplayRaised  # outside the handler, whose traceback holds the copy
+        raise ReplayRaised  # It is raised outside the handler, whose traceback holds the copy.
 
     def differs(self, actual: Outcome, replay: Replay) -> bool:
         """What also differs between two equal runs, such as a timing, does not count."""

@@ -20,7 +20,7 @@ from .._supervision.protocol import MOST_FILES, Exited, Fork, Forked, Kill, NotF
 from .._supervision.tempfolder import sweep_all
 from .worker import Worker
 
-NICENESS = 5  # so that a node whose cores are all busy still moves bytes and answers
+NICENESS = 5  # A node whose cores are all busy must still move bytes and answer.
 
 
 class Zygote:
@@ -76,7 +76,7 @@ class Zygote:
             for fd in fds:
                 os.close(fd)
         with contextlib.suppress(OSError):
-            os.setpgid(pid, pid)  # it does so too; whichever is first, `_kill` finds the group
+            os.setpgid(pid, pid)  # It does so too; whichever is first, `_kill` finds the group.
         self._pids[worker] = pid
         self._node.send(msgspec.msgpack.encode(Forked(worker, pid)))
 
@@ -95,12 +95,12 @@ class Zygote:
             for fd in (self._woken, self._waker, fds[1], fds[2]):
                 os.close(fd)
             os.nice(NICENESS)
-            Path("/proc/self/oom_score_adj").write_text("1000")  # if the kernel must kill, let it spare the node
+            Path("/proc/self/oom_score_adj").write_text("1000")  # If the kernel must kill, let it spare the node.
             if os.getppid() == parent:
                 Worker(fds[0], fds[3], fds[4], fds[5:], f"{self._folder}/{worker}").run()
         except BaseException:
             traceback.print_exc()
-        finally:  # even if there is nowhere left to print
+        finally:  # It ends even if there is nowhere left to print.
             os._exit(1)
 
     def _kill(self, worker: int) -> None:
@@ -110,7 +110,7 @@ class Zygote:
     def _reap(self) -> None:
         for worker, pid in list(self._pids.items()):
             if os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-                self._kill(worker)  # whatever it started, while the group's number is still its own
+                self._kill(worker)  # This ends whatever it started, while the group's number is still its own.
                 code = os.waitstatus_to_exitcode(os.waitpid(self._pids.pop(worker), 0)[1])
                 self._codes[worker] = code
         for worker in self._codes.keys() - end_orphans(self._codes, self._pids.values()):
