@@ -59,3 +59,6 @@ What remains is features. Dropping tables, bundles, joins and memory maps, which
 
 Seven small loops in one process (the serial fold of small arrays and of Windows, packing a list, a generator and a tiny job, encoding, and the walk) were timed alternately three times on a very busy machine.
 The spread between runs of one version, up to 1.8 times, was larger than any difference but the walk's: 3,000 lists of floats took 7.1 to 7.5 ms, and 10 to 19 before.
+
+A job of 100 numbers on four local workers, in seven alternate runs of 200 calls at a load of about 27 on 32 cores, had medians of 21 to 32 ms before and 26 to 34 after.
+The quickest calls took 14.8 to 19.2 ms before and 14.9 to 19.0 after. That cannot show a change of a tenth.
