@@ -1,5 +1,6 @@
 """Causes that a few seeds in 100,000 found. The scenarios are written out, so they stay put when seeds change."""
 
+from contextlib import nullcontext
 from dataclasses import replace
 
 import numpy as np
@@ -7,9 +8,12 @@ import pytest
 
 from simulator.scale import healthy_job
 from simulator.scenario import KB, MB, Fault, NodeSpec
+from simulator.values import Violation
+from simulator.workers import Workers
 from simulator.world import World
 from treefold._core.job.costs import Costs
 from treefold._core.job.layout import Load, spread
+from treefold._core.job.stalls import Stalls
 
 
 def job(items, item_s, **changes):
@@ -72,3 +76,24 @@ def test_a_taker_that_is_long_busy_does_not_make_slivers():
     ]
     shares = spread([(2048, 4096)], Costs(4755), loads, 0.007, 0.004)
     assert sum(map(len, shares.values())) < 16
+
+
+@pytest.mark.parametrize(
+    ("items", "speculate", "stops", "is_excused"),
+    [(1, False, True, True), (1, True, True, False), (1, False, False, False), (2, False, True, False)],
+    ids=["doubled", "races", "never_stopped", "after_a_value"],
+)
+def test_the_simulator_waits_out_only_the_manuals_allowances(monkeypatch, items, speculate, stops, is_excused):
+    compute = Workers._compute
+
+    def hang_item_0(self, worker, spec, operands):
+        world = self._node.world
+        if worker.task.span[0] == 0 and (world.hangs["job0", 0] < 2 or items > 1 or speculate):
+            self.hanging = ["map"] * (worker.task.kind == "map")
+        compute(self, worker, spec, operands)
+
+    monkeypatch.setattr(Workers, "_compute", hang_item_0)
+    if not stops:
+        monkeypatch.setattr(Stalls, "find", lambda self, now: [])
+    with nullcontext() if is_excused else pytest.raises(Violation, match="hang"):
+        assert seconds(roomy(2), [job(items, 0.1, partial_bytes=8, speculate=speculate)], heal_at=0) > 1800
