@@ -169,3 +169,18 @@ where they exceed a node's memory. So a model that is found by a computed name s
 
 **Not built: staggering the first call's replays.** Four workers with a work array of 320 MB each, on a node of 1.3 GB, gave the right sum in 11 s, and in 3.2 s under `scratch=`.
 The node's bound on memory makes that slow and not wrong.
+
+## Items that `fn` also captures, and three smaller differences
+
+| Program | Before | Now |
+|---|---|---|
+| `item is ref`, for a captured list, dict, array or dataclass | False, with no warning | A page's pickler is primed with the 256 objects nearest to `fn`'s variables, as it is with those that items share |
+| `fn` changes such an item, and reads it by the other name | 0 for 500, with a warning | It is one object in a worker, so the check of `fn` covers it and raises |
+| A generator refills one dict, and `fn` pops from it | `KeyError`, if the last filling recurred: those items were all the live dict | Each item that holds a container which was seen to change gets its saved copy |
+| Distant items share a `Counter` or a random generator | A warning | `ImpureFunction`. Other dicts that only gain keys may be memos. |
+| A lone `0` among boolean arrays | The tree's value | `NotAssociative`, from the merge in which a boolean array meets a number |
+
+Searching all items for captured objects would need no limit, but a long list would no longer start at once. Priming from a list of 256 cost about 65 µs a page,
+so each page copies the memo of one primed pickler instead. Listing 256 objects adds about 2 ms to a call. Ranges and arrays of items skip all this.
+
+**Not built: comparing a library's objects in items.** It would pickle and hash every frame twice more, and a library's own caches would look like changes.

@@ -429,6 +429,9 @@ FAR_APART = {
     "dict": COUNTS + "items[-9] = 0, items[11][1]",
     "slot": "@dataclasses.dataclass(slots=True)\nclass Station:\n    n: int = 0\n"
     "items = [Station() for _ in range(N // 2 + 1)] * 2\ndef fn(item):\n    item.n += 1\n    return item.n",
+    "Counter": "items = [collections.Counter() for _ in range(N // 2 + 1)] * 2\n"
+    "fn = lambda item: item.update('P') or item['P']",
+    "generator": "items = np.random.default_rng(0).spawn(N)\nitems[-9] = items[11]\nfn = lambda rng: rng.random()",
     "item": COUNTS + "items[-9] = items[11]",
     "list": "items = [[] for _ in range(N // 2 + 1)] * 2\nfn = lambda item: item.append(1) or len(item)",
     "attribute": STATIONS + "for s in stations: s.n = 0\ndef fn(item):\n    item[0].n += 1\n    return item[0].n",

@@ -46,6 +46,22 @@ ITEMS = {
                 yield header
         fn, items = lambda header: [header["shot"]], read()
     """,
+    "reused dict that fn empties, with equal fillings": """
+        def read():
+            header = {}
+            for i in range(COUNT):
+                header["line"] = i // 3
+                yield header
+        fn, items = lambda header: [header.pop("line")], read()
+    """,
+    "reused list inside an item": """
+        def read():
+            picks = []
+            for i in range(COUNT):
+                picks[:] = [i % 2]
+                yield i, {"picks": picks}
+        fn, items = lambda item: [item[1]["picks"].pop()], read()
+    """,
     "model that items share": """
         model = np.arange(SIZE)
         fn, items = lambda item: item[0] * int(item[1][-1]), [(i, model) for i in range(COUNT)]
@@ -88,6 +104,11 @@ ITEMS = {
 }
 
 SHARED_AND_CHANGED = {
+    "item that fn captures": """
+        items = [{"uses": 0} for _ in range(1000)]
+        ref = items[500]
+        fn = lambda item: item.update(uses=1) or ref["uses"]
+    """,
     "dict changed by one item": """
         params = {"gain": 1}
         items = [(i, params) for i in range(4000)]
@@ -160,6 +181,29 @@ SETS_STATE = {
 }
 
 IDENTITY = {
+    "captured list that is an item": "items = [[0] for _ in range(COUNT)]\nref = items[3]\nfn = lambda it: [it is ref]",
+    "captured dict in one of many items": """
+        def program(run):
+            items = [(i, {"gain": 1}) for i in range(20_000)]
+            ref = items[12_345][1]
+            return run(lambda item: item[0] * (item[1] is ref), operator.add, items)
+    """,
+    "entry of a captured list": "items = [{0} for _ in range(COUNT)]\nfn = lambda item: [item is items[-1]]",
+    "row of a captured table": """
+        rows = [[0] * 100 for _ in range(100)]
+        fn, items = lambda row: [row is rows[2]], iter(rows)
+    """,
+    "captured record and array": """
+        Shot = dataclasses.make_dataclass("Shot", ["x"])
+        items = [(Shot(0), np.zeros(SIZE)) for _ in range(COUNT)]
+        shot, trace = items[1][0], items[2][1]
+        fn = lambda item: [(item[0] is shot, item[1] is trace)]
+    """,
+    "item that fn changes and reads by another name": """
+        items = [[] for _ in range(COUNT)]
+        ref = items[3]
+        fn = lambda item: item.append(1) or [len(ref) if item is ref else 0]
+    """,
     "sentinel": """
         NO_PICK = object()
         first = lambda a, b: b if a is NO_PICK else a
@@ -237,6 +281,7 @@ INITIAL = {
     "in place": ("np.full(SIZE, 200, np.uint8)", "operator.iadd", "np.zeros(SIZE, int)"),
     "masks onto counts": ("np.arange(SIZE) > i % 3", "operator.add", "np.zeros(SIZE, int)"),
     "booleans onto zero": ("np.sin(i) > 0", "operator.add", "0"),
+    "a zero among masks, onto zero": ("0 if i == 1 else np.arange(SIZE) > 1", "operator.add", "0"),
     "arrays onto zero": ("np.full(SIZE, i, np.float32)", "operator.add", "0"),
     "numbers onto an array": ("i", "operator.add", "np.ones(SIZE)"),
     "lists onto an array": ("[float(i)]", "operator.add", "np.zeros(1)"),
@@ -254,6 +299,7 @@ ASSOCIATIVE = {
     "in-place list": ("[i]", "lambda a, b: a.extend(b) or a", "[]"),
     "stacking": ("np.full(SIZE, i)", "lambda a, b: np.vstack([a, b])", None),
     "top three": ("[i * 7 % 5]", "lambda a, b: sorted(a + b)[-3:]", None),
+    "False among masks": ("i != 1 and np.arange(SIZE) > 1", "operator.add", None),
     "with nan": ("np.array([i, np.nan])", "lambda a, b: np.maximum(a, b)", None),
 }
 
@@ -262,6 +308,8 @@ NOT_ASSOCIATIVE = {
     "without initial": ("i + 1.0", "lambda acc, x: acc + x * x", None),
     "squares of arrays": ("np.full(SIZE, i + 1.0)", "lambda acc, x: acc + x * x", "0.0"),
     "arrays without initial": ("np.full(SIZE, i + 1.0)", "lambda acc, x: acc + x * x", None),
+    "a zero among masks": ("0 if i == 1 else np.arange(SIZE) > 1", "operator.add", None),
+    "a later zero among masks": ("0 if i == COUNT - 3 else np.arange(SIZE) > 1", "treefold.add", None),
     "subtraction": ("i + 1.0", "operator.sub", "100.0"),
     "lengths": ("np.arange(3)", "lambda acc, x: acc + len(x)", "0"),
     "counting": ("i", "lambda acc, x: acc + 1", "0"),

@@ -20,6 +20,7 @@ from treefold._call.common import NEAR_OBJECTS, SHORT_TUPLE, objects_in, shared_
 from treefold._errors import InputChanged, InputTooLarge, JobTimeout
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map, tight_zeros_like
 from treefold._pack.code import Shipment
+from treefold._pack.item_objects import Containers
 from treefold._pack.snapshot import Snapshot, digest_of
 from treefold._pack.variables import changes, leaves, take_marks
 from treefold._python.collector import no_collections
@@ -280,10 +281,28 @@ class _Drawing:
         return True
 
     def _restore(self, items: list[Any]) -> None:
-        """The items that have changed since they were drawn."""
+        """The items that have changed since they were drawn, and the others that hold a refilled container."""
+        changed, unchanged = dict[int, Any](), list[int]()
         for index, (trusted, digest, rebuild) in self._saved.items():
-            if Snapshot(items[index], trusted).digest(self._spool.final_digest) != digest:
-                items[index] = rebuild()
+            if self._final_digest(items[index], trusted) != digest:
+                changed[index], items[index] = items[index], rebuild()
+            else:
+                unchanged.append(index)
+        # Two fillings may be equal. Those items would share one container, and the second would see `fn`'s change.
+        if not changed or not (held := Containers(items[index] for index in unchanged)).has_repeats:
+            return
+        refilled = set[int]()
+        for index, live in changed.items():
+            for now, drawn in zip(Containers([live]), Containers([items[index]]), strict=False):
+                if id(now) in held.ids and self._final_digest(now) != Snapshot(drawn).digest():
+                    held.ids.remove(id(now))
+                    refilled.add(id(now))
+        for index in unchanged if refilled else ():
+            if not refilled.isdisjoint(Containers([items[index]]).ids):
+                items[index] = self._saved[index][-1]()
+
+    def _final_digest(self, value: Any, trusted: Sequence[Any] = ()) -> bytes:
+        return Snapshot(value, trusted).digest(self._spool.final_digest)
 
     def _save(self, items: list[Any]) -> None:
         index, item = len(items) - 1, items[-1]

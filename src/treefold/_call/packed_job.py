@@ -123,6 +123,8 @@ class PackedJob:
         most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
         if options.initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(options.initial, most_bytes)):
             roots["initial"] = sketch
+        if not isinstance(items, range | np.ndarray):
+            roots["captured"] = []
         parts = [shipment.add(roots)]
         self._pages = ItemPages(items, shipment, common, workers, memory, self._needs_copies)
         parts += self._pages.parts

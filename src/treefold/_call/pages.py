@@ -22,7 +22,7 @@ from treefold._pack.arrays import ArrayLayout
 from treefold._pack.code import ItemPickler, Part, Shipment
 from treefold._pack.left_behind import Culprit, culprits, refusal
 from treefold._pack.packet import Packet, Page, to_message
-from treefold._pack.pickling import dump
+from treefold._pack.pickling import Pickler, dump
 from treefold._python.collector import no_collections
 from treefold._python.references import have_other_references, other_references, other_references_to_attribute
 from treefold._sizes import format_size
@@ -88,6 +88,7 @@ class ItemPages:
     ) -> None:
         self._items, self._shipment, self._common, self._snapshot = items, shipment, common, snapshot
         self._memory, self._sent, self._workers = memory, shipment.sent, max(workers, 1)
+        self._primed = Pickler([*common.objects, *shipment.captured])
         self._are_aliases = self._may_overlap = True
         self._seen: dict[int, _Seen] = {}
         self._uses: dict[int, Uses] = {}
@@ -178,7 +179,7 @@ class ItemPages:
         items, reach = self._items[start:stop], copy.copy(self._shipment.reach)
         reach.originals, reach.pending = self._known, []  # All else that it learns goes straight into the job's reach.
         try:
-            pickler = dump(lambda: ItemPickler(reach, self._common.objects), items)
+            pickler = dump(lambda: ItemPickler(reach, self._primed), items)
         except Exception as error:
             raise self._refusal(items, start, error) from error
         sent = self._shipment.reach.originals

@@ -17,7 +17,16 @@ from treefold._ops.gathering import only_gathers
 from treefold._ops.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
 from treefold._ops.plan import OpPlan
 from treefold._ops.thread_pools import one_thread
-from treefold._ops.trial import LARGEST_TRIAL_BYTES, REMEDY, TRIAL_ITEMS, Operand, Trial, is_all_zeros, trial_stop
+from treefold._ops.trial import (
+    LARGEST_TRIAL_BYTES,
+    REMEDY,
+    TRIAL_ITEMS,
+    Operand,
+    Trial,
+    is_all_zeros,
+    refuse_mixed_booleans,
+    trial_stop,
+)
 from treefold._partials.float_flags import errors_that_raise
 from treefold._python.last_use import FOLDS
 from treefold._python.notes import add_note, merge_place, note_place
@@ -73,6 +82,7 @@ class Folder:
         self._kept: list[int] | None = None
         """The places on the stack of the operands that `op` kept in the last merge of stored ones, if any."""
         is_a_sum = self.op_name and ELEMENTWISE[self.op_name].ufunc is np.add
+        self._is_a_checked_sum = check_op and is_a_sum
         if initial is not NO_INITIAL and (is_a_sum or any(op is each for each in _PRODUCTS)):
             self._promote = functools.partial(promote, initial, leafwise=self._leafwise)
 
@@ -209,6 +219,11 @@ class Folder:
         self._merge(stack, bounds, self._op_in_place)
 
     def _merge(self, stack: list[Any], bounds: tuple[int, int, int], for_large: Callable[[Any, Any], Any]) -> None:
+        kind = type(stack[-1])
+        are_unlike = type(stack[-2]) is not kind or (kind is np.ndarray and stack[-2].dtype is not stack[-1].dtype)
+        # A loop also adds one item to all those before it.
+        if are_unlike and self._is_a_checked_sum and (bounds[0] or bounds[2] - bounds[1] > 1):
+            refuse_mixed_booleans(stack[-2], stack[-1])
         try:
             right = stack[-1]
             is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < _SMALL_ARRAY_BYTES)

@@ -149,6 +149,20 @@ def _overflows_sooner(narrow: Any, wide: Any) -> bool:
     return is_narrow and isinstance(wide, np.dtype) and wide.itemsize > narrow.itemsize
 
 
+def refuse_mixed_booleans(left: Any, right: Any) -> None:
+    """`+` is "or" for two boolean arrays, and counts once either side is a number, so the grouping decides."""
+    if any(type(a) is np.ndarray and a.dtype == bool and _counts(b) for a, b in ((left, right), (right, left))):
+        raise NotAssociative(
+            "op's result depends on how the values are grouped: some are boolean arrays, for which + means `or`, and "
+            "others are numbers. To count, pass initial=0. Otherwise return False in the place of 0, or pass "
+            "check_op=False for the tree's value."
+        )
+
+
+def _counts(value: Any) -> bool:
+    return value.dtype != bool if isinstance(value, np.ndarray | np.generic) else type(value) in (int, float, complex)
+
+
 def _error(evidence: str) -> NotAssociative:
     return NotAssociative(f"op's result depends on how the values are grouped. {evidence}. {REMEDY}")
 

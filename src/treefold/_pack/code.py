@@ -35,19 +35,21 @@ from treefold._pack.pickling import (
 from treefold._pack.reach import Reach, Setting, label
 from treefold._pack.settings import capture_variables, current_folder
 from treefold._pack.tables import KINDS, TableFinder
-from treefold._pack.variables import is_plain_user_class
+from treefold._pack.variables import is_plain_user_class, nearest_objects
 from treefold._python.containers import attributes
 from treefold._python.mentions import mentions
-from treefold._python.objects import compares_by_identity, reachable, referents, shows_all_its_state
+from treefold._python.objects import CONSTANTS, compares_by_identity, reachable, referents, shows_all_its_state
 from treefold._values.arrays import Array, owner_of
 
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
+_MOST_CAPTURED = 256
+"""Items may refer to so many of the objects that `fn` captures. Each adds to the cost of every page."""
 
 
 class ItemPickler(Pickler):
     """It notes in `reach` what the items refer to, and leaves that to the job's own parts."""
 
-    def __init__(self, reach: Reach, primed: Sequence[Any] = ()) -> None:
+    def __init__(self, reach: Reach, primed: Sequence[Any] | Pickler = ()) -> None:
         super().__init__(primed)
         self._ordinary: dict[type, bool] = {}
         """Types whose instances need nothing of ours, and whether they compare by identity."""
@@ -168,6 +170,8 @@ class _PartPickler(ItemPickler):
         """What is being pickled."""
         self.tables = TableFinder(with_data=not shipment.is_stamp)
         self._bundles = Bundles(self.arrays)
+        self._reduced: set[int] = set()
+        self.captured: list[Any] = []
 
     def persistent_id(self, obj: Any) -> Any:
         """Only this sees lists and dicts."""
@@ -187,11 +191,27 @@ class _PartPickler(ItemPickler):
         while batch := self.reach.take_pending():
             self.batch = batch
             self.dump(batch)
+        if "captured" in roots:
+            self._fill_captured(roots)
         if not self._shipment.is_stamp:
             self.dump((self.noted.copy(), sorted(self.reach.filled) if self._shipment.left_behind else []))
 
+    def _fill_captured(self, roots: dict[str, Any]) -> None:
+        """List what `fn` captures that compares by value, and so has no token. An item that holds one refers to it."""
+        listed = {*map(id, roots["items"])}
+        values = [roots["fn"], *(value for _, value in self.reach.variables())]
+        self.captured = [
+            each
+            for each in nearest_objects(values, _MOST_CAPTURED)
+            if (self.tables.has_met(each) or id(each) in self._reduced)
+            and not (id(each) in listed or compares_by_identity(each) or issubclass(type(each), CONSTANTS))
+        ]
+        if self.captured:
+            self.dump([(None, "", Call(list.append, roots["captured"], each)) for each in self.captured])
+
     def reducer_override(self, obj: Any) -> Any:
         if (culprit := self._shipment.left_behind.get(id(obj))) is None:
+            self._reduced.add(id(obj))
             return super().reducer_override(obj)
         if type(obj) in _LOCKS:
             return _LOCKS[type(obj)], ()
@@ -241,6 +261,8 @@ class Shipment:
         self.left_behind = {} if left_behind is None else left_behind
         self.buffer_owners: set[int] = set()
         self.is_stamp, self.table_bytes = is_stamp, 0
+        self.captured: list[Any] = []
+        """What a worker finds in the root of that name, if there is one."""
         self._region_count = 0
         self._kept: list[int] = []
         self._stamps: dict[int, tuple[str, Reach]] = {}
@@ -264,6 +286,7 @@ class Shipment:
             self.buffer_owners |= owners
         self.reach = pickler.reach
         self.reach.originals |= pickler.noted
+        self.captured += pickler.captured
         self.table_bytes += pickler.tables.nbytes
         layout = ArrayLayout(pickler.arrays, *self.sent, kept=self._kept)
         self.sent = [*self.sent, SentMemory(layout, self._region_count)] if pickler.arrays else self.sent

@@ -7,7 +7,8 @@ import types
 from collections.abc import Iterable, Iterator, Set
 from typing import Any
 
-from treefold._pack.variables import is_plain_user_class
+from treefold._pack.snapshot import Snapshot
+from treefold._pack.variables import is_a_generator, is_plain_user_class
 from treefold._python.containers import attributes
 from treefold._python.objects import ATOMS
 
@@ -21,6 +22,8 @@ class Containers:
         self.dicts: list[Any] = []
         self.with_slots: list[Any] = []
         self.others: list[Any] = []
+        self.generators: list[Any] = []
+        """Random generators count too, since a draw changes them."""
         self.ids: set[int] = set()
         self.has_repeats = False
         """Whether any is held more than once."""
@@ -35,7 +38,7 @@ class Containers:
             level = below
 
     def __iter__(self) -> Iterator[Any]:
-        return itertools.chain(self.dicts, self.with_slots, self.others)
+        return itertools.chain(self.dicts, self.with_slots, self.others, self.generators)
 
     def _add(self, kind: Any, group: list[Any]) -> Iterable[Any]:
         """Gives what they hold, except for a set, whose order differs from process to process."""
@@ -47,6 +50,9 @@ class Containers:
         if kind in (list, collections.deque, set, bytearray):
             self.others += (new := self._new(group))
             return () if kind in (set, bytearray) else _flatten(new)
+        if is_a_generator(kind):
+            self.generators += self._new(group)
+            return ()
         if not (kind is types.SimpleNamespace or is_plain_user_class(kind)):
             return ()
         if kind.__dictoffset__ and not any(vars(base).get("__slots__") for base in kind.__mro__):
@@ -66,19 +72,28 @@ class ContainerWrites:
     def __init__(self, items: Iterable[Any], left_out: Set[int]) -> None:
         self._containers = Containers(items, left_out)
         self._lengths, self._entries = self._read_lengths(), [*_flatten(self._read())]
+        self._states = self._read_states()
 
     def changed(self) -> dict[int, bool]:
         """By its place among the containers: whether it is a dict that has only gained keys, as a memo does."""
         lengths, dicts = self._read_lengths(), len(self._lengths) - len(self._containers.others)
+        have_drawn = map(operator.ne, self._read_states(), self._states)
+        changed = dict.fromkeys(itertools.compress(itertools.count(len(lengths)), have_drawn), False)
         if lengths == self._lengths and all(map(operator.is_, _flatten(self._read()), self._entries)):
-            return {}
-        changed, stop = {}, 0
+            return changed
+        stop = 0
         for place, (now, length, old_length) in enumerate(zip(self._read(), lengths, self._lengths, strict=True)):
             start, stop = stop, stop + old_length * (2 if place < dicts else 1)
             is_kept = all(map(operator.is_, now, self._entries[start:stop]))
             if not is_kept or length != old_length:
                 changed[place] = is_kept and length > old_length and place < dicts
+        for place, each in enumerate(self._containers.dicts):
+            if place in changed and isinstance(each, collections.Counter):  # Its new key is a count, and no memo.
+                changed[place] = False
         return changed
+
+    def _read_states(self) -> list[bytes]:
+        return [Snapshot(each).digest() for each in self._containers.generators]
 
     def _read(self) -> Iterator[Iterable[Any]]:
         return itertools.chain(map(_flatten, map(dict.items, self._dicts())), self._containers.others)

@@ -69,8 +69,11 @@ class Call:
 
 
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, primed: Sequence[Any] = ()) -> None:
-        """`primed` are objects that the loader has too, and that are only referred to."""
+    def __init__(self, primed: "Sequence[Any] | Pickler" = ()) -> None:
+        """`primed` are objects that the loader has too, and that are only referred to.
+
+        A pickler that has been primed with them and never used is much quicker to copy them from.
+        """
         self.frames: list[Any] = []
         self.arrays: list[tuple[Array, Index | None]] = []
         """The memory that lies beside the stream. What is not a plain array, but some library's buffer, has None."""
@@ -84,7 +87,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # cloudpickle's is a ChainMap, in which a miss costs as much as pickling a small object.
         self.dispatch_table = copyreg.dispatch_table | cloudpickle.Pickler._dispatch_table
         super().__init__(types.SimpleNamespace(write=self.frames.append), protocol=5, buffer_callback=set_aside)
-        if primed:
+        self.memo: Any
+        if isinstance(primed, Pickler):
+            self.memo = primed.memo
+        elif primed:
             self.memo = {id(obj): (index, obj) for index, obj in enumerate(primed)}
 
     def write(self, value: Any) -> None:

@@ -122,6 +122,9 @@ class TableFinder:
             return Call(operator.getitem, home[1], home[0].positions[key])
         return None
 
+    def has_met(self, container: Any) -> bool:
+        return id(container) in self._homes
+
 
 def _looks_large(value: Any) -> bool:
     """By its first entries. A short container may hold a table beside things that change."""

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import itertools
 import random
 import threading
 import types
@@ -17,7 +18,7 @@ from treefold._pack.caches import recipe_of
 from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot, digest_of
 from treefold._python.containers import attributes
-from treefold._python.objects import ATOMS, CONSTANTS, shows_all_its_state
+from treefold._python.objects import ATOMS, CONSTANTS, shows_all_its_state, walk
 from treefold._values.arrays import Array
 
 Variables = Iterable[tuple[str, Any]]
@@ -93,6 +94,19 @@ def leaves(name: str, value: Any, exempt: Collection[int], above: tuple[int, ...
             or (type(part) is types.FunctionType and not step.startswith("."))
         ):
             yield from leaves(extend_name(name, step), part, exempt, (*above, id(value)))
+
+
+def nearest_objects(values: list[Any], most: int) -> Iterator[Any]:
+    """So many of the values and what they hold, nearest first. It opens functions, containers and plain objects."""
+
+    def parts_of(value: Any) -> Iterable[Any]:
+        if issubclass(type(value), dict):
+            return itertools.islice(dict.values(value), most)
+        if type(value) in (list, tuple):
+            return value[:most]  # type: ignore[no-any-return]
+        return (part for _, part in named_parts(value) or ())
+
+    return itertools.islice(walk(values, parts_of, ends=(type, types.ModuleType)), most)
 
 
 class Mark(NamedTuple):

@@ -207,7 +207,8 @@ class LoadedJob(Originals):
         packet = page.packet
         self._load_later_parts(page.parts)
         self.local, cells = {}, len(self.cells)
-        loader, regions = self._loader(packet, beside.__getitem__, beside.__getitem__, self.roots["items"])
+        primed = [*self.roots["items"], *self.roots.get("captured", ())]
+        loader, regions = self._loader(packet, beside.__getitem__, beside.__getitem__, primed)
         self._page, self._page_originals = loader.load(), loader.load()
         del self.cells[cells:]
         self._page_writes = PageWrites(page, regions) if page.homes and self.manifest.check_fn else None

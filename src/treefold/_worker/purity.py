@@ -89,7 +89,7 @@ class Guard:
             self._replayer.discard(self.job)
             del self.job, self._watch
             self._begin()
-            self._due = [ahead + 1 for ahead in self._due]  # the next item sees no change, so it can show none
+            self._due = [ahead + 1 for ahead in self._due]  # The next item sees no change, so it can show none.
         self.job.enter()
 
     def fold(self, span: Span, page: memoryview | None, observers: _Observers, hold: Hold) -> dict[Span, Any]:
@@ -99,7 +99,7 @@ class Guard:
             values = self._fold(span, page, observers, hold)
             self._report(self._look())
             return values
-        if self._share == 1 or not self._has_mapped:  # so that a change shows before another item has seen it
+        if self._share == 1 or not self._has_mapped:  # A change must show before another item has seen it.
             span, self._has_mapped = (span[0], span[0] + 1), True
         seen = self._observe_due_items(span, observers)
         generators.begin_span()
@@ -112,7 +112,7 @@ class Guard:
         if not self._changes and length(span) == 1:
             self._harmless_item = span[0]
         if new and seen and self._share > 2 and self._replays_are_dear() and not self._has_waited:
-            seen, self._has_waited = {}, True  # item 0 often writes only zeros, and one replay can cover both changes
+            seen, self._has_waited = {}, True  # Item 0 often writes only zeros, and one replay covers both changes.
             self._due.append(0)
         for index, actual in seen.items():
             self._check(actual, functools.partial(_value_of, index, page), [*self._changes], self._key)
@@ -148,7 +148,7 @@ class Guard:
         return value
 
     def take_times(self) -> Checking:
-        """Since the last call."""
+        """Gives the times that have been spent since the last call."""
         times, self._check_s = Checking(self._check_s, self._watch.look_s), 0.0
         return times
 
@@ -188,22 +188,22 @@ class Guard:
         return seen
 
     def _has_passed(self) -> bool:
-        """With these small values or with others. Then one replay will do."""
+        """If this code has passed, with these small values or with others, one replay will do."""
         return any(key[:_KEY_BYTES] == self._key[:_KEY_BYTES] for key in self.job.manifest.passes)
 
     def _check_new_changes(self, new: dict[str, Change], values: dict[Span, Any], page: memoryview | None) -> None:
         manifest, start, stop = self.job.manifest, min(values)[0], max(values)[1]
         is_due = manifest.passes.get(self._key)
-        if is_due is False or (is_due and not ranges.contains(self._mapped, (0, 1))):  # one worker checks it again
+        if is_due is False or (is_due and not ranges.contains(self._mapped, (0, 1))):  # One worker checks it again.
             self._due = []
             self._say(Finding("passed", key=b"" if is_due else self._key))
             return
         is_due = self._has_passed()
         drawn = [name for name, change in new.items() if change.is_generator]
         written = [name for name in new if name not in drawn]
-        if manifest.item_count == 1:  # no other item can see its changes, and a captured generator is the caller's
+        if manifest.item_count == 1:  # No other item can see its changes, and a captured generator is the caller's.
             drawn, written = [name for name in drawn if name.startswith(generators.GLOBAL)], []
-        if drawn:  # libraries draw for their own purposes, as `SVC.fit` does, so only a changed value is an error
+        if drawn:  # Libraries draw for their own purposes, as `SVC.fit` does, so only a changed value is an error.
             actual, key = Outcome.of([*values.values()]), b"" if len(drawn) < len(self._changes) else self._key
             for seed in generators.UNLIKE_SEEDS[: 1 if is_due else None]:
                 replay = functools.partial(_values_with_other_draws, [*values], page, drawn, seed)
@@ -272,7 +272,7 @@ class Guard:
                 raise self._refusal(names)
             if not actual.is_zeros:
                 self._say(Finding("passed", key=key))
-        except ReplayRaised:  # as `os.mkdir(shot)` does the second time
+        except ReplayRaised:  # For example, `os.mkdir(shot)` raises the second time.
             self._has_raised = True
             self._say(Finding("raised"))
         finally:
