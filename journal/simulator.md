@@ -141,3 +141,11 @@ Later seeds found four more. The first two are pinned only as seeds, since the w
 | 111041 | A node with no free core was relieved of an item and stole it back in the same decision, for ever | Relief bars it from stealing for a while, as a steal does |
 | 111222 | The check's own. A gathered merge did not fit on the mended node, and the job rightly waited for a lost one. | Only then, the simulator mends the other nodes too |
 | 121369 | The check's own. Nodes that a gathered merge did not fit on sat out, and their items counted as mapped twice. | Such a job does not count as undisturbed |
+
+At dec2180, 10 of 100,200 seeds ended with an `OSError` or `WorkerCrashed` that the check calls needless. We suspected the
+new rules for trials and last chances. Each node's standing at the verdict showed two other causes.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 67165 | A healthy node was set aside for restarting, and also waited for memory. Either alone delays a verdict, but with both it counted as neither present nor set aside. | Waiting does not bar a recall. It is pinned as a seed and on the roster, since the written scenarios that we tried did not reach it. |
+| 4493, 13707, 16880, 17778, 22773, 33643, 75612, 77758, 97538 | Gathered jobs, whose nodes have had no extra memory since 5f0c114. Every healthy node had sat out because the work did not fit, and only sick ones were left. The check for tries counts a node as able if two partials fit on it. | None yet, so they still fail. The engine has no node left to try. They pass if that check asks `is_too_small`, as the one for undisturbed jobs does. |

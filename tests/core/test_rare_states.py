@@ -13,7 +13,10 @@ from simulator.workers import Workers
 from simulator.world import World
 from treefold._core.job.costs import Costs
 from treefold._core.job.layout import Load, spread
+from treefold._core.job.member import Member
+from treefold._core.job.roster import Roster
 from treefold._core.job.stalls import Stalls
+from treefold._core.job.standing import Cause
 
 
 def job(items, item_s, **changes):
@@ -67,6 +70,24 @@ def test_a_node_that_recovered_while_it_was_cut_off_is_tried():
     sick = Fault("raise_always", "start", 0.0, 1.0, (0,), 0), Fault("raise_always", "map", 0.0, None, (1,), 0)
     cut = Fault("isolate", "map", 0.01, 4.0, (0,), 0)
     assert seconds(roomy(2, 3), [job(39, 0.1, partial_bytes=8)], *sick, cut, heal_at=10) < 30
+
+
+@pytest.mark.parametrize(
+    ("causes", "left"),
+    [
+        ({Cause.RESTARTING, Cause.WAITING}, {Cause.WAITING}),
+        ({Cause.SICK, Cause.WAITING}, {Cause.WAITING}),
+        ({Cause.SICK, Cause.WAITING, Cause.GONE}, {Cause.SICK, Cause.WAITING, Cause.GONE}),
+    ],
+)
+def test_a_node_that_was_set_aside_is_recalled_though_it_waits_for_memory(causes, left):
+    roster, member = Roster(), Member("node", "host", slots=1, joined_at=0, heard_at=0, patience_s=1)
+    roster.add(member)
+    for cause in causes:
+        roster.mark(member, cause, 0)
+    roster.recall_if_needed(0)
+    assert member.causes.keys() == left
+    assert roster.set_aside() == []
 
 
 def test_a_taker_that_is_long_busy_does_not_make_slivers():

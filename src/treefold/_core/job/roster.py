@@ -78,7 +78,9 @@ class Roster:
         return max(member.work.busy_s / max(slots, 1), member.work.longest_item_s)
 
     def set_aside(self) -> list[Member]:
-        return [m for m in self.members.values() if m.causes and all(TERMS[cause].recallable for cause in m.causes)]
+        """Those that a recall would put to work, at once or when they have the memory."""
+        bars = ((member, member.causes.keys() - {Cause.WAITING}) for member in self.members.values() if member.causes)
+        return [member for member, causes in bars if causes and all(TERMS[cause].recallable for cause in causes)]
 
     def recall(self, members: list[Member], now: float) -> None:
         """Their troubles may have passed, so they start with a clean record."""
