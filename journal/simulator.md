@@ -148,4 +148,4 @@ new rules for trials and last chances. Each node's standing at the verdict showe
 | Seeds | What happened | Fix |
 |---|---|---|
 | 67165 | A healthy node was set aside for restarting, and also waited for memory. Either alone delays a verdict, but with both it counted as neither present nor set aside. | Waiting does not bar a recall. It is pinned as a seed and on the roster, since the written scenarios that we tried did not reach it. |
-| 4493, 13707, 16880, 17778, 22773, 33643, 75612, 77758, 97538 | Gathered jobs, whose nodes have had no extra memory since 5f0c114. Every healthy node had sat out because the work did not fit, and only sick ones were left. The check for tries counts a node as able if two partials fit on it. | None yet, so they still fail. The engine has no node left to try. They pass if that check asks `is_too_small`, as the one for undisturbed jobs does. |
+| 4493, 13707, 16880, 17778, 22773, 33643, 75612, 77758, 97538 | Gathered jobs, whose nodes have had no extra memory since 5f0c114. Every healthy node had sat out because the work did not fit, and only sick ones were left. The check for tries counts a node as able if two partials fit on it. | The check asks whether the node sat out and is too small by the simulator's own sizes. The user still sees the sick node's error, and not the others' lack of memory. |

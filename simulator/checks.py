@@ -81,6 +81,7 @@ def _has_run_out_of_tries(world: "World", run: Run) -> bool:
         and node.spec.memory >= run.spec.enough_memory
         and world.contacts.is_awaited(node.id, run.id)
         and node.id in run.coordinator.members
+        and not is_too_small(world, run, node.id)
         for node in (link.node for link in driver.links.values())
     )
 
