@@ -1,7 +1,8 @@
 """A subtree that is folded in one pass has the bits of numpy's operations on whole arrays, pair by pair."""
 
 import mmap
-from concurrent.futures import ThreadPoolExecutor
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -77,12 +78,18 @@ def test_a_sum_of_windows_is_stored_as_their_union_and_loads_as_a_window():
     assert type(total) is Window and total.nbytes == 25 * 10 * 8
 
 
-def test_pages_that_were_never_written_are_not_read():
+def check_a_nearly_untouched_image():
     image = np.zeros(1 << 27, "f")
     image[5_000_000] = 1
     runs, held_bytes = runs_of_array(image, ())
     assert runs.table[0] <= 5_000_000 < runs.table[1] <= runs.table[0] + mmap.PAGESIZE
     assert held_bytes == runs_of_array(image, ())[1] <= 8 << 20
+
+
+def test_pages_that_were_never_written_are_not_read():
+    # If earlier tests have left this process a large free heap, np.zeros writes to every page.
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as fresh:
+        fresh.submit(check_a_nearly_untouched_image).result()
 
 
 def test_absent_pages_of_a_file_are_not_taken_for_zeros(tmp_path):
