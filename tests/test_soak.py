@@ -126,7 +126,7 @@ class SoundRecord:
         for _ in range(16):
             self.call(**tiny)
         empty = {"address": NODE, "workers": 2, "memory_bytes": 10**9, "memory_used_bytes": 0, "cache_bytes": 0}
-        self.node = {**empty, "jobs": [{"id": "a", "owner": "me@host0, pid 7", "items": 1}]}
+        self.node = {**empty, "jobs": [{"id": "a", "owner": "me@host0, pid 7", "items": 1, "running": 0}]}
         self.add("status", asked_at=self.now, nodes=[self.node])
         self.idle = self.add("idle", status={**empty, "jobs": []}, processes=2, descriptors=20, bytes=0)
         self.now += 5
@@ -352,6 +352,18 @@ def test_a_fault_on_another_node_does_not_excuse_a_kept_job():
     record.node["jobs"][0]["items"] = SPEC["count"]
     record.add("fault", at=25, kind="paused", start=24, nodes=["10.0.0.2:7420"], restarts=False)
     assert "ended_jobs_are_freed" in record.verdict().broken
+
+
+@pytest.mark.parametrize(("after_s", "running", "is_freed"), [(29, 0, True), (31, 0, False), (29, 1, False)])
+def test_a_killed_drivers_job_may_stay_idle_for_as_long_as_it_had_run(after_s, running, is_freed):
+    record = SoundRecord()
+    record.add("start", at=100, driver="dead", host="host1", pid=8)
+    record.add("call", at=100, driver="dead", call=0, spec=SPEC)
+    record.add("tick", at=120, driver="dead")
+    record.add("fault", at=121, kind="driver killed", start=120, nodes=[], restarts=0, pid=8)
+    job = {"id": "b", "owner": "me@host1, pid 8", "items": SPEC["count"], "running": running}
+    record.add("status", at=120 + after_s, asked_at=120 + after_s, nodes=[record.node | {"jobs": [job]}])
+    assert ("ended_jobs_are_freed" not in record.verdict().broken) == is_freed
 
 
 def test_a_run_that_no_fault_hit_is_refused():
