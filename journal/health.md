@@ -34,6 +34,25 @@ A gap counts only if most other nodes were heard meanwhile.
 Our first rule missed a node whose connections were reset twice a second. Its gaps were short, and each return cancelled the others' repairs: 518 attempts at 32 items. A refusal now counts as a gap, and a
 flapping node that is lost again stays out.
 
+### After a flapping node is set aside
+
+A round starts again from its first chunk when a piece is mapped again, since an fn may give other bits the second time. On 8 nodes at 100 Mbit/s, with 30 MB partials, that cost about 0.7 s, and a job with
+one flapping node took 10.3 to 12.0 s where 0.1.0 took 8.6 to 10.5 (healthy: about 5 s; all on a heavily loaded machine). The node was set aside as early as before, at about 4.7 s.
+
+The larger cost was in both versions. The lost span was split over two or three idle nodes, each of which then had two pieces to send, so the last round took 5.0 to 6.2 s and not 3.
+The holder of the sibling span can merge the lost items into its own piece. It now gets them all if that takes less time than a further piece would. A small model leaves the link's rate unmeasured,
+so the rate at which a round brought the root stands in for it. That is a lower bound: 6.6 to 7.7 MB/s on these links of 12.5. Until 16 chunks have come, the assumed rate holds.
+
+| Trial | Seconds |
+|---|---|
+| Before | 10.3 to 12.0 |
+| Prototype: the sibling's holder alone. Pieces seemed cheap, so idle nodes stole the items again. | 10.6 to 11.5 |
+| The sibling's holder, and the round's rate | 8.5 to 8.9 |
+
+The round's rate alone was not tried. We first blamed the larger chunks of an uneven round, but after a kill it took 5.4 to 6.2 s (once 7.7) with 128 KiB and 5.5 to 5.9 s with 256 KiB.
+
+One gap is left. A lapse is not noted while lag can explain it, so on an overloaded machine a flapping node is found late. In one run, with lags of about 30 ms, that took 10.2 s and the job 16.4 s.
+
 ## Rounds that stand still
 
 A node that had forgotten a job mapped its items again, and reported the same pieces, so the driver saw no reason for a new round. Losing a piece now breaks the round. For whatever else may cause it,

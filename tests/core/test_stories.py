@@ -170,3 +170,12 @@ def test_long_items_that_were_in_one_span_run_side_by_side():
     world, coordinator = play(healthy_job(1, 8, 4096, 0.001, "even"), elapsed_s=[*costs], partial_bytes=8)
     assert mapped(coordinator) == [4096]
     assert world.clock.now < 7
+
+
+@pytest.mark.parametrize(("item_s", "holders"), [(0.5, 1), (20, 2)])
+def test_a_span_lost_in_the_round_goes_to_its_siblings_holder_if_a_piece_costs_more(item_s, holders):
+    scenario = replace(healthy_job(8, 2, 32, item_s, "even"), link_rate=12.5e6)
+    loss = Fault("pause", "round", 2.0, 500.0, (2,), 0)  # late enough for the round to have shown its rate
+    _, coordinator = play(scenario, loss, partial_bytes=30 * MB, buffer_sizes=[1000])
+    nodes = {node for (start, _), node in coordinator.reduction.holders.items() if 8 <= start < 16}
+    assert min(len(nodes), 2) == holders

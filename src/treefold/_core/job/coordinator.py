@@ -223,7 +223,8 @@ class Coordinator:
         roster = self._roster
         self._relays.plan(live, changed=roster.changed)
         self.link_rate = self._relays.link_rate or self.link_rate
-        self._assignment.link_rate = self.link_rate
+        is_assumed = self.link_rate == ASSUMED_LINK_RATE  # no broadcast has been large enough to measure it
+        self._assignment.link_rate = (is_assumed and self.reduction.root_rate) or self.link_rate
         self._assignment.plan(live, now)
         changed = roster.changed or self._pieces_changed
         if not changed and self.reduction.stands_still(now):

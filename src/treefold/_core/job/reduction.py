@@ -11,7 +11,7 @@ from ..tree import Span, tile
 from .assignment import BLIND_OVERDUE_S, OVERDUE_TIMES
 from .member import Member
 from .roster import Roster
-from .rounds import buffer_bytes, plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
+from .rounds import LEAST_CHUNKS, buffer_bytes, plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
 from .sending_ahead import SendingAhead
 from .standing import Cause
 
@@ -59,11 +59,18 @@ class Reduction:
         self.progress_at = self._moved_at = 0.0
         """When more of the root, or a new piece, last came of it."""
         self.fruitless_rounds = 0
+        self._collection: tuple[Round, float] | None = None
+        self.root_rate = 0.0
+        """The most bytes a second at which a round has brought the root, or 0. A link carries at least that."""
 
     def collected(self, first_round: int, chunks: int, now: float) -> None:
         """The driver has the first `chunks` chunks of the root, as the pieces of that `CollectRoot` make it."""
         if chunks and (first_round, chunks) != self._collected:
             self.advanced(now)
+        if self._collection and first_round == self._first_round:
+            part, began = self._collection
+            if now > began and chunks - part.skip >= LEAST_CHUNKS:  # fewer show only how long it took to start
+                self.root_rate = max(self.root_rate, (chunks - part.skip) * part.chunk_bytes / (now - began))
         self._collected = (first_round, chunks)
 
     def advanced(self, now: float) -> None:
@@ -198,6 +205,7 @@ class Reduction:
             if chunk_bytes and node != DRIVER:
                 part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
         self._hand_out(parts)
+        self._collection = parts[DRIVER], now
         with_sides = [span for span, each in pieces.items() if chunk_bytes and each.side_bytes]
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
         sizes = {span: each.nbytes for span, each in pieces.items() if joined}
