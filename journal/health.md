@@ -66,6 +66,9 @@ Relays finish together, so they now share one estimate.
 That was half of it. In two series of 20 kills the last two added 1.28 to 1.81 s, and we first took that for noise. Both fell within the first item of the map. A node that had finished
 no item gave the age of its running ones as their cost, looked freer, and got two spans. Such nodes now use the others' estimate, and the worst of 20 is 1.17 s. The simulator never showed this.
 
+On an overloaded machine a node still ends with three or four partials after some kills: 5 of 40, against 1 of 20 in 0.1.0. Sharing out is not the cause, since each of 16 traced kills gave eight nodes
+two items each. One excess came with later steals. Another came with no move at all; pieces sent ahead, or not yet merged when the round began, are the suspects. Those jobs were not the slowest.
+
 ## The price
 
 The new checks in every task made a warm tiny job 9.5 ms against 0.1.0's 8.0. Reusing a worker's last look at its `$TMPDIR` would have saved some, but a test showed that it could delete
