@@ -279,8 +279,11 @@ class Attempts:
                 crashes = sum(a.failure.kind == "crashed" and not a.member.is_failing for a in work.attempts)
                 if crashes >= max(self._retries, 2):
                     plans[work.runner].alone.append(span)
-        for work in self._undecided_merges:
-            plans[work.attempts[-1].member].held.append(work.span)
+        for work in self._merges.values():
+            member = work.attempts[-1].member
+            # A node that is set aside stays in its round until others have redone its items, and would try on and on.
+            if work in self._undecided_merges or (member.round and not member.live):
+                plans[member].held.append(work.span)
         for member, record in self._records.items():
             plan = plans[member]
             plan.acknowledged = record.acknowledged
