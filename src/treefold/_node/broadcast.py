@@ -220,7 +220,7 @@ class Broadcast:
                 if batch:
                     asked_bytes += sum(stop - start for _, start, stop in batch)
                     channel.send(PullChunks(self._job, batch))
-                    window.round_trips, window.lanes = channel.round_trips(), self._lanes_wanted
+                    window.round_trips = channel.round_trips()
             began = time.monotonic()
             if not asked:  # another lane, or another job, is bringing the rest
                 with self._store.changed:

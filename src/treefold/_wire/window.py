@@ -20,8 +20,6 @@ class RequestWindow:
     def __init__(self, least_bytes: int, round_trips: RoundTrips) -> None:
         """`least_bytes` are bytes on the link, and `nbytes` are decoded ones."""
         self._least_bytes, self.round_trips = least_bytes, round_trips
-        self.lanes = 1
-        """To this source. Their chunks overtake one another, and a relay's child lags by all that they ask for."""
         self._recent: deque[tuple[float, int]] = deque()
         self._recent_bytes, self._ratio = 0, 1.0
 
@@ -29,7 +27,7 @@ class RequestWindow:
     def nbytes(self) -> int:
         """What came in the last two round trips. So while the window is the limit, it doubles with each."""
         least_bytes = self._least_bytes + ASSUMED_RATE * self.round_trips.least_s
-        return max(int(least_bytes * max(self._ratio / self.lanes, 1)), self._recent_bytes)
+        return max(int(least_bytes * self._ratio), self._recent_bytes)
 
     def arrived(self, nbytes: int, on_wire: int, now: float) -> None:
         self._ratio = min(nbytes / on_wire, MOST_RATIO)
