@@ -10,7 +10,7 @@ DIGEST_BYTES = 16
 TREES = (0, 1)
 UNIT_BYTES = 32 << 10
 """Chunks begin at multiples of this, so jobs whose chunks differ in size can share the fetch of a block."""
-LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES = 64 << 10, 2 << 20
+MOST_CHUNK_BYTES = 2 << 20
 CHUNKS_PER_HOP = 128  # a chunk takes two turns on the link at each hop, so filling the trees adds 2 parts in this many
 LEAST_CHUNK_S = 0.002  # on the link; a chunk costs a relay about 0.3 ms, whatever its size
 
@@ -55,5 +55,5 @@ def chunks(number: int, block_bytes: int, tree: int, chunk_bytes: int) -> list[P
 def chunk_size(input_bytes: int, nodes: int, link_rate: float) -> int:
     """Large chunks cost less to handle, and small ones reach the last node sooner."""
     hops = max(nodes.bit_length() * 3 // 2 - 1, 1)
-    wanted = max(input_bytes // (hops * CHUNKS_PER_HOP), int(link_rate * LEAST_CHUNK_S), LEAST_CHUNK_BYTES)
+    wanted = max(input_bytes // (hops * CHUNKS_PER_HOP), int(link_rate * LEAST_CHUNK_S), UNIT_BYTES)
     return min(floor_power_of_two(wanted), MOST_CHUNK_BYTES)
