@@ -91,3 +91,53 @@ A source that has said "later" gets one request at a time. With many, each would
 
 One per cent of loss tripled a small job, because requests and last chunks have no packet behind them, and wait 200 ms for TCP's timer. Linux 6.15 lets a socket shorten that.
 For 16 MB on 12 nodes, medians of seven: 0.34 s with no loss; with it 0.60 s (1.21 at worst), and 0.41 and 0.38 with timers of 20 and 8 ms.
+
+## What the nodes wait for: partly found, and not mended
+
+A smooth 2 GB model takes 1.1 s to three nodes, where a prototype takes 0.72. We timed every step of every thread. The machine had half a runnable thread to four a core
+from other work, and the call took 1.8 to 2.9 s. So counts and processor time below hold, and waits are only hints.
+
+- **A relay runs away from its child.** In one call the driver had sent everything after 1.69 s, and the last node was done after 2.67. A node finished the tree that the driver
+  feeds it 0.8 to 1.0 s before the other. Nothing holds a relay back for its children, and the middle node forwards both trees.
+- **So relays encode again** 360 to 430 chunks each, of the 478 or 955 that they send. That is a tenth of their processor time, on the thread that also seals and sends.
+- **A node's processor time** for 2 GB: new pages 0.8 to 1.5 s, decoding 0.8, sealing and sending 0.4 to 0.85, hashing 0.45, encoding again 0.35 to 0.45, receiving 0.4, decrypting 0.25.
+- **Lanes seldom wait for pages**: under 5% of their time. The two threads that make pages mostly sleep in `lru_add_drain_all`, which `MADV_COLLAPSE` calls, and which all of a test bed's nodes share.
+- **It is not the GIL, nor malloc.** py-spy found the GIL held in about a tenth of its samples. A thread was blocked in `mmap`, `munmap` or `brk` in 1%.
+- **The start** had the first chunk after 35 ms, the last names after 165 ms, and three lanes after 260 to 360 ms. Mapping the last 90 blocks held the node's event loop for up to 0.14 s.
+  No eviction or freeing of pages overlapped the transfer.
+
+To take the processor out of it, we slowed the links to 1 Gbit/s and forced the lanes. The limit is then 5.8 s. Two runs each:
+
+| | Seconds | Chunks encoded again, by all nodes in a run |
+|---|---|---|
+| One lane | 6.10, 6.49 | 175 |
+| Three lanes | 6.45, 6.80 | 750 |
+| Three, each with a fixed window of 6 MiB | 6.04, 6.31 | 230 |
+| Three, and the tree that is ahead asks for one chunk at a time | 6.43, 6.48 | 390 |
+| Three, with both | 6.24, 6.29 | 25 |
+
+Three lanes ask for 27 chunks of a tree, which overtake one another, while a relay keeps 23. So we divided the least window among the lanes
+("Share the broadcast's least window among a tree's lanes"). In alternating runs it took 2.30 s for 2.33 at 3 Gbit/s, and 1.79 for 1.65 at 10, with runs from 0.93 to 2.6. As many chunks were
+encoded again. We removed it.
+
+These were tried too, each by itself, but one setting's runs differed by up to three times, so they are **undecided**: three or six lanes from the start, no hashing, a relay's store of 1 GiB,
+stretches of 64 MiB, and 4 MiB unsent in a socket. On a quiet machine we would begin with the table's last row, and with reusing an evicted model's pages.
+
+## Small chunks on 64 nodes
+
+With 50 MB and 10 MB of noise on 64x2 at 200 Mbit/s, the job went from 1.27-1.33 times the floor at 874b21c to 1.35-1.46. On a quiet machine the broadcast is 0.07 to 0.09 s longer,
+and the round 0.09 to 0.12. Two sizes had changed: the broadcast's chunks from 64 KiB to 32, and the round's from 32 to 64. We alternated sizes on one busy cluster of 64 nodes. Medians of three or four:
+
+| | 32 KiB | 64 KiB | 128 KiB |
+|---|---|---|---|
+| Broadcast of 50 MB at 200 Mbit/s; the nodes' processor time | 3.39 s; 48 s | 3.23; 42 | 3.09; 37 |
+| of 12 MB at 50 Mbit/s | 2.42; 22 | 2.53; 15 | |
+| Round of 10 MB at 50 Mbit/s | 2.09 | 2.33 | |
+| at 200 | 0.84 | 0.72 | 0.79 |
+| at 1000 | 0.33 | 0.31 | |
+
+At 50 Mbit/s the links are the limit, so those rows show what filling the pipeline costs. Scaled to 200 Mbit/s, the round's larger chunks cost 0.06 s, which would be most of its loss.
+They win where the processor is short, as [streams.md](streams.md) found, so neither size is simply better. A size that follows the link's rate and the tree's depth would serve both, and we have not built it.
+
+The broadcast's smaller chunks fill the trees 0.03 s sooner by the same scaling, and cost a sixth more processor time, on a machine whose 32 cores carry all 64 nodes. That may be its loss, but we have not shown it.
+We tried a least size of 64 KiB ("Keep the broadcast's chunks at 64 KiB or more on slow links"), and removed it for the second row.

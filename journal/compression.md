@@ -90,7 +90,7 @@ length against the payload's end. Tests run both builds against pages that may n
 
 A smooth model takes as long at 25 Gbit/s as at 10, and little longer from two cores, so the nodes hold it. On this machine the prototype took 0.90 s, not 0.73, and it checks no digest.
 A node spends 1.9 s of processor on a GB: 0.36 decoding, 0.21 hashing, 0.2 on new pages, 0.14 encoding again for children that lag, and the rest on the cipher, TCP, the
-test bed's router and Python. That is only 42% of its cores, so some of the gap is waiting, and we have not found for what.
+test bed's router and Python. That is only 42% of its cores, so some of the gap is waiting. [broadcast.md](broadcast.md) has what a trace showed.
 Four lanes, a store of 256 MiB for relays and a smaller window each made no difference that a busy machine could show.
 
 The whole call on 16 nodes at 1 Gbit/s, with 200 MB and 40 MB, took 0.74-0.83 times the floor for a smooth model, 0.85-0.94 for an inverted one and 1.34-1.37 for noise.
