@@ -1,6 +1,6 @@
 # The baseline
 
-The first commit that ran the whole job is tagged `baseline`:
+The baseline is the first commit that ran the whole job:
 
     a295d4d6086794b647d3a64253b371671f6b86e0
 

@@ -4,7 +4,7 @@
 
 The test bed shares one kernel. Its links add no delay, and a killed process still closes its sockets. So we ran
 `benchmarks.target_job` and the soak on virtual machines, each with 2 cores, 8 GB and its own kernel. The driver had 4 or 8
-cores. Every finished run of the target job is in `benchmarks/results/separate_machines.jsonl`, and gave the digest of `--local`.
+cores. Every run in the tables, but for the rehearsals and the 999 nodes, is in `benchmarks/results/separate_machines.jsonl`, and gave the digest of `--local`.
 
 Traffic went through tunnels that use the machines' own cores, with BBR and a 60,000-byte MTU. Speeds vary between clusters,
 and processors by up to a factor of 2.
@@ -108,3 +108,53 @@ Of 4,768 calls, 3,877 gave a result, 294 of those after a fault in mid-job. The 
 Nineteen of the 20 checks passed in every case. `nothing_left` failed on 11 nodes, which held 66 to 132 descriptors against a limit
 of 64. Nodes that had outlived more power losses held more, which points to accepted connections whose other end had vanished.
 bd9a659 addresses that; the soak was not repeated on separate machines.
+
+## The full-size job with real math, in racks
+
+The runs above slept, had a model of noise and a flat network. At dec2180 we ran what the seismic group runs: a smooth 2 GB model, 1.2 million shots that use the processor for 42 ms
+(5% of them ten times as long), and a 400 MB image of noise. The 300 machines stood in 6 named racks, with each pair of racks capped at 1,250 Mbit/s.
+The floor is 38.4 s, and the ideal math 121.8 s. Compressed, the broadcast's limit is 11.0 s; the round's is 6.4. Every digest matched a tree computed without treefold.
+
+| One run each | Broadcast | Map | Reduce | Wall | Floors | Aim | Partials a node |
+|---|---|---|---|---|---|---|---|
+| Healthy | 14.6 | 139.6 | 7.7 | 161.9 | 1.04 | 0.8, missed | 5.3 |
+| The next iteration | 15.0 | 140.5 | 7.6 | 163.2 | 1.08 | 0.8, missed | 5.2 |
+| Three machines destroyed, and one gray | 15.5 | 140.5 | 17.1 | 173.1 | 1.34; 1.29 beyond the lost math | 1.1, missed | 9.3 |
+| A rack cut off in the map | 14.8 | 173.3 | 8.1 | 196.2 | 1.93; 1.24 beyond the lost math | 1.5 | 5.7 |
+
+- **The map is 18 s over its ideal, though workers were inside `fn` for 99.3% of it.** A shot that needs 42 ms of a core took longer. `benchmarks.core_share` gave a mean of 0.90 of the cores in the first run,
+  and 0.976 on idle machines. The tunnels, the host and our own node process share the rest, and we did not tell them apart. At 0.90 the ideal would be 135.3 s and the overhead 0.69 floors. We report 1.04.
+- **Racks.** In the first run, 874 to 1,350 MB left each rack, for a compressed model of about 690 MB and a 400 MB image. The driver sent the model once, received 400 MB and relayed nothing.
+- **A loss in the round is still the dearest fault**: three rounds, and 9.4 s more.
+- **With a floor of 1.9 s** (100 MB and 20 MB), four calls took 1.32 to 1.41 floors: broadcast 1.13 to 1.36 s, round 0.83 to 1.14. The round's floor is 0.32 s, so depth shows there. We did not run 16 machines beside it.
+
+### What the rehearsals found
+
+| Machines | Commit | Floors | |
+|---|---|---|---|
+| 8 | 874b21c | 1.70 | |
+| 36 | 23a5ef9 | 0.64-0.66 | 30 s of math |
+| 300 | 274becc | 1.31, 1.39 | The map took 148 s. The round took 10.9 s in a repeated call, and 14.6 after a lost rack. Changes to the stripes' stride, the planner and placement mended those. |
+| 300, with faults | 9e77436 | 0.94 | 29 s of math |
+| 999 of one core, on a flat network | a012f7a | 1.35 | Broadcast 36.8 s, map 78.5 (ideal 73.2), round 9.9 |
+
+At 999 nodes the overhead is 1.3 times that at 300, where the aim was 1.2. One core both decodes and runs the tunnel, which may be why the broadcast is so slow; we did not show that.
+The driver used 37% of a core. By py-spy, decisions took about 6% of a core and hearing statuses about 15%.
+
+On 24 machines at 23a5ef9, with 16 MB and 4 MB of noise, the overhead was 1.9 floors with no impairment, 3.35 with 20 ms between zones, 2.3 to 2.4 with the caller 40 ms away,
+and 2.9 to 4.3 with 1% loss. The aim was 2.2. That led to the windows and timers in [the broadcast](broadcast.md), which have not been run on separate machines under those conditions.
+
+### Forty callers
+
+`benchmarks.crowd` ran for 30 s from four machines on the same 300 nodes, with calls of 300 shots.
+
+| | Calls with the tree's bits | Busy | Times an equal share: median, slowest 1% | Shots run twice | Notes on healthy nodes |
+|---|---|---|---|---|---|
+| Healthy | 218 of 218 | 91.5% | 1.1, 2.5 | 0 | none |
+| One machine powered off, one paused, one destroyed | 210 of 210 | 87.1% | 1.2, 3.1 | 19 of 63,000 | not separated from the others |
+
+### 100,000 seeds
+
+The idle machines ran the simulator. At c939470, 19 of 100,000 seeds failed, and at dec2180, 10 of 100,200; all were mended, most in the simulator's own checks.
+At 037e69a one of 100,233 fails, and **is not mended**: `python -m simulator --seed 65942`. Workers on five of seven nodes hang for good and cannot be killed.
+By the trace's end, a second job's last items seem to pass between two of those nodes for ever. The job hangs; no answer is wrong.
