@@ -157,4 +157,5 @@ and 2.9 to 4.3 with 1% loss. The aim was 2.2. That led to the windows and timers
 
 The idle machines ran the simulator. At c939470, 19 of 100,000 seeds failed, and at dec2180, 10 of 100,200; all were mended, most in the simulator's own checks.
 At 037e69a one of 100,233 fails, and **is not mended**: `python -m simulator --seed 65942`. Workers on five of seven nodes hang for good and cannot be killed.
-By the trace's end, a second job's last items seem to pass between two of those nodes for ever. The job hangs; no answer is wrong.
+The first job ends. A second job's last two items then pass every second between two of those nodes, which look idle but never start them, probably for want of the memory that those workers hold.
+Other idle nodes are never chosen. A node that has failed to start an item should rank last for it. The job hangs; no answer is wrong.
