@@ -408,7 +408,7 @@ def ended_jobs_are_freed(history: History) -> Findings:
             # A partition holds the news up, and only the record of faults would show one.
             limit_s = FREED_S if history.faults else LONGEST_CALL_S
             if not job["running"]:  # a killed driver's job is kept, but idle, for as long as it had run
-                limit_s += max((max(stops) - call.start for call in calls if "end" not in call.later), default=0)
+                limit_s += max([0, *(max(stops) - call.start for call in calls if "end" not in call.later)])
             # A driver that dies while it is cut off never says so, and the node keeps its job for a day.
             moments = [at, history.last_seen(driver)] if history.was_killed(driver) else [at]
             excused = any(_may_delay_news(fault, address, moment) for fault in history.faults for moment in moments)
