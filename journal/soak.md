@@ -50,6 +50,18 @@ Checks that changed with the engine, or were wrong:
 - Calls in which a node waited used to be left out of `driver_link_spared`. They are now held to half a model more for each such node.
 - The driver's count of partials now includes the padding of stripes to 64 bytes, and a long list may be gathered.
 - `only_changes_travel` allowed 64 KiB for code, and the soak's own modules outgrew that. It now allows exactly what is not the model.
+- A killed driver's job is now kept, idle, for as long as it had run. The check missed that change in the manual, and accused two jobs that had run for 22 s.
+  Its first mending could also shorten the limit, when the driver later died in a call of the same size, and accused one more.
+
+| Commit | Minutes | Load | Calls | Results, and those that a fault hit | Faults | Verdict by today's checker |
+|---|---|---|---|---|---|---|
+| 4fc8b0c, seed 84207 | 30 | 8 to 160 | 4,803 | 3,622 and 1,171 | 303 | **Failed** `attempts_never_overlap` in 1 of 31,434 cases. The other 31 checks passed. |
+| 037e69a, seed 90311 | 10 | 9 to 74 | 1,848 | 1,407 and 360 | 82 | Passed |
+
+**The overlap.** The check of `fn` may map items again inside a round's merge. A sick node crashed there and was set aside, but stayed in
+the round. It tried the merge 33 times, and so began item 0 while another node was mapping it. Three local nodes showed that in 3 of 3 tries, with 14 crashes and 8 or 9
+overlaps each. 037e69a holds such a merge, and the same program then had 5 crashes and no overlap. The soak met the case once in 30 minutes, so
+that program, and not the ten minutes that followed, is the evidence for the fix. Neither run was on separate machines.
 
 With six callers, some node turns away about 96% of the jobs at first, which excuses them from `one_partial`. Of 39 healthy calls with
 `rebalance=False`, 29 still had one partial a node, and the rest up to four.
