@@ -56,7 +56,10 @@ def test_only_the_lost_nodes_items_are_mapped_again_and_survivors_share_them(sta
     report = stage.finish()
     runs = [(host, item) for host, item, _ in stage.trace.read("started") if host != victim]
     assert Counter(item for _, item in runs) == Counter(range(stage.job.items))
-    assert len({host for host, item in runs if item in its_items}) > 1
+    takers = {host for host, item in runs if item in its_items}
+    # Once the pieces are made, the sibling's holder may take them all, which spares the round a further piece.
+    siblings_holder = {host for host, item in runs if item == first ^ share}
+    assert len(takers) > 1 or (phase != "map" and takers == siblings_holder)
     assert [node.address for node in report.nodes if node.outcome == "lost"] == [stage.cluster.address(victim)]
 
 
