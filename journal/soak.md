@@ -179,3 +179,8 @@ one was looser, since survivors get as little as 0.22 models from the driver. d8
 | One node falls back, in one tree | 22 of 36 | 9 of 36 | 11 of 12 |
 
 If every node falls back from the first loss, the test fails earlier, waiting for a relay (6 of 6).
+
+## A wait for cores
+
+A one-minute soak on a loaded machine failed `one_partial` in one call, and four more passed. Its record was lost, so the cause is a guess: the contract lets items leave a node whose cores other jobs hold for 2 s,
+and the check knew only of waits for memory. It now knows of both.

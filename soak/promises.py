@@ -20,6 +20,7 @@ REJOIN_S = 10.0
 TRIMMED_S = 90.0  # a cache shrinks when a job ends on its node, which a long fault can put off
 NOTICED_S = 3.0  # silence is suspected after at most 2.5 s
 LASTING_S = 8.0
+CROWDED_OUT_S = 2.0
 NODE_LOSSES = ("killed", "many killed", "powered off", "terminated", "paused", "isolated", *SICKNESSES)
 WORKER_FAULTS = ("worker killed", *IN_FN)  # under these a node still answers
 STRIPED_KINDS = ("striped", "maximum", "container", "window", "unseeded")
@@ -315,7 +316,8 @@ def only_changes_travel(history: History) -> Findings:
 
 def one_partial(history: History) -> Findings:
     for call in history.succeeded:
-        waited = any(node["waited"] for node in call.nodes)  # so others took its items
+        # Others take the items of a node that has to wait for memory, or for cores.
+        waited = any(node["waited"] or node["idle_s"].get("other jobs", 0) >= CROWDED_OUT_S for node in call.nodes)
         if not call.spec["rebalance"] and not waited and history.was_healthy(call):
             for node in call.nodes:
                 yield _unless(node["partials"] <= 1, call, f"{node['address']} gave {node['partials']} partials")

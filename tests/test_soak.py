@@ -162,6 +162,7 @@ class SoundRecord:
                 **{"model_bytes_received": received, "model_bytes_cached": MODEL_BYTES - received},
                 **{"partials": 1, "partial_bytes_sent": 4000, "items_mapped": spec["count"], "peak_memory_bytes": 0},
                 "waited": False,
+                "idle_s": {"other jobs": 1.0},
             }
             report = {"items": spec["count"], "wall_s": 0.5, "phases_s": {"map": 0.5}, "nodes": [events["node"]]}
             sizes = {"model_bytes": MODEL_BYTES, "result_bytes": 4000, "reduction": "striped", "rounds": 1}
