@@ -141,3 +141,8 @@ They win where the processor is short, as [streams.md](streams.md) found, so nei
 
 The broadcast's smaller chunks fill the trees 0.03 s sooner by the same scaling, and cost a sixth more processor time, on a machine whose 32 cores carry all 64 nodes. That may be its loss, but we have not shown it.
 We tried a least size of 64 KiB ("Keep the broadcast's chunks at 64 KiB or more on slow links"), and removed it for the second row.
+
+## A window in bytes could block both ends
+
+A test with 70,000 blocks of 64 bytes hung in two runs of seven. A window of megabytes then asks for tens of thousands of chunks in one message. The lane was blocked in sending that request,
+and the source in sending chunks that the lane was not reading. A lane now has at most 2,048 chunks asked for, whose requests are about 20 kB. With the smallest usual chunks, that is still a window of 64 MiB.

@@ -146,10 +146,11 @@ def test_what_a_child_asks_for_goes_first_and_what_is_released_comes_back(site):
     for place in (places := [place for number in range(3) for place in chunks(number, MIB, 0, 256 * KIB)]):
         lacking.add(place)
     lacking.hurry(places[4])
-    assert lacking.claim(512 * KIB) == [places[4], places[0]]
+    assert lacking.claim(512 * KIB, 9) == [places[4], places[0]]
     lacking.release(places[0])
-    assert lacking.claim(2 * MIB) == [*places[:4], places[5]]
-    assert (lacking.claim(MIB), traffic.borrowed) == ([], 0)
+    assert lacking.claim(2 * MIB, 4) == places[:4]
+    assert lacking.claim(2 * MIB, 9) == [places[5]]
+    assert (lacking.claim(MIB, 9), traffic.borrowed) == ([], 0)
 
 
 @pytest.mark.parametrize("nbytes", [1, UNIT_BYTES, UNIT_BYTES + 1, 777_777, 40 * MIB + 3, 20 << 30])

@@ -23,6 +23,8 @@ from .block_store import Block, BlockStore, units
 from .lacking import Lacking
 
 LEAST_ASKED = 6  # chunks, or three of the largest
+MOST_ASKED = 2048
+"""Their requests must fit in a socket's buffer. A lane reads nothing while it sends one, so both ends could block."""
 STARVED_S = 0.1
 """A source says "later" after this long. The chunk is then free for another job, whose source may have it."""
 BUSY_SHARE = 0.4  # of a lane's time, on the processor
@@ -213,9 +215,11 @@ class Broadcast:
         meter, asked_bytes, is_starved = _Meter(), 0, True
         while asked or self._is_wanted(tree, source):
             # A starved source gets one request at a time, since each holds its chunks for STARVED_S.
-            if not asked or (not is_starved and 3 * asked_bytes <= 2 * window.nbytes):
+            has_room = 3 * asked_bytes <= 2 * window.nbytes and 3 * len(asked) <= 2 * MOST_ASKED
+            if not asked or (has_room and not is_starved):
                 with self._store.changed:
-                    batch = self._lacking[tree].claim((window.nbytes - asked_bytes) * self._is_wanted(tree, source))
+                    room_bytes = (window.nbytes - asked_bytes) * self._is_wanted(tree, source)
+                    batch = self._lacking[tree].claim(room_bytes, MOST_ASKED - len(asked))
                     asked += batch
                 if batch:
                     asked_bytes += sum(stop - start for _, start, stop in batch)

@@ -32,10 +32,11 @@ class Lacking:
             self._hurried.add(place)
             heapq.heappush(self._heap, (_HURRIED, place))
 
-    def claim(self, nbytes: int) -> list[Place]:
-        """The next chunks that nobody has asked for, until they make up `nbytes`."""
-        batch, taken_by_others = [], []
-        while self._heap and nbytes > 0:
+    def claim(self, nbytes: int, most: int) -> list[Place]:
+        """The next chunks that nobody has asked for, until they make up `nbytes` or number `most`."""
+        batch: list[Place] = []
+        taken_by_others = []
+        while self._heap and nbytes > 0 and len(batch) < most:
             rank, place = entry = heapq.heappop(self._heap)
             number, start, stop = place
             block, wanted = self._blocks[number], units(start, stop)
