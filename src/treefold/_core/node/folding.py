@@ -242,7 +242,9 @@ class Folding:
         return self.sizing.most_in_flight_bytes() - self._addable_bytes() if self.sizing.has_large_leaves() else inf
 
     def done(self) -> Ranges:
-        merges = (step.span for step in (*self.running.values(), *self._merges) if step.kind != "map")
+        """What it holds. A round's merge adds nothing until it ends, since it only borrows other nodes' pieces."""
+        steps = (*self.running.values(), *self._merges)
+        merges = (step.span for step in steps if step.kind != "map" and not step.for_round)
         return ranges.union(self.pieces, self._unpaired, merges)
 
     def is_unwanted(self, task: Task) -> bool:

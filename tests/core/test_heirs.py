@@ -1,0 +1,39 @@
+"""A node that inherits a piece does not map its items."""
+
+import pytest
+
+from treefold._core.form import Form
+from treefold._core.messages import Admit, Copy, Flow, Orders, Peer, RetryPlan, Round
+from treefold._core.node.commands import FetchPiece, Report, StartTask
+from treefold._core.node.scheduler import Scheduler
+
+LEAVER, FORM = Peer("leaver", "127.0.0.1:1"), Form(1000)
+
+
+def only(kind, commands):
+    return [command for command in commands if isinstance(command, kind)]
+
+
+@pytest.mark.parametrize("first", ["round", "handover"])
+def test_an_heir_maps_nothing_while_a_round_merges_the_piece_that_it_inherits(first):
+    node = Scheduler(2, 10**9)
+
+    def obey(serial, wanted, plan=None, inherited=()):
+        node.heard("driver", Orders("job", serial, wanted, [], None, RetryPlan(), plan, inherited=[*inherited]), 0)
+        return node.decide(0)
+
+    node.heard("driver", Admit("job", 2, [], 0, 0, 0, b""), 0)
+    obey(1, [(0, 1)])
+    node.inputs_ready("job", 0)
+    (start,) = only(StartTask, node.decide(0))
+    node.task_done(start.task, start.worker, FORM, 1.0, 0)
+
+    plan = Round(1, 0, 1, [], 10.0, [(0, 1)], [(0, 2)], [Flow((1, 2), 1, LEAVER)])
+    inheritance = {"wanted": [(0, 2)], "plan": plan, "inherited": [Copy((1, 2), LEAVER, FORM, attempt=1)]}
+    commands = obey(2, [(0, 1)], plan) if first == "round" else obey(2, **inheritance)
+    (borrowed,) = (fetch for fetch in only(FetchPiece, commands) if fetch.round)
+    node.fetched("job", borrowed.value, FORM.nbytes)
+    commands = node.decide(0) + obey(3, **inheritance) + node.decide(1)
+
+    assert [start.task.kind for start in only(StartTask, commands)] == ["merge"]
+    assert only(Report, commands)[-1].status.done == [(0, 1)]  # or the leaving node would be let go too soon
