@@ -8,8 +8,9 @@ from treefold._platform import IS_SUPPORTED, REFUSAL
 def main() -> int | str:
     if not IS_SUPPORTED:
         return REFUSAL
-    from treefold import _cli
+    from treefold import _cli, _signals
 
+    _signals.reset_inherited()
     return _cli.main()
 
 

@@ -1,9 +1,15 @@
+import os
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from treefold._errors import AuthenticationFailed
+from treefold._launch.group import NodeGroup
 from treefold._launch.key import find_key, find_or_create_key, key_file
+from treefold._launch.launch import Launch
+
+KEY = 'a key with a " in it, of 32 characters or more'
 
 
 def test_a_missing_key_says_what_to_do():
@@ -37,3 +43,24 @@ def test_a_key_file_that_others_can_read_is_refused():
     key_file().chmod(0o644)
     with pytest.raises(AuthenticationFailed, match="chmod 600"):
         find_key()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can open another user's private file")
+def test_another_users_key_file_is_refused():
+    find_or_create_key()
+    os.chown(key_file(), 54321, -1)
+    with pytest.raises(AuthenticationFailed, match="belongs to another user"):
+        find_or_create_key()
+
+
+def test_a_command_that_is_no_node_is_not_given_the_key():
+    spy = "import select, sys; print('given:', bool(select.select([0], [], [], 1)[0]))"
+    nodes = NodeGroup([Launch("login", [sys.executable, "-c", spy])], KEY)
+    nodes.close()
+    assert "given: False" in nodes.failures[0]
+
+
+def test_the_key_is_blanked_in_what_a_node_prints():
+    nodes = NodeGroup([Launch("login", ["sh", "-c", "echo treefold node is waiting for its key; head -n1"])], KEY)
+    nodes.close()
+    assert '["[key]", {}]' in nodes.failures[0]

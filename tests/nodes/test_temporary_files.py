@@ -1,8 +1,9 @@
-"""What counted items leave in $TMPDIR stays. Nothing else does."""
+"""What counted items leave in $TMPDIR stays. What an unfinished task is known to have made does not."""
 
 import multiprocessing
 import operator
 import os
+import shutil
 import signal
 import tempfile
 import time
@@ -41,26 +42,60 @@ def test_files_of_counted_items_outlive_the_node(top, size):
     assert len([path for path in named(top, "kept") if path.parent.name != "spill"]) == 8
 
 
+@pytest.mark.parametrize("is_first_task", [True, False], ids=["new worker", "used worker"])
 @pytest.mark.parametrize("ending", ["crash", "raise", "cancel", "node killed", "zygote killed"])
-def test_files_of_abandoned_attempts_go(top, tmp_path, ending):
+def test_files_of_abandoned_attempts_go_and_no_others(top, tmp_path, ending, is_first_task):
     def fn(item):
         if not (tmp_path / "begun").exists():
-            spill("abandoned")
+            Path(tempfile.mkdtemp(), "abandoned").touch()
+            os.close(tempfile.mkstemp("abandoned")[0])
+            if is_first_task:
+                spill("abandoned")
             (tmp_path / "begun").touch()
+            while not (tmp_path / "go").exists():
+                time.sleep(0.01)
             {"crash": lambda: os._exit(1), "raise": lambda: 1 / 0}.get(ending, lambda: time.sleep(60))()
 
     with WatchedNode(workers=1) as node:
-        kept = node.cluster.map_reduce(lambda item: spill("kept"), operator.add, range(3))
-        kept.append(kept[1].parent.parent / "kept")
-        kept[-1].touch()  # by the caller, between jobs
+        kept = [] if is_first_task else node.cluster.map_reduce(lambda item: spill("kept"), operator.add, range(3))
         job = node.cluster.submit(fn, max, range(1))
         wait_until((tmp_path / "begun").exists)
+        for path in kept[:2]:  # as the caller or another worker may, while the task runs
+            kept += [Path(tempfile.mkdtemp(dir=folder), "kept") for folder in path.parents[:2]]
+            kept.append(path.parents[1] / "kept")
+        [path.touch() for path in kept]
+        (tmp_path / "go").touch()
         if ending == "cancel":
             job.cancel()
         elif ending.endswith("killed"):
             os.kill(node.processes()[ending == "zygote killed"], signal.SIGKILL)
-        wait_until(lambda: not named(top, "abandoned"))
+        wait_until(lambda: not any(name.endswith("abandoned") for *_, names in os.walk(top) for name in names))
     assert set(named(top, "kept")) == set(kept)
+
+
+@pytest.mark.parametrize("planted", ["nothing", "link", "open folder", "another's folder"])
+def test_a_folder_that_has_taken_the_name_of_the_nodes_is_neither_used_nor_swept(top, tmp_path, planted):
+    if planted == "another's folder" and os.geteuid():
+        pytest.skip("needs root")
+    with WatchedNode(workers=1) as node:
+        first = Path(node.cluster.map_reduce(lambda item: tempfile.gettempdir(), max, range(1)))
+        shutil.rmtree(own := first.parent)
+        if planted == "link":
+            own.symlink_to(tmp_path)
+        elif planted != "nothing":
+            own.mkdir()
+            own.chmod(0o777 if planted == "open folder" else 0o700)
+            os.chown(own, 54321 if planted == "another's folder" else -1, -1)
+        if planted != "nothing":
+            (own / "99").mkdir()
+            (own / "99" / "survey").touch()
+            (own / "99.made").write_text("*\n")
+        written = node.cluster.map_reduce(lambda item: spill("kept"), operator.add, range(2))
+    for path in written:
+        status = (parent := path.parents[2]).lstat()
+        assert path.exists() and (status.st_uid, status.st_mode & 0o777) == (os.geteuid(), 0o700)
+        assert (parent == own) == (planted == "nothing")
+    assert planted == "nothing" or (own / "99" / "survey").exists()
 
 
 @pytest.mark.parametrize("length", [64, 70, 75])

@@ -18,9 +18,8 @@ def find_key() -> str:
         return _long_enough(os.environ["TREEFOLD_KEY"].strip(), "$TREEFOLD_KEY")
     path = key_file()
     try:
-        if path.stat().st_mode & 0o077:
-            raise AuthenticationFailed(f"other users can open the key file: run chmod 600 {shlex.quote(str(path))}")
-        return _long_enough(path.read_text().strip(), f"the key in {path}")
+        with path.open() as file:
+            status, key = os.fstat(file.fileno()), file.read()
     except FileNotFoundError:
         raise AuthenticationFailed(
             f"no cluster key: $TREEFOLD_KEY is not set and {path} does not exist. Set $TREEFOLD_KEY to the key that "
@@ -28,6 +27,14 @@ def find_key() -> str:
         ) from None
     except (OSError, UnicodeDecodeError) as error:
         raise AuthenticationFailed(f"cannot read the key file {path}: {error}") from None
+    if status.st_uid != os.geteuid():
+        raise AuthenticationFailed(
+            f"the key file {path} belongs to another user (uid {status.st_uid}): set $HOME or $XDG_CONFIG_HOME to a "
+            "folder of your own, or set $TREEFOLD_KEY"
+        )
+    if status.st_mode & 0o077:
+        raise AuthenticationFailed(f"other users can open the key file: run chmod 600 {shlex.quote(str(path))}")
+    return _long_enough(key.strip(), f"the key in {path}")
 
 
 def find_or_create_key() -> str:

@@ -42,7 +42,8 @@ class LaunchProcess:
         self._causes: dict[str, str] = {}
         """Why each node has ended."""
         self._labels: dict[str, str] = {}
-        self._is_accepted = self._is_stopping = False
+        self._key = key
+        self._is_accepted = self._is_stopping = self._has_sent_key = False
         self._lock = threading.Lock()
         self._output: deque[str] = deque(maxlen=_KEPT_LINES_PER_NODE * len(launch.nodes))
         self._process = subprocess.Popen(
@@ -60,8 +61,6 @@ class LaunchProcess:
         use_own_cores(self.pid)
         started_here.add(self)
         threading.Thread(target=self._follow, name=f"treefold {launch.name}", daemon=True).start()
-        with contextlib.suppress(BrokenPipeError):  # it has failed already, and its output says why
-            os.write(self._lifeline.fileno(), supervised.encode_orders(key, launch.machines))
 
     @property
     def has_settled(self) -> bool:
@@ -106,7 +105,7 @@ class LaunchProcess:
         with self._process.stdout, open(self._process.stdout.fileno(), "rb", closefd=False) as output:
             for raw_line in output:
                 with self._lock:
-                    self._hear(raw_line.decode(errors="replace").rstrip())
+                    self._hear(supervised.without_key(raw_line.decode(errors="replace").rstrip(), self._key))
         status = self._process.wait()
         with self._lock:
             self._note_ends(dict.fromkeys(self.launch.nodes, _describe_exit(status)))
@@ -129,6 +128,8 @@ class LaunchProcess:
                 self.addresses[machine or self.launch.name] = address
                 self._unheard.discard(machine or self.launch.name)
                 self._on_news()
+        elif text.endswith(supervised.ASKING):
+            self._send_key()
         elif text.endswith(LOGGED_IN):
             self.has_logged_in = True
             self._on_news()
@@ -137,6 +138,13 @@ class LaunchProcess:
                 _log.warning("[%s] %s", self._labels.get(label, self.launch.name), text)
             else:
                 self._output.append(text)
+
+    def _send_key(self) -> None:
+        """Once, since srun passes it on to all its tasks."""
+        if not self._has_sent_key:
+            self._has_sent_key = True
+            with contextlib.suppress(BrokenPipeError, ValueError):  # it has failed already, or is being stopped
+                self._lifeline.write(supervised.encode_orders(self._key, self.launch.machines))
 
     def _note_ends(self, causes: Mapping[str, str]) -> None:
         for name, cause in causes.items():

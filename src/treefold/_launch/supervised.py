@@ -1,6 +1,7 @@
 """How a launcher and its nodes talk, whether they are joined by a pipe, by ssh or by srun.
 
-The launcher writes the key to the node's standard input, so that it is in no command line, and holds that input open.
+The node asks for the key, and only then does the launcher write it, since a login script may echo or run its input.
+It goes to the node's standard input, so that it is in no command line, and the launcher holds that input open.
 The node prints its address, and stops when its input ends. The kernel ends it however the launcher dies.
 """
 
@@ -17,6 +18,7 @@ from treefold._launch.slurm_job import Machine, Share, own_machine
 SINGLE_THREADED = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
 LOOPBACK = "127.0.0.1"
 
+ASKING = "treefold node is waiting for its key"
 _ANNOUNCEMENT = "treefold node listening on "
 _ENDING = "treefold node ended with "
 _MPI_RANK_VARIABLES = re.compile(
@@ -61,8 +63,15 @@ def encode_orders(key: str, machines: Mapping[str, Machine]) -> bytes:
     return json.dumps([key, machines]).encode() + b"\n"
 
 
+def without_key(text: str, key: str) -> str:
+    for form in (json.dumps(key)[1:-1], key):
+        text = text.replace(form, "[key]")
+    return text
+
+
 def read_orders(descriptor: int) -> tuple[str, Machine | None]:
     """The key, and what a node must be told if one command starts the nodes of many machines."""
+    print(ASKING, flush=True)
     line = b""
     while not line.endswith(b"\n"):
         if not (more := os.read(descriptor, 1 << 16)):

@@ -1,42 +1,56 @@
 """A worker's own $TMPDIR. What finished tasks left there stays, and what an unfinished one made goes with the worker.
 
-A record beside the folder says what was there when the last task began, and whether that task finished.
-While the folder is empty the record does not change. With no record, everything stays.
+Once a task has finished, the caller and other workers may know the folder's path, and write there. From then on only
+the random names that `tempfile` draws are sure to be a task's own. A record beside the folder lists those of the task
+that has not finished. With no record, everything stays.
 """
 
 import contextlib
-import itertools
-import json
 import os
 import secrets
 import shutil
+import stat
 import tempfile
-import time
-from pathlib import Path
-from typing import NamedTuple
+from collections.abc import Callable, Iterator
 
-_RECORD = ".before"
-_UNFINISHED, _FINISHED = b"u", b"f"
-_MOST_WATCHED = 16  # Items share a few folders, and where there are many, each is one item's.
-_SETTLED_NS = 2 * 10**9  # A folder's time is coarse, so it may not show a change that soon follows another.
+_RECORD = ".made"
+_EVERYTHING = "*"
 _REMOVED_AT_EXIT = "pymp-"  # multiprocessing removes these at exit, but a worker runs no exit handlers.
 _SOCKET_PATH_BYTES = 107
 
 
-class _Listing(NamedTuple):
-    settled_ns: int | None
-    names: frozenset[str]
-    folders: list[str]
-
-
 class TempFolder:
     def __init__(self, path: str) -> None:
-        os.environ["TMPDIR"] = tempfile.tempdir = self._path = path
         self.nodes_own = os.path.dirname(os.path.dirname(path))
         """The node's $TMPDIR. See `new_parent`."""
-        self._listings: dict[str, _Listing] = {}
-        self._before: dict[str, frozenset[str]] = {}
-        self._state = b""
+        self._access = _private()
+        self._is_in_a_task = self._is_known = False
+        self._use(path)
+        vars(tempfile)["_name_sequence"] = _NotedNames(vars(tempfile)["_RandomNameSequence"](), self._note)
+
+    def begin_task(self) -> None:
+        with contextlib.suppress(OSError):  # fn will hear of it, if it needs the folder.
+            self._make()
+        self._is_in_a_task = True
+        if not self._is_known:
+            self._note(_EVERYTHING)
+
+    def has_grown(self) -> bool:
+        """Whether the task has left anything that is to go."""
+        with contextlib.suppress(OSError), _opened_parent(os.path.dirname(self._path)) as parent:
+            name = os.path.basename(self._path)
+            with _opened(name, parent) as folder:
+                return bool(_abandoned(os.listdir(folder), name, parent))
+        return False
+
+    def keep(self) -> None:
+        """The task has finished."""
+        self._is_in_a_task, self._is_known = False, True
+        with contextlib.suppress(OSError):
+            os.unlink(self._path + _RECORD)
+
+    def _use(self, path: str) -> None:
+        os.environ["TMPDIR"] = tempfile.tempdir = self._path = path
         room = _SOCKET_PATH_BYTES - len(os.fsencode(path))
         if len("/listener-12345678") <= room < len("/pymp-12345678/listener-12345678"):
             import multiprocessing
@@ -44,94 +58,117 @@ class TempFolder:
             # Its sockets fit under the node's $TMPDIR, but here only if it makes no folder of its own.
             vars(multiprocessing.current_process())["_config"]["tempdir"] = path
 
-    def begin_task(self) -> None:
-        if not (now := self._look()):
-            with contextlib.suppress(OSError):  # fn will hear of it, if it needs the folder.
-                os.makedirs(os.path.dirname(self._path), 0o700, exist_ok=True)
-                os.mkdir(self._path)
-            now = self._look()
-        if now != self._before or not self._state:
-            self._record(_FINISHED, json.dumps(now, default=list).encode())
-        self._before = now  # It is kept even if equal, since the same sets compare at once.
-        self._record(_UNFINISHED)
+    def _make(self) -> None:
+        """A cleaner may have removed the node's folder, and another account may then have taken its name."""
+        parent, name = os.path.split(self._path)
+        if not os.path.lexists(parent):
+            with contextlib.suppress(FileExistsError):
+                os.makedirs(parent, 0o700)
+        if _access_of(os.lstat(parent)) != self._access:
+            self._use(f"{(parent := new_parent(self.nodes_own))}/{name}")
+            self._access = _access_of(os.lstat(parent))  # Some file systems keep no owner or mode.
+        with contextlib.suppress(FileExistsError):
+            os.mkdir(self._path, 0o700)
 
-    def has_grown(self) -> bool:
-        """Whether the task has left anything."""
-        now = self._look()
-        return now != self._before and any(names - self._before.get(path, names) for path, names in now.items())
-
-    def keep(self) -> None:
-        """The task has finished."""
-        if any(self._look().values()):
-            self._record(_FINISHED)
-
-    def _record(self, state: bytes, names: bytes = b"") -> None:
-        if state == self._state and not names:
-            return
-        try:
-            with open(self._path + _RECORD, "wb" if names else "r+b") as file:
-                file.write(state + names)
-            self._state = state
-        except OSError:
-            self._state = b""
-            with contextlib.suppress(OSError):
-                os.unlink(self._path + _RECORD)
-
-    def _look(self) -> dict[str, frozenset[str]]:
-        earlier, self._listings, paths = self._listings, {}, [self._path]
-        for path in itertools.islice(paths, _MOST_WATCHED):
-            with contextlib.suppress(OSError):
-                self._listings[path] = listing = _list(path, earlier.get(path))
-                paths += listing.folders
-        return {path: listing.names for path, listing in self._listings.items()}
+    def _note(self, name: str) -> None:
+        if self._is_in_a_task:
+            with contextlib.suppress(OSError), _opened_parent(os.path.dirname(self._path)) as parent:
+                flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+                with open(os.open(os.path.basename(self._path) + _RECORD, flags, 0o600, dir_fd=parent), "w") as record:
+                    record.write(f"{name}\n")
 
 
-def _list(path: str, earlier: _Listing | None) -> _Listing:
-    changed_ns = os.stat(path).st_ctime_ns
-    if earlier and earlier.settled_ns == changed_ns:
-        return earlier
-    settled_ns = changed_ns if time.time_ns() - changed_ns > _SETTLED_NS else None
-    entries = list(os.scandir(path))
-    folders = (entry.path for entry in entries if entry.is_dir(follow_symlinks=False))
-    return _Listing(settled_ns, frozenset(each.name for each in entries), [*itertools.islice(folders, _MOST_WATCHED)])
+class _NotedNames(Iterator[str]):
+    """An audit hook would see the same names, but it would slow every call of `id`."""
+
+    def __init__(self, names: Iterator[str], note: Callable[[str], None]) -> None:
+        self._names, self._note = names, note
+
+    def __next__(self) -> str:
+        self._note(name := next(self._names))
+        return name
 
 
-def new_parent() -> str:
+def new_parent(within: str | None = None) -> str:
     """A folder for workers' folders. Its name is short, because a Unix socket's whole path has 107 bytes at most."""
     while True:
         with contextlib.suppress(FileExistsError):
-            os.mkdir(path := f"{tempfile.gettempdir()}/tf{secrets.token_urlsafe(3)}", 0o700)
+            os.mkdir(path := f"{within or tempfile.gettempdir()}/tf{secrets.token_urlsafe(3)}", 0o700)
             return path
 
 
 def sweep(path: str) -> None:
     """After the folder's worker has ended."""
-    record = Path(path + _RECORD)
-    with contextlib.suppress(OSError, ValueError):
-        data = record.read_bytes()
-        for folder, names in json.loads(data[1:]).items() if data[:1] == _UNFINISHED else ():
-            with contextlib.suppress(OSError):
-                for name in set(os.listdir(folder)).difference(names):
-                    _remove(f"{folder}/{name}")
-    with contextlib.suppress(OSError):
-        for entry in Path(path).iterdir():
-            if entry.name.startswith(_REMOVED_AT_EXIT) or entry.is_socket():
-                _remove(entry)
-    for remove in (record.unlink, Path(path).rmdir):
-        with contextlib.suppress(OSError):
-            remove()
+    with contextlib.suppress(OSError), _opened_parent(os.path.dirname(path)) as parent:
+        _sweep(os.path.basename(path), parent)
 
 
-def sweep_all(parent: str) -> None:
+def sweep_all(path: str) -> None:
     """After all its workers have ended."""
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError), _opened_parent(path) as parent:
         for name in {name.removesuffix(_RECORD) for name in os.listdir(parent)}:
-            sweep(f"{parent}/{name}")
-        os.rmdir(parent)
+            if name.isdigit():
+                _sweep(name, parent)
+        os.rmdir(path)
 
 
-def _remove(path: str | Path) -> None:
+def _sweep(name: str, parent: int) -> None:
+    with contextlib.suppress(OSError), _opened(name, parent) as folder:
+        entries = list(os.scandir(folder))
+        litter = {each.name for each in entries if each.name.startswith(_REMOVED_AT_EXIT) or _is_socket(each)}
+        for each in litter.union(_abandoned([each.name for each in entries], name, parent)):
+            try:
+                os.unlink(each, dir_fd=folder)
+            except OSError:
+                shutil.rmtree(each, ignore_errors=True, dir_fd=folder)
+    with contextlib.suppress(OSError):
+        os.unlink(name + _RECORD, dir_fd=parent)
+    with contextlib.suppress(OSError):
+        os.rmdir(name, dir_fd=parent)
+
+
+def _abandoned(entries: list[str], name: str, parent: int) -> list[str]:
+    """Those of a worker's entries that its unfinished task made."""
     try:
-        os.unlink(path)
+        with open(os.open(name + _RECORD, os.O_RDONLY, dir_fd=parent)) as record:
+            drawn = {line[:-1] for line in record if line.endswith("\n")}
+    except FileNotFoundError:
+        return []
+    lengths = set(map(len, drawn))
+
+    def is_drawn(entry: str) -> bool:
+        return any(entry[at : at + length] in drawn for length in lengths for at in range(len(entry)))
+
+    return entries if _EVERYTHING in drawn else list(filter(is_drawn, entries))
+
+
+def _is_socket(entry: os.DirEntry[str]) -> bool:
+    try:
+        return stat.S_ISSOCK(entry.stat(follow_symlinks=False).st_mode)
     except OSError:
-        shutil.rmtree(path, ignore_errors=True)
+        return False
+
+
+def _private() -> tuple[int, int]:
+    return os.geteuid(), stat.S_IFDIR | stat.S_IRWXU
+
+
+def _access_of(status: os.stat_result) -> tuple[int, int]:
+    return status.st_uid, status.st_mode & ~stat.S_ISGID
+
+
+@contextlib.contextmanager
+def _opened(path: str, parent: int | None = None) -> Iterator[int]:
+    folder = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
+    try:
+        yield folder
+    finally:
+        os.close(folder)
+
+
+@contextlib.contextmanager
+def _opened_parent(path: str) -> Iterator[int]:
+    with _opened(path) as folder:
+        if _access_of(os.fstat(folder)) != _private():
+            raise PermissionError(f"{path} is not this user's alone")
+        yield folder
