@@ -10,6 +10,7 @@ import tempfile
 import threading
 import time
 import weakref
+import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -17,7 +18,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._call.common import NEAR_OBJECTS, SHORT_TUPLE, objects_in, shared_parts
-from treefold._errors import InputChanged, InputTooLarge, JobTimeout
+from treefold._errors import InputChanged, InputTooLarge, JobError, JobTimeout
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map, tight_zeros_like
 from treefold._pack.code import Shipment
 from treefold._pack.contents import Containers
@@ -138,12 +139,13 @@ class _Spool:
         if version and version.fetch:
             return version.fetch
         order = memory_order(array)
+        data = (array.transpose(order) if order else array).ravel().view(np.uint8).data
         fetch: Callable[[], Array] = functools.partial(
-            self._read, self._file.seek(0, 2), array.nbytes, array.dtype, array.shape, order
+            self._read, self._file.seek(0, 2), array.nbytes, zlib.crc32(data), array.dtype, array.shape, order
         )
         if not array.flags.forc:  # The bits of its sum depend on its gaps.
             fetch = functools.partial(_with_gaps, fetch, array.strides)
-        self._file.write((array.transpose(order) if order else array).ravel().view(np.uint8).data)
+        self._file.write(data)
         if version:
             version.live, version.fetch = weakref.ref(array), functools.partial(self._unless_unchanged, version, fetch)
         return version.fetch if version and version.fetch else fetch
@@ -165,10 +167,12 @@ class _Spool:
             version.fetched = weakref.ref(array := fetch())
         return array
 
-    def _read(self, offset: int, nbytes: int, *layout: Any) -> Array:
+    def _read(self, offset: int, nbytes: int, checksum: int, *layout: Any) -> Array:
         with self._lock:
             self._file.seek(offset)
             self._file.readinto(memory := np.empty(nbytes, np.uint8).data)
+        if zlib.crc32(memory) != checksum:  # Pages whose write-back has failed read as zeros.
+            raise JobError("the disk of the caller's $TMPDIR gave back other bytes than an item had")
         return array_over(memory, *layout)
 
 

@@ -191,7 +191,7 @@ class Run:
                 except Exception as error:
                     self.settle(functools.partial(_raise, error))
                     raise Cancelled from None
-                send_value(channel, parts, request.offset, self._count_items)
+                send_value(channel, parts, request, self._count_items)
 
     def settle(self, outcome: Callable[[], Any]) -> None:
         """Not on the loop if it may run user code: `op`, unpickling and a submitted job's callbacks."""

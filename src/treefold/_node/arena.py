@@ -1,18 +1,17 @@
 """Shared memory, as ranges of a few large sparse files that workers inherit. They vanish with their last process."""
 
 import bisect
-import errno
 import fcntl
 import functools
 import itertools
 import mmap
 import os
 import resource
-import tempfile
 import threading
 import time
 import weakref
 from collections import OrderedDict, deque
+from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from typing import IO
@@ -26,6 +25,7 @@ from .._machine import free_address_space, limit
 from .._sizes import format_size
 from .._supervision.protocol import INLINE_BYTES, MOST_FILES, Extent
 from .._values.arrays import Array
+from .disk import NoRoom, OnDisk, SpillFile, temporary_file
 from .threads import Threads
 
 SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a process may have only 65,530
@@ -34,10 +34,6 @@ SPARE_ADDRESS_BYTES = 128 << 20  # for the node's own heap and threads
 POOL_S = 30.0
 MOST_OVERSIZE = 64  # results differ in size, and making new pages takes several times as long as filling old ones
 _serials = itertools.count(1)
-
-
-class NoRoom(Exception):
-    """The system has refused. It is no `OSError`, which a transfer would take for the network's."""
 
 
 @dataclass(frozen=True)
@@ -57,12 +53,24 @@ class Segment:
     """In the head of a joined value: its operands."""
     page_bytes: int = 0
     """For a page of items, how much of the view it takes."""
+    on_disk: OnDisk | None = None
+
+    def seal(self) -> None:
+        """Whoever has written it calls this, off the loop."""
+        if self.on_disk:
+            self.on_disk.seal()
 
 
 def parts_of(value: ValueId, values: dict[ValueId, Segment]) -> list[Segment]:
     """Where a value's bytes are, in order."""
     segment = values[value]
     return [segment, *(part for operand in segment.joins for part in parts_of(operand, values))]
+
+
+def check_on_disk(segments: Iterable[Segment], on_headway: Callable[[], object] = lambda: None) -> None:
+    for segment in segments:
+        if segment.on_disk:
+            segment.on_disk.check(on_headway)
 
 
 @dataclass(eq=False)
@@ -159,23 +167,10 @@ def most_shared_bytes(memory: int) -> int:
     return min(_file_count(memory) * _file_bytes(), free_address_space() - SPARE_ADDRESS_BYTES)
 
 
-def _file_on_disk() -> IO[bytes]:
-    """A batch job's $TMPDIR may exist on its first machine only. /tmp comes last, since it is often memory."""
-    reasons = []
-    for folder in filter(None, (os.environ.get("TMPDIR"), "/var/tmp", "/tmp")):
-        try:
-            return tempfile.TemporaryFile(dir=folder)
-        except OSError as error:
-            if error.errno in (errno.EMFILE, errno.ENFILE):
-                raise
-            reasons.append(f"{folder} ({error.strerror})")
-    raise OSError(f"a node cannot write to {' or '.join(reasons)}: set $TMPDIR to a folder on disk")
-
-
 def _new_file(on_disk: bool) -> IO[bytes]:
     file: IO[bytes]
     if on_disk:
-        file = _file_on_disk()
+        file = temporary_file()
     else:
         file = open(memfd_create("treefold"), "r+b")  # noqa: SIM115
         file.truncate(_file_bytes())
@@ -200,6 +195,7 @@ class Arena:
         for number in range(count):
             self.files.append(_new_file(on_disk))
             self._gaps.give(number * self._stride, number * self._stride + self._file_bytes)
+        self._spill_files = [SpillFile(file) for file in self.files if on_disk]
         self._lock, self._punching = threading.Lock(), threading.Lock()
         self._slabs: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
         self._freed: deque[tuple[_Range, float]] = deque()  # a finalizer may run anywhere, so it takes no lock
@@ -224,7 +220,9 @@ class Arena:
         owner = np.frombuffer(place.view, np.uint8, nbytes)
         weakref.finalize(owner, self._release, place).atexit = False
         file, offset = divmod(place.start, self._stride)
-        return Segment(owner.data, (self._first + file, offset, nbytes), place.serial, place.nbytes, not reused)
+        extent = self._first + file, offset, nbytes
+        on_disk = OnDisk(self._spill_files[file], offset, nbytes) if self._on_disk else None
+        return Segment(owner.data, extent, place.serial, place.nbytes, not reused, on_disk=on_disk)
 
     def trim(self, most_bytes: int) -> int:
         """Give back pooled ranges beyond `most_bytes`, and old ones. Returns the bytes that stay pooled."""
@@ -306,7 +304,7 @@ class Arena:
             raise NoRoom(f"{format_size(nbytes)} more do not fit in its files, which `ulimit -f` keeps to {most} each")
         try:
             if self._on_disk:
-                self._reserve_disk(start, nbytes)
+                self._spill_files[start // self._stride].reserve(start % self._stride, nbytes)
             slab, offset = divmod(start, SLAB_BYTES)
             if offset + nbytes > SLAB_BYTES:
                 return _Range(start, nbytes, self._map(start, nbytes), next(_serials))
@@ -316,14 +314,6 @@ class Arena:
         except NoRoom:
             self._free(start, nbytes)
             raise
-
-    def _reserve_disk(self, start: int, nbytes: int) -> None:
-        """A full disk is then an error, and not a SIGBUS."""
-        file, offset = divmod(start, self._stride)
-        try:
-            os.posix_fallocate(self.files[file].fileno(), offset, nbytes)
-        except OSError as error:
-            raise NoRoom(f"its memory is full, and so is the folder for temporary files ($TMPDIR): {error}") from None
 
     def _map(self, start: int, nbytes: int) -> memoryview:
         if nbytes + SPARE_ADDRESS_BYTES > free_address_space():
@@ -361,4 +351,5 @@ class Storage:
             return segment
         copy = self.disk.allocate(len(segment.view))
         np.copyto(np.asarray(copy.view), np.asarray(segment.view))
+        copy.seal()
         return copy

@@ -134,8 +134,9 @@ class BlockStore:
         copy = self._storage.copy_to_disk(block.segment)
         with self.changed:
             old, block.segment = block.segment, copy
-            if not was_verified:  # chunks may have come during the copy
+            if copy.on_disk and not was_verified:  # chunks may have come during the copy
                 copy.view[:] = old.view
+                copy.on_disk.expect(block.key[0])
 
     def _checked(self, block: Block, intact: bool) -> None:
         with self.changed:

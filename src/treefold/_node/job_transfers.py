@@ -5,6 +5,7 @@ import functools
 import itertools
 import operator
 import threading
+import time
 import weakref
 from collections import Counter
 from collections.abc import Callable
@@ -25,7 +26,7 @@ from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope, dial_ahead
 from .._wire.protocol import Later, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
 from .._wire.streams import PASSING_ERRORS, pull_value, send_value
-from .arena import Segment, Storage, parts_of
+from .arena import Segment, Storage, check_on_disk, parts_of
 from .block_store import BlockStore
 from .broadcast import Broadcast
 from .client import Client
@@ -43,6 +44,7 @@ class Events(Protocol):
     def start(self, job: JobId, work: Callable[..., object], *args: object) -> None: ...
     def inputs_ready(self, job: JobId) -> None: ...
     def allocate(self, job: JobId, value: ValueId, nbytes: int, storage: Storage) -> Segment | None: ...
+    def allocate_answer(self, job: JobId, nbytes: int, storage: Storage) -> Segment | None: ...
     def fetched(self, job: JobId, value: ValueId, segment: Segment) -> None: ...
     def transfer_broke(self, job: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None: ...
     def job_failed(self, job: JobId, failure: Failure) -> None: ...
@@ -122,7 +124,9 @@ class JobTransfers:
     def _join_round(self, plan: Round, scope: Scope) -> None:
         """Not on the loop, because it takes a while if the values are huge."""
         on_broken = functools.partial(self._flow_broke, plan.id)
-        stripes_of = _StripesOf({span: self._pieces[span] for span in plan.pieces}, self._values, plan.chunk_bytes)
+        pieces = {span: self._pieces[span] for span in plan.pieces}
+        check_on_disk(filter(None, map(self._values.get, pieces.values())))
+        stripes_of = _StripesOf(pieces, self._values, plan.chunk_bytes)
         pool = self.client.pool
         striped = StripedRound(self._job, plan, stripes_of, pool, scope, self._traffic, on_broken, self._start)
         with self._changed:
@@ -156,10 +160,11 @@ class JobTransfers:
                     parts = parts_of(piece, self._values)
                 except KeyError:  # the job has just ended
                     raise Cancelled from None
+                check_on_disk(parts, _keeping_alive(channel))
                 if request.only_sides:
-                    send_value(channel, [stored_sides(parts[0].view)], request.offset, self._count_sent, piece)
+                    send_value(channel, [stored_sides(parts[0].view)], request, self._count_sent, piece)
                 else:
-                    send_value(channel, _in_a_row(parts), request.offset, self._count_sent, piece)
+                    send_value(channel, _in_a_row(parts), request, self._count_sent, piece)
             else:
                 self._await(lambda: self._round(request.round), channel).serve(channel, request)
 
@@ -194,10 +199,13 @@ class JobTransfers:
         placed: list[Segment] = []
 
         def allocate(nbytes: int) -> memoryview:
-            placed.append(self._storage.allocate_value(nbytes, on_disk=True))  # which the ledger need not count
-            return placed[-1].view
+            if (segment := self._events.allocate_answer(self._job, nbytes, self._storage)) is None:
+                raise Cancelled
+            placed[:] = [segment]
+            return segment.view
 
         pull_value(self.client.pool, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, allocate, self._keep_trying)
+        placed[0].seal()
         answer.set_result(placed[0])
 
     def _fetch_piece(self, command: FetchPiece, scope: Scope) -> None:
@@ -225,11 +233,12 @@ class JobTransfers:
             room = max(min(1 << nbytes.bit_length(), self.admit.page_bytes) * isinstance(request, PullPage), nbytes)
             if (segment := self._events.allocate(self._job, value, room, self._storage)) is None:
                 raise Cancelled
-            placed.append(segment)
-            return placed[0].view[:nbytes]
+            placed[:] = [segment]
+            return segment.view[:nbytes]
 
         nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate, retry))
         if placed:
+            placed[0].seal()
             self._events.fetched(self._job, value, dataclasses.replace(placed[0], page_bytes=nbytes))
         return nbytes
 
@@ -254,6 +263,18 @@ class _StripesOf:
             stripes = Stripes(segment.view, self._chunk_bytes)
             found = known[span] = stripes, weakref.ref(segment, lambda _: known.pop(span, None))
         return found[0]
+
+
+def _keeping_alive(channel: Channel) -> Callable[[], None]:
+    due = time.monotonic() + KEEPALIVE_S
+
+    def say_so_if_due() -> None:
+        nonlocal due
+        if time.monotonic() >= due:
+            channel.send(Later())
+            due = time.monotonic() + KEEPALIVE_S
+
+    return say_so_if_due
 
 
 def _in_a_row(parts: list[Segment]) -> list[memoryview]:

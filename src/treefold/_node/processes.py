@@ -35,6 +35,7 @@ from .._supervision.protocol import (
     Stopped,
     Tell,
     Unloaded,
+    Written,
     framed,
 )
 from .._wire.protocol import Logged, Output
@@ -235,6 +236,8 @@ class WorkerProcess:
             return message.job in self.unloading
         if isinstance(message, Ask | Tell):
             return self.task is not None and message.job in self.loaded
+        if isinstance(message, Written):
+            return bool(self.task and self.result and self.result.on_disk)
         if isinstance(message, Computed) and not 0 <= message.seconds < float("inf"):
             return False
         if isinstance(message, Computed) and self.result:

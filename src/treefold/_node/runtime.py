@@ -148,6 +148,9 @@ class Runtime:
     def allocate(self, job: JobId, value: ValueId, nbytes: int, storage: Storage) -> Segment | None:
         return self._values.allocate(job, value, nbytes, storage)
 
+    def allocate_answer(self, job: JobId, nbytes: int, storage: Storage) -> Segment | None:
+        return self._values.allocate_answer(job, nbytes, storage)
+
     def fetched(self, job: JobId, value: ValueId, segment: Segment) -> None:
         def keep() -> None:
             if self.scheduler.fetched(job, value, len(segment.view)):

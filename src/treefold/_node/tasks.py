@@ -1,10 +1,12 @@
 """Hands tasks to a node's workers, and takes their results."""
 
 import contextlib
+import itertools
 import signal
 import time
+from collections.abc import Iterable
 
-from .._core.messages import DriverId, Failure, JobId
+from .._core.messages import DriverId, Failure, JobId, Message
 from .._core.node.commands import Task, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._core.node.workers import SAMPLE_S
@@ -23,9 +25,11 @@ from .._supervision.protocol import (
     Tell,
     Unload,
     Unloaded,
+    Written,
 )
 from .._wire.protocol import ClearCache
-from .arena import NoRoom, Segment, parts_of
+from .arena import Segment, check_on_disk, parts_of
+from .disk import NoRoom
 from .footprint import activity
 from .job_transfers import JobTransfers
 from .launcher import Launcher
@@ -74,12 +78,14 @@ class Tasks:
                 self._owners.refused(task.job, _no_worker(error), worker)
                 return
         process = self._processes[worker]
+        inputs: list[Segment] = []
         if task.job not in process.loaded:
             if process.last_stages:
                 self._unload_ended_jobs(process)
             if job.admit.stage:
                 process.last_stages[job.admit.stage.call] = task.job
-            load, process.loaded[task.job] = job.load()
+            load, inputs = job.load()
+            process.loaded[task.job] = inputs
             process.send(load)
         process.task, process.began_at = task, time.monotonic()
         process.first_item = job.admit.stage.offset(task.span) if job.admit.stage else 0
@@ -90,7 +96,8 @@ class Tasks:
             with contextlib.suppress(NoRoom):
                 process.output = process.client.storage.allocate_value(task.output_bytes, on_disk=False)
         output = (_store_in(process.output), task.output_bytes) if process.output else None
-        process.send(Compute(task.job, task.span, places, task.most_held_bytes, task.spans, output, task.replaced))
+        compute = Compute(task.job, task.span, places, task.most_held_bytes, task.spans, output, task.replaced)
+        self._send_once_checked(process, task.job, compute, itertools.chain(inputs, *operands))
 
     def stop(self, worker: WorkerId) -> None:
         if process := self._processes.get(worker):
@@ -115,9 +122,7 @@ class Tasks:
             try:
                 return process.client.storage.allocate_value(nbytes, on_disk)
             except NoRoom as error:
-                what = task.describe(process.first_item)
-                failure = Failure("memory", f"there is no room for the value of {what}: {error}")
-                self._owners.post(task.job, lambda: self._owners.refused(task.job, failure, worker))
+                self._refuse_result(process, task, error)
                 return None
 
         def store(result: Segment) -> None:
@@ -157,6 +162,36 @@ class Tasks:
         for process in self._processes.values():
             self._unload_ended_jobs(process)
 
+    def _send_once_checked(
+        self, process: WorkerProcess, job: JobId, message: Message, segments: Iterable[Segment]
+    ) -> None:
+        """The message has the worker read `segments`."""
+
+        def check_and_send() -> None:
+            check_on_disk(on_disk)
+            self._send_later(process, job, message)
+
+        if on_disk := [segment for segment in segments if segment.on_disk]:
+            self._owners.start(job, check_and_send)
+        else:
+            process.send(message)
+
+    def _send_later(self, process: WorkerProcess, job: JobId, message: Message) -> None:
+        """From another thread."""
+        self._owners.post(job, lambda: process.send(message) if process.id in self._processes else None)
+
+    def _seal_result(self, process: WorkerProcess, task: Task, result: Segment) -> None:
+        try:
+            result.seal()
+        except NoRoom as error:
+            self._refuse_result(process, task, error)
+        else:
+            self._send_later(process, task.job, _store_in(result))
+
+    def _refuse_result(self, process: WorkerProcess, task: Task, error: NoRoom) -> None:
+        failure = Failure("memory", f"there is no room for the value of {task.describe(process.first_item)}: {error}")
+        self._owners.post(task.job, lambda: self._owners.refused(task.job, failure, process.id))
+
     def _start_worker(self, job: JobId, worker: WorkerId) -> None:
         process = WorkerProcess(worker, self._jobs[job].client, self._worker_said, self._launcher.kill)
         self._launcher.start(process, [self._gpus[device] for device in self._scheduler.workers.all[worker].gpus])
@@ -188,6 +223,8 @@ class Tasks:
                     if not message.output_is_taken:
                         process.output = None
                     self.place_result(process.id, task, message.nbytes)
+                elif isinstance(message, Written):
+                    self._owners.start(task.job, self._seal_result, process, task, process.result)
                 else:
                     self._task_ended(process, task, message)
         self._owners.decide_soon()
@@ -196,7 +233,7 @@ class Tasks:
         def reply(answer: Segment) -> None:
             if process.id in self._processes:
                 self._scheduler.asking(process.id, False)
-                process.send(Answer(answer.extent or bytearray(answer.view)))
+                self._send_once_checked(process, ask.job, Answer(answer.extent or bytearray(answer.view)), [answer])
 
         if job := self._jobs.get(ask.job):  # otherwise the worker is being ended
             self._scheduler.asking(process.id, True)
@@ -256,7 +293,7 @@ class Tasks:
 
 def _store_in(segment: Segment) -> Store:
     assert segment.extent
-    return Store((*segment.extent[:2], segment.range_bytes), segment.serial, segment.is_fresh)
+    return Store((*segment.extent[:2], segment.range_bytes), segment.serial, segment.is_fresh, bool(segment.on_disk))
 
 
 def _no_worker(error: OSError) -> Failure:

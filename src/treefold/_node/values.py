@@ -9,8 +9,9 @@ from .._core.node.commands import Spill, Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._libc import prefault
 from .._partials.fused import SLICE_BYTES, FusedValue, stored_flat
-from .arena import NoRoom, Segment, Storage
+from .arena import Segment, Storage, check_on_disk
 from .block_store import Block, BlockStore
+from .disk import NoRoom
 from .job_transfers import JobTransfers
 from .owners import TRY_AGAIN_S, Owners
 from .threads import Threads
@@ -33,6 +34,21 @@ class Values:
                 ask(functools.partial(self._owners.refused, job, Failure("memory", str(error))))
                 time.sleep(TRY_AGAIN_S)
         return None
+
+    def allocate_answer(self, job: JobId, nbytes: int, storage: Storage) -> Segment | None:
+        """For another thread. None if the job has ended."""
+
+        def is_in_memory(*, must_be: bool) -> bool | None:
+            return self._owners.ask(job, lambda: self._scheduler.place_answer(job, nbytes, is_last_resort=must_be))
+
+        if (in_memory := is_in_memory(must_be=False)) is None:
+            return None
+        try:
+            return storage.allocate_value(nbytes, on_disk=not in_memory)
+        except NoRoom:
+            if not (in_memory or is_in_memory(must_be=True)):
+                raise
+        return storage.allocate_value(nbytes, on_disk=in_memory)
 
     def task_done(
         self,
@@ -57,6 +73,7 @@ class Values:
 
     def _add(self, task: Task, operands: dict[ValueId, Segment], storage: Storage) -> None:
         began = time.monotonic()
+        check_on_disk(operands.values())
         total = FusedValue([stored_flat(operand.view) for operand in operands.values()], task.spans, task.signature)
         form = total.form
         result = self.allocate(task.job, task.id, form.nbytes, storage) if task.into is None else operands[task.into]
@@ -66,6 +83,7 @@ class Values:
             slices = (result.view[start : start + SLICE_BYTES] for start in range(0, form.nbytes, SLICE_BYTES))
             list(self._slice_adders.map(prefault, slices))
         total.write_into(result.view, self._slice_adders.map, task.threads)
+        result.seal()
         seconds = time.monotonic() - began
         del total
         operands.clear()  # so that their memory is free by the time the scheduler hears

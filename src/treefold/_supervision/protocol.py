@@ -49,6 +49,7 @@ class Store(Message):
     """It may be longer than the result."""
     serial: int
     is_fresh: bool
+    is_on_disk: bool = False
 
 
 class Compute(Message):
@@ -104,6 +105,10 @@ class Need(Message):
     """Whether the task's `output` holds an array that the result would overwrite."""
 
 
+class Written(Message):
+    """A result is in its place on disk. The node says `Store` again once the disk has it."""
+
+
 class Computed(Message):
     form: Form
     seconds: float
@@ -127,7 +132,7 @@ class Unloaded(Message):
 
 
 ToWorker = Prepare | LoadJob | Compute | Store | Unload | Answer | ClearCache
-FromWorker = Prepared | Ask | Tell | Stopped | Need | Computed | Raised | Unloaded
+FromWorker = Prepared | Ask | Tell | Stopped | Need | Written | Computed | Raised | Unloaded
 
 
 class Fork(Message):

@@ -135,6 +135,8 @@ class PullPage(Message):
     offset: int = 0
     have: bytes = b""
     """The digest of the page that the node has kept. If it is still that, no chunk is sent."""
+    head: bytes = b""
+    """The digest of the `offset` bytes that it has. A driver pickles anew for each request, maybe to other bytes."""
 
 
 class PullAnswer(Message):
@@ -144,6 +146,7 @@ class PullAnswer(Message):
     question: bytes
     note: bytes
     offset: int = 0
+    head: bytes = b""
 
 
 class PullPiece(Message):

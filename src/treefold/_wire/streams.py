@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 import msgspec
 import numpy as np
 
+from .._core.blocks import digest
 from .._core.messages import Peer
 from .channel import Channel
 from .frames import BadFrame
@@ -19,6 +20,7 @@ RESUME_S = 0.02
 MOST_FRUITLESS = 5
 PASSING_ERRORS = (BadFrame, ssl.SSLError, ConnectionResetError, BrokenPipeError)
 """What damaged bytes cause, at this end or the other. A new connection may well work."""
+PullValue = PullPage | PullAnswer | PullPiece
 
 
 def new_buffer(nbytes: int) -> memoryview:
@@ -33,10 +35,12 @@ def answer_requests(channel: Channel, answer: Callable[[Channel, Request], None]
 
 
 def send_value(
-    channel: Channel, parts: Sequence[memoryview], offset: int, sent: Callable[[int], None], serial: int = 0
+    channel: Channel, parts: Sequence[memoryview], request: PullValue, sent: Callable[[int], None], serial: int = 0
 ) -> None:
-    """`serial` differs between two makings of a value that may have other bits each time."""
-    total, position = sum(map(len, parts)), 0
+    """`serial` differs between two makings of a piece. Any other value starts again if its head has changed."""
+    total, position, offset = sum(map(len, parts)), 0, request.offset
+    if offset and not isinstance(request, PullPiece) and digest(*_head(parts, offset)) != request.head:
+        offset = 0
     for part in parts:
         for start in range(max(offset - position, 0), len(part), CHUNK_BYTES):
             body = part[start : start + CHUNK_BYTES]
@@ -46,31 +50,51 @@ def send_value(
     channel.send(Done())
 
 
+def _head(parts: Sequence[memoryview], nbytes: int) -> Iterator[memoryview]:
+    for part in parts:
+        yield part[:nbytes]
+        nbytes = max(nbytes - len(part), 0)
+
+
 def pull_value(
     pool: Pool,
     source: Peer,
-    request: PullPage | PullAnswer | PullPiece,
+    request: PullValue,
     patience_s: float,
     scope: Scope,
     allocate: Callable[[int], memoryview],
     retry: Callable[[Callable[[], None]], None] = operator.call,
 ) -> memoryview:
-    """`retry` may call its argument again after an error, and that goes on from where it was."""
+    """`retry` may call its argument again after an error, and that goes on from where it was.
+
+    A page or an answer that has been made anew starts again, and is allocated again if it has another size.
+    """
     value, offset, serial = memoryview(b""), 0, 0
+    may_restart = not isinstance(request, PullPiece)
+
+    def request_for_the_rest() -> PullValue:
+        if isinstance(request, PullPage) and value:
+            return PullPage(request.job, request.page, offset, head=digest(value[:offset]))
+        head = {"head": digest(value[:offset])} if may_restart and offset else {}
+        return msgspec.structs.replace(request, offset=offset, **head)
 
     def pull(channel: Channel) -> Iterator[None]:
         nonlocal value, offset, serial
-        channel.send(msgspec.structs.replace(request, offset=offset))
+        channel.send(request_for_the_rest())
         while not isinstance(chunk := channel.receive(), Done):
             if isinstance(chunk, Chunk):
-                if not value:
-                    value, serial = allocate(chunk.total), chunk.number
+                if not value or (may_restart and not chunk.offset):
+                    value = value if len(value) == chunk.total else allocate(chunk.total)
+                    offset, serial = 0, chunk.number
                 if (chunk.offset, chunk.total, chunk.number) != (offset, len(value), serial):
-                    raise BadFrame("a chunk came out of turn, or is of a value that has been made anew")
+                    break
                 offset += len(channel.read_body(value[offset : offset + channel.body_bytes]))
                 yield
             elif not isinstance(chunk, Later):
                 raise BadFrame(f"{type(chunk).__name__} came in a stream of chunks")
+        if not isinstance(chunk, Done) or offset < len(value):
+            offset *= not may_restart
+            raise BadFrame("a chunk came out of turn, or is of a value that has been made anew")
 
     retry(lambda: resuming(pool, source, patience_s, scope, pull))
     return value

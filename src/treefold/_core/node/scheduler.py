@@ -130,6 +130,18 @@ class Scheduler:
             return None
         return self._place(value, nbytes, keep_free=job.working_bytes)  # it cannot be spilled while it arrives
 
+    def place_answer(self, job_id: JobId, nbytes: int, *, is_last_resort: bool) -> bool | None:
+        """Whether a driver's answer is to be in memory, where it stays until its job ends. None if that has.
+
+        Workers keep it mapped, so it cannot be spilled later. Unless the disk refuses, it leaves half the memory free.
+        """
+        if (job := self._admitted(job_id)) is None:
+            return None
+        keep_free = job.working_bytes if is_last_resort else max(job.working_bytes, self.usable // 2)
+        unused = self.ledger.cached_bytes + sum(worker.private_bytes for worker in self.workers.idle())
+        is_ample = nbytes + keep_free <= self.budget.free_bytes() + unused
+        return is_ample and not self._place(self.ledger.reserve(job_id, 0), nbytes)
+
     def fetched(self, job_id: JobId, value: ValueId, nbytes: int) -> bool:
         """A page or a piece has come. False if it is no longer wanted."""
         job = self._admitted(job_id)

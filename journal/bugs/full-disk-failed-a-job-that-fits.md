@@ -1,0 +1,7 @@
+# A full disk failed a job that fitted in memory
+- **Found by:** an independent model tester, at b040fc4 (`full_disk_fails_job_that_fits`, `full_disk_fails_checkpointed_job`).
+- **How it showed:** `OutOfMemory: its memory is full` on idle nodes with gigabytes free.
+- **Cause:** a node put every answer of the driver on disk, so that the ledger need not count it.
+- **Fix:** an answer goes in memory, and in the ledger, if half the node's memory stays free. Otherwise it goes to disk, and if that refuses, in memory beside the room for one task.
+- **Cost:** an answer in memory stays there until its job ends.
+- **Test:** `tests/nodes/test_faulty_disks.py::test_an_answer_needs_no_disk_while_it_fits_in_memory`

@@ -1,0 +1,109 @@
+"""What goes to a disk comes back as it was, or the job fails with an error that names the disk."""
+
+import contextlib
+import operator
+import os
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import treefold
+from tests.memory.gauge import MB, wait_until
+from tests.nodes.test_limits import FULL_DISK, AlteredNode
+from treefold._call import iterators
+
+COUNT, SIZE = 24, 20 * MB // 8
+FAILING_WRITE_BACK = """
+def fail(_):
+    raise OSError(5, "Input/output error")
+os.fdatasync = fail
+"""
+NO_FALLOCATE = """
+import fcntl
+def emulated(fd, offset, nbytes, real=os.posix_fallocate):
+    if fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND:
+        raise OSError(9, "Bad file descriptor")
+    real(fd, offset, nbytes)
+os.posix_fallocate = emulated
+"""
+SPILL_EVERYTHING = """
+from treefold._core.node.scheduler import Scheduler
+Scheduler._lacks_room = lambda *_, **__: True
+"""
+
+
+def wipe_files_in(folder, pid):
+    """A page in the middle of each turns to zeros, as after a failed write-back."""
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(descriptor).startswith(f"{folder}/") and (size := descriptor.stat().st_size):
+                with open(descriptor, "r+b") as file:
+                    file.seek(size // 2 + 8192)
+                    file.write(bytes(4096))
+
+
+def read_a_late_global(item):
+    return globals()["_".join(["late", "model"])][item]
+
+
+def gather_beyond_memory(node):
+    return node.cluster.map_reduce(lambda i: [np.full(SIZE, i + 1.0)], operator.add, range(COUNT), timeout=120)
+
+
+@pytest.mark.parametrize("op", [operator.add, lambda a, b: np.concatenate([a, b])], ids=["an add", "a merge"])
+def test_damage_to_a_value_on_disk_is_found_before_it_is_used(op, tmp_path):
+    def shot(item):
+        if item == 1:
+            (tmp_path / "began").touch()
+            while not (tmp_path / "go").exists():
+                time.sleep(0.01)
+        return np.full(MB // 8, item + 1.0)
+
+    with AlteredNode(f"{SPILL_EVERYTHING}os.environ['TMPDIR'] = {str(tmp_path)!r}", workers=1) as node:
+        job = node.cluster.submit(shot, op, range(2), timeout=120, check_op=False)
+        wait_until((tmp_path / "began").exists)
+        wipe_files_in(tmp_path, node.pid)
+        (tmp_path / "go").touch()
+        with pytest.raises(treefold.JobError, match=r"disk .* gave back other bytes"):
+            job.result()
+
+
+def test_a_failed_write_back_is_named():
+    with (
+        AlteredNode(FAILING_WRITE_BACK, memory=400 * MB) as node,
+        pytest.raises(treefold.OutOfMemory, match=r"cannot write to the disk .* Input/output error"),
+    ):
+        gather_beyond_memory(node)
+
+
+def test_a_file_system_without_fallocate_takes_a_spill():
+    with AlteredNode(NO_FALLOCATE, memory=400 * MB) as node:
+        parts = gather_beyond_memory(node)
+    assert [(part.min(), part.max()) for part in parts] == [(i + 1, i + 1) for i in range(COUNT)]
+
+
+@pytest.mark.parametrize("memory", [2000 * MB, 280 * MB], ids=["ample memory", "just enough"])
+def test_an_answer_needs_no_disk_while_it_fits_in_memory(memory, monkeypatch):
+    monkeypatch.setitem(globals(), "late_model", np.ones(MB // 16))
+    model = np.ones(100 * MB // 8)
+    with AlteredNode(FULL_DISK, workers=1, memory=memory) as node:
+        assert (
+            node.cluster.map_reduce(lambda i: model[i] * read_a_late_global(i), operator.add, range(4), timeout=60) == 4
+        )
+
+
+def test_damage_to_the_callers_file_of_records_is_found(monkeypatch, tmp_path):
+    def records():
+        buffer = np.empty(MB // 8)
+        for number in range(4):
+            buffer[:] = number + 1
+            yield buffer
+        wipe_files_in(tmp_path, os.getpid())
+
+    monkeypatch.setattr(iterators, "_SPOOLED_IN_MEMORY_BYTES", 1)
+    with AlteredNode("") as node, pytest.raises(treefold.JobError, match="gave back other bytes"):
+        monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+        node.cluster.map_reduce(np.sum, operator.add, records(), timeout=60)
