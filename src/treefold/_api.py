@@ -2,22 +2,23 @@
 
 import functools
 import os
-import threading
-import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, Unpack
 
 from . import _worker
 from ._call.iterators import as_sequence
+from ._driver.call import Call, last_blocking
 from ._driver.cluster import Cluster, Item, Result
+from ._driver.outcome import Outcome
+from ._errors import JobTimeout
 from ._ops.accumulate import add_block, blocks, count_in_items, replace_block, with_scalars, zeros
 from ._options import CallOptions, run_serially, shows_options, with_defaults
 from ._report.report import Report
 from ._values.add import add
+from ._waiting import seconds_until
+from ._wire.pool import in_background
 
-_lock = threading.Lock()
-_defaults: dict[tuple[int, str], Cluster] = {}
-_last_used: list[weakref.ref[Cluster]] = []
+_defaults: dict[tuple[int, str], Outcome[Cluster]] = {}
 
 
 @shows_options()
@@ -26,7 +27,7 @@ def map_reduce(
     op: Callable[[Result, Result], Result],
     items: Iterable[Item],
     *,
-    cluster: Cluster | str | None = None,
+    cluster: Cluster | str | Iterable[str] | None = None,
     **options: Unpack[CallOptions],
 ) -> Result:
     """`functools.reduce(op, map(fn, items))` in parallel, with the bits of `serial_map_reduce` on any cluster.
@@ -35,13 +36,24 @@ def map_reduce(
 
     cluster: a `Cluster` or its address. By default $TREEFOLD_CLUSTER, or else this machine's cores.
     """
+    return Call(options.get("timeout")).run(lambda call: _map_reduce(call, fn, op, items, cluster, options))
+
+
+def _map_reduce(
+    call: Call,
+    fn: Callable[[Item], Result],
+    op: Callable[[Result, Result], Result],
+    items: Iterable[Item],
+    cluster: Cluster | str | Iterable[str] | None,
+    options: CallOptions,
+) -> Result:
     if _worker.inside:  # the outer job has the cores already
         result: Result = run_serially(fn, op, items, with_defaults(options))
         return result
     if not isinstance(cluster, Cluster):
-        cluster = _default_cluster(cluster or os.environ.get("TREEFOLD_CLUSTER", ""))
-    _last_used[:] = [weakref.ref(cluster)]
-    return cluster.map_reduce(fn, op, items, **options)
+        address = cluster if isinstance(cluster, str) else ",".join(cluster or ())
+        cluster = _default_cluster(address or os.environ.get("TREEFOLD_CLUSTER", ""), call.deadline)
+    return cluster._map_reduce(call, fn, op, items, options)
 
 
 def accumulate(
@@ -62,6 +74,12 @@ def accumulate(
     block: by default from 1 for under 1,024 items to 16 for 65,536 or more.
     options: those of `map_reduce`, for which each block is an item. `on_error` needs `block=1`.
     """
+    return Call(options.get("timeout")).run(lambda call: _accumulate(call, kernel, items, shape, dtype, block, options))
+
+
+def _accumulate(
+    call: Call, kernel: Any, items: Iterable[Any], shape: Any, dtype: Any, block: int | None, options: Any
+) -> Any:
     if not callable(kernel):
         raise TypeError(f"kernel must be callable, not {type(kernel).__name__}; the order is (kernel, items)")
     empty = with_scalars(zeros(shape, dtype))  # which also refuses a wrong shape before any work
@@ -69,29 +87,50 @@ def accumulate(
         if block != 1:
             raise ValueError("on_error needs block=1, since a kernel that fails may have half added its item")
         options["on_error"] = functools.partial(replace_block, on_error)
-    if not (leaves := blocks(items := as_sequence(items, {"kernel": kernel}), block)):
+    if not (leaves := blocks(items := as_sequence(items, {"kernel": kernel}, call.deadline), block)):
         return add(options.get("initial"), empty)
     try:
-        return map_reduce(functools.partial(add_block, kernel, shape, dtype), add, leaves, **options)
+        cluster = options.pop("cluster", None)
+        return _map_reduce(call, functools.partial(add_block, kernel, shape, dtype), add, leaves, cluster, options)
     except BaseException as error:
         count_in_items(error, are_single=len(leaves) == len(items))
         raise
 
 
 def last_report() -> Report | None:
-    """The report of the last `map_reduce` or `accumulate`: where its time went, and what to change."""
-    return cluster.last_report if _last_used and (cluster := _last_used[0]()) else None
+    """The report of this thread's last `map_reduce` or `accumulate`: where its time went, and what to change."""
+    return last_blocking.get()
 
 
-def _default_cluster(address: str) -> Cluster:
-    """Kept, so that later calls find their connections, workers and cached inputs warm."""
-    with _lock:
-        which = (os.getpid(), address)
-        if not address and which in _defaults and not _defaults[which]._session.links.by_node:
-            _defaults.pop(which).close()  # the embedded node has been killed
-        if which not in _defaults:
-            least = os.environ.get("TREEFOLD_MIN_NODES")
-            if least and not least.isdecimal():
-                raise ValueError(f"$TREEFOLD_MIN_NODES must be a whole number, not {least!r}")
-            _defaults[which] = Cluster(address, min_nodes=int(least) if least else None) if address else Cluster.local()
-        return _defaults[which]
+def _default_cluster(address: str, deadline: float | None) -> Cluster:
+    """Kept, so that later calls find their connections, workers and cached inputs warm.
+
+    It connects in a thread of its own, so that each call waits only until its deadline, and no lock is held.
+    """
+    least, which = os.environ.get("TREEFOLD_MIN_NODES"), (os.getpid(), address)
+    if least and not least.isdecimal():
+        raise ValueError(f"$TREEFOLD_MIN_NODES must be a whole number, not {least!r}")
+
+    def make() -> Cluster:
+        return Cluster(address, min_nodes=int(least) if least else None) if address else Cluster.local()
+
+    def connect() -> None:
+        if (first := _defaults.setdefault(which, outcome)) is outcome:
+            outcome.settle(make)
+        else:
+            first.add_done_callback(lambda _: outcome.settle(first.result))
+
+    if (known := _defaults.get(which)) and known.done() and not _is_usable(known, is_embedded=not address):
+        _defaults.pop(which, None)  # it is closed once no call uses it
+        known = None
+    outcome = known or Outcome[Cluster]()
+    if not known:
+        in_background(connect)
+    if not (outcome.done() or outcome._ended.wait(seconds_until(deadline))):
+        raise JobTimeout(f"the job timed out before it began, waiting for {address or 'the embedded node to start'}")
+    return outcome.result()
+
+
+def _is_usable(outcome: Outcome[Cluster], *, is_embedded: bool) -> bool:
+    """An embedded node may have been killed."""
+    return outcome.exception() is None and not (is_embedded and not outcome.result()._session.links.by_node)

@@ -3,14 +3,18 @@
 import contextlib
 import ctypes
 import os
+import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+
+from treefold._threads import Threads
+from treefold._waiting import renew_after_fork
 
 BINDING_VARIABLES = ("OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY", "KMP_AFFINITY", "KMP_HW_SUBSET")
 
 _found: set[int] = set()
-_finding = threading.Lock()
+_finding = threading.RLock()
+renew_after_fork(sys.modules[__name__], "_finding")
 
 
 def own_cores() -> set[int]:
@@ -19,7 +23,7 @@ def own_cores() -> set[int]:
         return os.sched_getaffinity(0)
     with _finding:
         if not _found:
-            with ThreadPoolExecutor(1) as aside:  # LLVM's library binds the thread that asks
+            with Threads(1, "treefold-cores") as aside:  # LLVM's library binds the thread that asks
                 _found.update(aside.submit(_places).result())
     return os.sched_getaffinity(0) | _found
 

@@ -14,7 +14,7 @@ import treefold
 from tests.memory.gauge import wait_until
 from tests.sharing.gates import Gates
 from treefold._driver import cluster as cluster_module
-from treefold._driver import collector, run, session
+from treefold._driver import collector, printing, run
 
 
 @pytest.fixture(scope="module")
@@ -106,7 +106,7 @@ def test_a_progress_callback_that_exits_ends_its_job(cluster, tmp_path):
 
 
 def test_a_log_filter_that_raises_does_not_end_the_printing(cluster, monkeypatch, capsys):
-    monkeypatch.setattr(session.OutputPrinter, "log", lambda *_: 1 / 0)
+    monkeypatch.setattr(printing.OutputPrinter, "log", lambda *_: 1 / 0)
     cluster.map_reduce(lambda _: logging.warning("lost") or 0, operator.add, range(1))
     cluster.map_reduce(lambda _: print("shown") or 0, operator.add, range(1))
     assert "shown" in capsys.readouterr().out

@@ -9,11 +9,13 @@ from itertools import accumulate, pairwise
 
 import numpy as np
 
-from treefold._call.hashers import HASH_THREADS, Hashers
+from treefold._call.hashers import Hashers
 from treefold._core.blocks import block_sizes, digest
 from treefold._pack.arrays import LARGE_BYTES
 from treefold._pack.buffers import Buffer
 from treefold._values.arrays import Array
+
+_TURNS = 64
 
 
 def cut_into_blocks(buffers: Iterable[Buffer]) -> list[Buffer]:
@@ -38,8 +40,8 @@ class Copies:
     def __init__(self, hashers: Hashers) -> None:
         self._hashers = hashers
         self._kept: weakref.WeakValueDictionary[bytes, Array] = weakref.WeakValueDictionary()
-        # Otherwise many threads that submit would each hold a spare copy.
-        self._turns = threading.Semaphore(HASH_THREADS)
+        # Otherwise many threads that submit would each hold a spare copy. Ctrl-C could break a semaphore.
+        self._turns = [threading.Lock() for _ in range(_TURNS)]
 
     def keep(self, blocks: Sequence[Buffer]) -> tuple[list[memoryview], bytes]:
         """Read-only copies, which last as long as any job has them, and their digests."""
@@ -54,8 +56,8 @@ class Copies:
         return lambda: np.ndarray(shape, dtype, bytearray().join(blocks), 0, strides)
 
     def _keep(self, block: memoryview) -> tuple[memoryview, bytes]:
-        with self._turns:
-            if (copy := self._kept.get(name := digest(block))) is None:
+        with self._turns[(name := digest(block))[0] % _TURNS]:
+            if (copy := self._kept.get(name)) is None:
                 copy = _new_memory(len(block))
                 copy[:] = np.frombuffer(block, np.uint8)
                 # The copy is hashed again, since another thread may be writing to the block.

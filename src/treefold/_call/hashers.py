@@ -1,12 +1,13 @@
-"""The threads that read a caller's blocks. They last as long as its cluster, since starting them takes 3 to 6 ms."""
+"""The threads that read a caller's blocks. Those of one call serve the next, since starting them takes 3 to 6 ms."""
 
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from itertools import chain
+import queue
+from collections.abc import Callable, Generator, Sequence
 from typing import TypeVar
 
 from treefold._cores import use_own_cores
 from treefold._pack.buffers import AT_ONCE_BYTES, Buffer, memory_of
+from treefold._threads import Threads
+from treefold._waiting import Readers
 
 HASH_THREADS = 8
 _SMALL_BLOCK_BYTES, _SMALL_BLOCKS_THREADS = 1 << 20, 4  # More threads would only queue for the GIL.
@@ -16,11 +17,11 @@ _Result = TypeVar("_Result")
 class Hashers:
     def __init__(self) -> None:
         self._many, self._few = (
-            ThreadPoolExecutor(count, "treefold-hash", use_own_cores) for count in (HASH_THREADS, _SMALL_BLOCKS_THREADS)
+            Threads(count, "treefold-hash", use_own_cores) for count in (HASH_THREADS, _SMALL_BLOCKS_THREADS)
         )
 
-    def map(self, work: Callable[[memoryview], _Result], blocks: Sequence[Buffer]) -> Iterator[_Result]:
-        """In batches that are worth handing to a thread."""
+    def map(self, work: Callable[[memoryview], _Result], blocks: Sequence[Buffer]) -> Generator[_Result, None, None]:
+        """In batches that are worth handing to a thread. Once it has ended or been closed, no thread reads them."""
         batches, nbytes = [list[Buffer]()], 0
         for block in blocks:
             if nbytes > AT_ONCE_BYTES:
@@ -29,10 +30,30 @@ class Hashers:
             batches[-1].append(block)
             nbytes += len(block)
         if len(batches) == 1:
-            return map(work, map(memory_of, blocks))
+            yield from map(work, map(memory_of, blocks))
+            return
         threads = self._many if sum(map(len, blocks)) > _SMALL_BLOCK_BYTES * len(blocks) else self._few
-        return chain.from_iterable(threads.map(lambda batch: [*map(work, map(memory_of, batch))], batches))
+        readers = Readers()
+        results = [queue.SimpleQueue[list[_Result] | BaseException]() for _ in batches]
+
+        def take(number: int) -> None:
+            try:
+                with readers.reading():
+                    results[number].put([*map(work, map(memory_of, batches[number]))])
+            except BaseException as error:
+                results[number].put(error)
+
+        try:
+            for number in range(len(batches)):
+                threads.submit(take, number)  # Ctrl-C is not safe while waiting for a future.
+            for each in results:
+                if isinstance(result := each.get(), BaseException):
+                    raise result
+                yield from result
+        finally:
+            readers.close()
+            batches.clear()
 
     def close(self) -> None:
         for threads in (self._many, self._few):
-            threads.shutdown(wait=False)
+            threads.shutdown()

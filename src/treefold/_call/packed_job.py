@@ -5,6 +5,7 @@ import os
 import pickle
 import reprlib
 import sys
+import time
 import warnings
 from collections import ChainMap
 from collections.abc import Callable, Iterable, Iterator
@@ -28,7 +29,7 @@ from treefold._call.iterators import as_sequence
 from treefold._call.pages import ItemPages
 from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
-from treefold._errors import ImpureFunction, JobError, WorkerCrashed
+from treefold._errors import ImpureFunction, JobError, JobTimeout, WorkerCrashed
 from treefold._libraries.torch import filled_with_first, is_tensor
 from treefold._machine import processor
 from treefold._ops import joins
@@ -42,7 +43,7 @@ from treefold._ops.trial import LARGEST_TRIAL_BYTES
 from treefold._options import CallOptions
 from treefold._pack.buffers import Buffer
 from treefold._pack.code import Shipment
-from treefold._pack.exceptions import rebuild
+from treefold._pack.exceptions import call_here, rebuild
 from treefold._pack.identity import Originals
 from treefold._pack.manifest import Imports, Manifest
 from treefold._pack.mapped_files import MappedFiles
@@ -53,11 +54,12 @@ from treefold._pack.settings import apply_settings, capture_settings, capture_va
 from treefold._pack.snapshot import freeze
 from treefold._pack.variables import leaves
 from treefold._python.frames import callers
-from treefold._python.notes import show_item, show_place
+from treefold._python.notes import show_item
 from treefold._python.objects import is_larger, reachable
 from treefold._values.compare import digest
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
+from treefold._waiting import Readers
 
 _SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
 
@@ -86,6 +88,8 @@ class PackedJob:
         self._on_error = options["on_error"]
         check_arguments(fn, op, setup, self._on_error)
         self._source, self._passes, self._writers = items, passes or Passes(), dict[int, int]()
+        self._deadline, self.readers = deadline, Readers()
+        """Any thread but the caller's is among these while it uses the inputs."""
         self._warnings: list[str] = []
         self._changed_in_items: dict[Span, dict[int, bool]] = {}
         self.notes: set[bytes] = set()
@@ -189,8 +193,17 @@ class PackedJob:
         bad_items = BadItems(self._on_error) if self._on_error is not None else None
         with default_float_state(), one_thread():
             for index in self._manifest.verified:
+                if self._deadline is not None and time.monotonic() > self._deadline:
+                    raise JobTimeout("the job timed out before it began, while the caller mapped items for verify=")
                 folder = Folder(self._fn, self._op, self._initial, bad_items=bad_items)
-                folder.fold([Ownership().copy(self.items[index])], index, {index: expect})
+                call_here(folder.fold, [Ownership().copy(self.items[index])], index, {index: expect})
+
+    def release(self) -> None:
+        """Drop every reference to the inputs, once nothing uses this any more."""
+        if vars(self):
+            self.blocks.clear()
+            self.buffers.clear()
+            vars(self).clear()
 
     def page(self, number: int) -> list[memoryview]:
         return self._pages.page(number, self._answers.lock, self._answers.send_news)
@@ -271,11 +284,7 @@ class PackedJob:
             folder.ownership = self._initials_ownership
         else:
             initial = folder.ownership.copy(initial)
-        try:
-            return folder.finish(initial, load(folder.op))
-        except BaseException as error:
-            show_place(error)
-            raise
+        return call_here(lambda: folder.finish(initial, load(folder.op)))
 
     def _captured(self) -> list[tuple[str, Any]]:
         variables = [("fn", self._fn), ("op", self._op), *self._shipment.reach.variables()]

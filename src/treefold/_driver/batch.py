@@ -7,22 +7,21 @@ import signal
 import threading
 import time
 import weakref
-from collections.abc import Callable
-from concurrent.futures import Future, wait
+from concurrent.futures import wait
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
-from .._report.report import Report
 from .._under_run import REPORT_COUNTER, REPORT_FILE, is_under_run
+from .._waiting import Latch
 from .._wire.pool import in_background
+from .job import Reporter
 from .session import Session
 
 SAVE_S: dict[int, float] = {signal.SIGUSR1: 90.0, signal.SIGUSR2: 90.0, signal.SIGTERM: 25.0}
 """How long each signal waits. Slurm sends SIGKILL 30 s after SIGTERM, and the manual asks for a warning of 120 s."""
 POLL_S = 0.1
 
-_Reporter = Future[Callable[[], Report]]
 _sessions: weakref.WeakKeyDictionary[Session, int] = weakref.WeakKeyDictionary()
 """Each with its process, since a fork has none of its threads."""
 
@@ -70,25 +69,42 @@ def _save(number: int) -> None:
         session.flush_output()
 
 
+def next_report_file() -> Path | None:
+    """For `--report FILE`. Calls are numbered as they begin, across all the script's processes."""
+    if REPORT_FILE not in os.environ:
+        return None
+    file = Path(os.environ[REPORT_FILE])
+    try:
+        with open(os.environ[REPORT_COUNTER], "ab", buffering=0) as counter:
+            counter.write(b".")
+            number = counter.tell()
+    except OSError as error:
+        _complain(file, error)
+        return None
+    return file.with_stem(f"{file.stem}-{number}") if number > 1 else file
+
+
+def save_report(reporter: Reporter, file: Path) -> None:
+    try:
+        reporter.report().save(file)
+    except Exception as error:
+        _complain(file, error)
+
+
 class ReportFiles:
-    """For `--report FILE`. Jobs are numbered as they begin, across all the script's processes."""
+    """Saves the reports of submitted jobs."""
 
     def __init__(self) -> None:
-        self._ended: queue.SimpleQueue[tuple[_Reporter, Path] | None] = queue.SimpleQueue()
+        self._ended: queue.SimpleQueue[tuple[Reporter, Path, Latch] | None] = queue.SimpleQueue()
         self._writer = in_background(self._write) if REPORT_FILE in os.environ else None
 
-    def add(self, reporter: _Reporter) -> None:
-        if self._writer:
-            file = Path(os.environ[REPORT_FILE])
-            try:
-                with open(os.environ[REPORT_COUNTER], "ab", buffering=0) as counter:
-                    counter.write(b".")
-                    number = counter.tell()
-            except OSError as error:
-                _complain(file, error)
-                return
-            file = file.with_stem(f"{file.stem}-{number}") if number > 1 else file
-            reporter.add_done_callback(lambda _: self._ended.put((reporter, file)))
+    def add(self, reporter: Reporter, file: Path) -> list[Latch]:
+        """What is set once it is saved."""
+        if not self._writer:
+            return []
+        saved = Latch()
+        reporter.add_done_callback(lambda _: self._ended.put((reporter, file, saved)))
+        return [saved]
 
     def close(self) -> None:
         if self._writer and self._writer is not threading.current_thread():
@@ -97,11 +113,8 @@ class ReportFiles:
 
     def _write(self) -> None:
         while ended := self._ended.get():
-            reporter, file = ended
-            try:
-                reporter.result()().save(file)
-            except Exception as error:
-                _complain(file, error)
+            save_report(*ended[:2])
+            ended[2].set()
 
 
 def _complain(file: Path, error: Exception) -> None:

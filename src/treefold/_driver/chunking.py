@@ -1,13 +1,14 @@
 """Chooses the size of a job's chunks, and sends them to the nodes that ask."""
 
+import contextlib
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor
 
 from .._core.blocks import Place, chunk_size
-from .._cores import use_own_cores
 from .._pack.buffers import Buffer, memory_of
+from .._waiting import Readers
 from .._wire.channel import Channel
-from .._wire.chunks import ENCODED_AHEAD, Frame, asked_for, frame_of, plain_bytes, send_frame
+from .._wire.chunks import Frame, asked_for, frame_of, plain_bytes, send_frame
 from .._wire.codec import Encoder, expected_ratio
 from .._wire.protocol import PullChunks
 from .._wire.window import MOST_RATIO
@@ -25,13 +26,22 @@ def choose_chunk_bytes(blocks: list[Buffer], nodes: int, link_rate: float) -> in
 
 
 def serve_chunks(
-    channel: Channel, request: PullChunks, blocks: list[Buffer], encoder: Encoder, on_sent: Callable[[int], None]
+    channel: Channel,
+    request: PullChunks,
+    blocks: list[Buffer],
+    encoder: Encoder,
+    on_sent: Callable[[int], None],
+    threads: Executor,
 ) -> None:
-    def prepare(places: list[Place]) -> Frame:
-        chunks = (memory_of(blocks[number][start:stop]) for number, start, stop in places)
-        return frame_of([encoder.encode(plain) or plain for plain in chunks])
+    """Once it has ended, none of the `threads` reads the blocks for it."""
+    readers = Readers()
 
-    with ThreadPoolExecutor(ENCODED_AHEAD, "treefold-encode", use_own_cores) as threads:
+    def prepare(places: list[Place]) -> Frame:
+        with readers.reading():
+            chunks = (memory_of(blocks[number][start:stop]) for number, start, stop in places)
+            return frame_of([encoder.encode(plain) or plain for plain in chunks])
+
+    with contextlib.closing(readers):
         for places, begun in asked_for(channel, request, threads, prepare, lambda _: encoder.is_gaining):
             on_sent(plain_bytes(places))
             send_frame(channel, begun.result() if begun else prepare(places))

@@ -1,19 +1,16 @@
 """`treefold.Cluster`. Its methods run in the caller's threads."""
 
-import asyncio
 import contextlib
 import dataclasses
 import functools
 import os
-import queue
 import secrets
 import sys
-import threading
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Iterable
-from concurrent.futures import InvalidStateError, wait
+from collections.abc import Callable, Iterable
+from concurrent.futures import InvalidStateError
 from typing import Any, NoReturn, Self, TypeVar, Unpack
 
 from .. import _worker
@@ -33,7 +30,6 @@ from .._core.messages import Admit, Names
 from .._core.node.gpus import slots_of
 from .._core.node.ledger import fit_chunks
 from .._core.timings import SEEDS_REFUSE_S, beat_s
-from .._cores import use_own_cores
 from .._errors import EnvironmentMismatch, NotSerializable
 from .._launch.hosted import checked_request
 from .._launch.key import find_key
@@ -41,31 +37,33 @@ from .._launch.local import LocalNodes
 from .._machine import raise_descriptor_limit
 from .._ops.initial import empty_result
 from .._options import CallOptions, ProgressOption, item_bytes, name_of_job, run_serially, shows_options, with_defaults
-from .._report.model import Progress
 from .._report.notebook import text_html
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
 from .._report.report import Report
 from .._report.status import format_status
 from .._report.words import count, first_few
+from .._waiting import seconds_until
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
-from .._wire.pool import in_background
 from .batch import ReportFiles, save_before_signals
+from .call import Call, LastReport
 from .chunking import choose_chunk_bytes
-from .job import Job
+from .job import Job, UsersThreads
 from .known_costs import KnownCosts, checked_costs, kind_of_call
 from .links import Link
+from .loop import CLOSED, LoopThread
 from .naming import name_blocks
+from .printing import BRIEF_S, IMPATIENT
 from .reporting import Tally, empty_report
 from .run import Run, mismatches
 from .saver import Saver
 from .session import Session
 from .stages import Stages
+from .updates import Updates
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
-Updates = queue.SimpleQueue[Progress | None]
 
 
 class Cluster:
@@ -99,19 +97,15 @@ class Cluster:
         self._hashers = Hashers()
         self._copies = Copies(self._hashers)
         self._known_costs = KnownCosts()
-        self._last_reporter: Callable[[], Report] | None = None
-        self._loop = asyncio.new_event_loop()
+        self._last_report, self._threads = LastReport(), UsersThreads()
         self._resources = contextlib.ExitStack()
         self._finalizer = weakref.finalize(self, _close_if_owner, self._pid, self._resources)
         self._resources.callback(self._hashers.close)
         self._report_files = self._resources.enter_context(contextlib.closing(ReportFiles()))
-        self._resources.callback(_stop, self._loop, in_background(_run_then_close, self._loop))
-
-        async def start() -> Session:
-            return Session(seeds, keys)
-
-        self._session = self._await(start())
-        self._resources.callback(self._loop.call_soon_threadsafe, self._session.close)
+        self._loop = self._resources.enter_context(contextlib.closing(LoopThread()))
+        self._await = self._loop.run
+        self._session = self._loop.call(Session, seeds, keys)
+        self._resources.callback(self._loop.post, self._session.close)
         self._resources.callback(_cancel_all, self._jobs)
         try:
             refused_s = SEEDS_REFUSE_S if min_nodes is None else connect_timeout
@@ -178,20 +172,30 @@ class Cluster:
         **options: Unpack[CallOptions],
     ) -> Result:
         """`functools.reduce(op, map(fn, items))`, grouped by the fixed tree. See `treefold.map_reduce`."""
-        job: Job[Callable[[], Result]] = Job()
+        return Call(options.get("timeout")).run(lambda call: self._map_reduce(call, fn, op, items, options))
+
+    def _map_reduce(
+        self,
+        call: Call,
+        fn: Callable[[Item], Result],
+        op: Callable[[Result, Result], Result],
+        items: Iterable[Item],
+        options: CallOptions,
+    ) -> Result:
+        job: Job[Callable[[], Result]] = call.job
+        self._last_report.note(job._reporter)
         with progress_sink(options.get("progress"), name_of_job(fn, options)) as sink:
-            updates = Updates() if sink else None
-            try:
-                self._start(job, fn, op, items, with_defaults(options), updates, is_submitted=False)
-                while sink and updates and (update := updates.get()):
-                    sink(update)
-                error = job.exception()
-                self._session.flush_output()
-                if not isinstance(error, Settled):
-                    return job.result()()
-            finally:
-                job.cancel()
-        return self.map_reduce(fn, op, error.items, **options)
+            updates = Updates()
+            if sink is None:
+                job.add_done_callback(lambda _: updates.put(None))
+            self._start(call, fn, op, items, with_defaults(options), None if sink is None else updates)
+            updates.follow(job, sink)
+            error, left_s = job.exception(), seconds_until(call.deadline)
+            is_brief = isinstance(error, IMPATIENT) or (left_s is not None and left_s < BRIEF_S)
+            self._session.flush_output(BRIEF_S if is_brief else left_s)
+            if not isinstance(error, Settled):
+                return job.result()()
+        return call.again().run(lambda again: self._map_reduce(again, fn, op, error.items, options))
 
     @shows_options(progress=False)
     def submit(
@@ -202,22 +206,20 @@ class Cluster:
         **options: Unpack[CallOptions],
     ) -> Job[Result]:
         """Start a job on a snapshot of the inputs, and return its future."""
-        progress = options.get("progress", False)
         job: Job[Result] = Job()
-        updates = Updates() if progress is not False else None
-        try:
-            self._start(job, fn, op, items, with_defaults(options), updates, is_submitted=True)
-            if updates:
-                in_background(_show_progress, job, progress, updates)
-        except BaseException:
-            job.cancel()
-            raise
-        return job
+        updates = Updates() if options.get("progress", False) is not False else None
+
+        def start(call: Call) -> Job[Result]:
+            self._last_report.note(job._reporter)
+            self._start(call, fn, op, items, with_defaults(options), updates)
+            return job
+
+        return Call(options.get("timeout"), job).run(start)
 
     @property
     def last_report(self) -> Report | None:
-        """The report of the job that was started last, which is how a blocking call's is had."""
-        return self._last_reporter() if self._last_reporter else None
+        """The report of this thread's last call or, if it has made none, of the call that was started last."""
+        return self._last_report.get()
 
     def status(self) -> list[dict[str, Any]]:
         """Each node's cores, memory, cache and jobs."""
@@ -225,17 +227,35 @@ class Cluster:
         return self._await(self._session.overview())
 
     def close(self) -> None:
-        """Cancel unfinished jobs and disconnect."""
+        """Cancel unfinished jobs and disconnect. It waits for running callbacks and for workers' output."""
+        self._close(is_patient=True)
+
+    def _close(self, *, is_patient: bool) -> None:
         self._finalizer()
+        if self._pid == os.getpid():
+            self._threads.wait()
+            self._session.flush_output(None if is_patient else BRIEF_S)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         """Like an executor, it lets submitted jobs finish, unless the block raised."""
-        with contextlib.closing(self):
-            if kind is None:
-                wait(list(self._jobs))
+        is_patient = not (kind and issubclass(kind, IMPATIENT))
+        try:
+            while kind is None and self._pid == os.getpid():
+                self._threads.wait()  # a callback may submit the next job
+                if not (unfinished := [job for job in list(self._jobs) if not job.done()]):
+                    self._threads.wait()
+                    if all(job.done() for job in list(self._jobs)):
+                        break
+                for job in unfinished:
+                    job._ended.wait()
+        except KeyboardInterrupt:
+            is_patient = False
+            raise
+        finally:
+            self._close(is_patient=is_patient)
 
     def __repr__(self) -> str:
         nodes = [link.facts for link in list(self._session.links.by_node.values()) if link.control]
@@ -251,35 +271,27 @@ class Cluster:
     def __reduce__(self) -> NoReturn:
         raise NotSerializable("a Cluster cannot be sent to workers; inside fn, call treefold.map_reduce without one")
 
-    def _await(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
-        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
-
     def _check_open(self) -> None:
         if not self._finalizer.alive:
-            raise RuntimeError("this cluster has been closed")
+            raise RuntimeError(CLOSED)
         if self._pid != os.getpid():
             raise RuntimeError("a Cluster cannot be used after a fork; connect again in this process")
 
     def _start(
         self,
-        job: Job[Any],
+        call: Call,
         fn: Callable[[Any], Any],
         op: Callable[[Any, Any], Any],
         items: Iterable[Any],
         given: CallOptions,
         updates: Updates | None,
-        *,
-        is_submitted: bool,
     ) -> None:
-        threads, timeout = given["threads_per_worker"], given["timeout"]
+        job, tally, is_submitted, threads = call.job, call.tally, call.is_submitted, given["threads_per_worker"]
         policy = Policy(given["rebalance"], given["speculate"], given["retries"], checked_costs(given["costs"]))
         policy = dataclasses.replace(policy, replaces=given["on_error"] is not None)
         self._check_open()
-        if timeout is not None and not timeout >= 0:
-            raise ValueError(f"timeout must be a number of seconds, not {timeout!r}")
-        tally, reporter = Tally(time.monotonic()), job._reporter
         if _worker.inside:  # waiting for cores that the outer job holds could wait for ever
-            _finish_here(job, run_serially(fn, op, items, given), updates, is_submitted)
+            _finish_here(call, run_serially(fn, op, items, given), updates)
             return
         folder = None if given["checkpoint"] is None else Folder(given["checkpoint"])
         if folder:
@@ -298,63 +310,62 @@ class Cluster:
             workers=workers,
             memory=memory,
             stamps_on_nodes=lambda path: self._await(self._session.stamps(answering, path)),
-            deadline=None if timeout is None else tally.called_at + timeout,
+            deadline=call.deadline,
             passes=self._passes,
             late=self._late_globals(kind_of_call(fn, None, 0)),
         )
+        call.readers = packed.readers
+        if not is_submitted:
+            call.let_go = functools.partial(_let_go, job, packed)
         if policy.costs is not None and len(policy.costs) != packed.count:
             raise ValueError(f"costs has {len(policy.costs)} numbers, for {packed.count} items")
         if not packed.count:
-            _finish_here(job, empty_result(given["initial"]), updates, is_submitted)
+            _finish_here(call, empty_result(given["initial"]), updates)
             return
         admit = _admit(packed, given, links, self._session.link_rate or ASSUMED_LINK_RATE)
         admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
         admit.kind = hash(kind_of_call(fn, None, 0))
         admit.name, admit.priority = name_of_job(fn, given), given["priority"]
         job.id, job.name = admit.job, admit.name
-        self._report_files.add(reporter)
         tally.item_times = ItemTimes(packed.count)
         known = self._known_costs.recall(kind_of_call(fn, items, packed.count), tally.item_times, workers)
         if policy.costs is None and policy.rebalance:  # without moves, a wrong guess could not be made good
             policy = dataclasses.replace(policy, costs=known)
         packed.detach(self._copies)
+        job._threads = self._threads if is_submitted else None
+        call.stop = functools.partial(self._loop.call, self._session.end, admit.job)
         if folder and isinstance(packed, CheckpointedJob):
             saver = Saver.resuming(folder, packed, {link.facts.processor for link in links})
+            call.unless_launched = saver.work.close
             save_before_signals(self._session)
-            self._launch_in_stages(job, packed, saver, admit, tally, updates, timeout, policy)
-            self._last_reporter = lambda: reporter.result()()
+            self._launch_in_stages(call, packed, saver, admit, updates, policy)
         else:
-            self._last_reporter = lambda: reporter.result()()
-            self._launch(job, packed, admit, tally, updates, timeout, policy, is_submitted)
+            self._launch(job, packed, admit, tally, policy, call=call, updates=updates)
+        if is_submitted:
+            if updates:
+                show = functools.partial(_show_progress, job, given["progress"], updates)
+                job._afterwards.append(self._threads.start(show, holds_up_exit=False))
+            if call.report_file:
+                job._afterwards += self._report_files.add(job._reporter, call.report_file)
+                call.report_file = None
 
     def _launch_in_stages(
-        self,
-        job: Job[Any],
-        packed: CheckpointedJob,
-        saver: Saver,
-        admit: Admit,
-        tally: Tally,
-        updates: Updates | None,
-        timeout: float | None,
-        policy: Policy,
+        self, call: Call, packed: CheckpointedJob, saver: Saver, admit: Admit, updates: Updates | None, policy: Policy
     ) -> None:
-        is_submitted, deadline = packed.is_submitted, None if timeout is None else tally.called_at + timeout
+        job, session, is_submitted = call.job, self._session, call.is_submitted
 
         def launch(stage: Job[Any], packed: PackedJob, admit: Admit, tally: Tally, policy: Policy) -> None:
-            self._launch(stage, packed, admit, tally, None, None, policy, is_submitted)
+            self._launch(stage, packed, admit, tally, policy, is_submitted=is_submitted)
 
-        async def start() -> None:
-            Stages(job, packed, saver, admit, policy, tally, updates, deadline, self._session, launch)
+        def start() -> None:
+            self._check_open()
+            Stages(job, packed, saver, admit, policy, call.tally, updates, call.deadline, session, launch)
+            call.is_launched = True
 
-        try:
-            packed.digests = packed.digests or b"".join(self._hashers.map(digest, packed.blocks))
-            self._jobs.add(job)
-            job.add_done_callback(self._jobs.discard)
-            self._check_open()  # from here on, closing cancels it
-        except BaseException:
-            saver.work.close()
-            raise
-        self._await(start())
+        packed.digests = packed.digests or b"".join(self._hashers.map(digest, packed.blocks))
+        job.add_done_callback(self._jobs.discard)
+        self._jobs.add(job)  # from here on, closing cancels it
+        self._loop.call(start)
 
     def _launch(
         self,
@@ -362,13 +373,15 @@ class Cluster:
         packed: PackedJob,
         admit: Admit,
         tally: Tally,
-        updates: Updates | None,
-        timeout: float | None,
         policy: Policy,
-        is_submitted: bool,
+        *,
+        call: Call | None = None,
+        updates: Updates | None = None,
+        is_submitted: bool = False,
     ) -> None:
-        session, blocks = self._session, packed.blocks
-        deadline = None if timeout is None else tally.called_at + timeout
+        """A stage has no `call` of its own."""
+        session, loop, jobs, blocks = self._session, self._loop, self._jobs, packed.blocks
+        deadline, is_submitted = (call.deadline, call.is_submitted) if call else (None, is_submitted)
 
         def make_run() -> Run:
             coordinator = Coordinator(admit, time.monotonic(), policy, deadline=deadline, link_rate=session.link_rate)
@@ -386,18 +399,27 @@ class Cluster:
                 news=session.news,
             )
 
-        def end(done: Any) -> None:
-            self._jobs.discard(done)
-            with contextlib.suppress(RuntimeError):  # the cluster has been closed
-                self._loop.call_soon_threadsafe(session.end, admit.job)
+        def start() -> None:
+            if call:
+                call.is_launched = True
+            session.start(job, admit, make_run, deadline, is_submitted)
+            if session.is_closed:
+                session.close()
 
-        self._jobs.add(job)
+        def end(done: Any) -> None:
+            loop.post(session.end, admit.job)
+            self._jobs.discard(done)
+
+        job.add_done_callback(end)  # first, since Ctrl-C may come between any two steps
+        jobs.add(job)
         self._check_open()  # from here on, closing cancels it
-        self._loop.call_soon_threadsafe(session.start, job, admit, make_run, deadline, is_submitted)
-        job.add_done_callback(end)
-        known = [Names(admit.job, 0, packed.digests)] if packed.digests else None
-        for names in known or name_blocks(admit.job, blocks, self._hashers):
-            self._loop.call_soon_threadsafe(session.named, names)
+        loop.post(start)
+        if packed.digests:
+            loop.post(session.named, Names(admit.job, 0, packed.digests))
+            return
+        with contextlib.closing(name_blocks(admit.job, blocks, self._hashers, job.done)) as instalments:
+            for names in instalments:
+                loop.post(session.named, names)
 
 
 def _admit(packed: PackedJob, given: CallOptions, links: list[Link], link_rate: float) -> Admit:
@@ -436,39 +458,30 @@ def _admit(packed: PackedJob, given: CallOptions, links: list[Link], link_rate: 
     return admit
 
 
-def _finish_here(job: Job[Any], result: Any, updates: Updates | None, is_submitted: bool) -> None:
-    job._reporter.set_result(empty_report)
-    job.set_result(result if is_submitted else lambda: result)
+def _finish_here(call: Call, result: Any, updates: Updates | None) -> None:
+    call.job._reporter.set_result(empty_report)
+    call.job.set_result(result if call.is_submitted else lambda: result)
     if updates:
         updates.put(None)
+
+
+def _let_go(job: Job[Any], packed: PackedJob) -> None:
+    """Of a blocking call's inputs, which cannot be closed or resized while anything refers to them."""
+    has_succeeded = not job.cancelled() and job.exception() is None
+    job._result = None
+    if has_succeeded or not isinstance(packed, CheckpointedJob):  # or a last save may be under way
+        packed.release()
 
 
 def _show_progress(job: Job[Any], progress: ProgressOption, updates: Updates) -> None:
     try:
         with progress_sink(progress, job.name) as sink:
-            while update := updates.get():
-                if sink:
-                    sink(update)
+            updates.follow(job, sink)
     except BaseException as error:
         try:
             job.set_exception(error)
         except InvalidStateError:  # the job is over
             raise error from None
-
-
-def _run_then_close(loop: asyncio.AbstractEventLoop) -> None:
-    use_own_cores()
-    loop.run_forever()
-    for task in asyncio.all_tasks(loop):  # another thread may be waiting for one
-        task.cancel()
-    loop.run_until_complete(asyncio.sleep(0))  # lets cancelled tasks and closed connections finish
-    loop.close()
-
-
-def _stop(loop: asyncio.AbstractEventLoop, thread: threading.Thread) -> None:
-    loop.call_soon_threadsafe(loop.stop)
-    if thread is not threading.current_thread():
-        thread.join()
 
 
 def _cancel_all(jobs: set[Job[Any]]) -> None:

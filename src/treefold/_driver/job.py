@@ -1,8 +1,12 @@
 """The future that `submit` returns."""
 
 import contextlib
+import dataclasses
+import functools
+import threading
+import traceback
 from collections.abc import Callable
-from concurrent.futures import Future, InvalidStateError
+from concurrent.futures import InvalidStateError
 from typing import Any, TypeVar
 
 from .._errors import JobError, OutOfMemory
@@ -10,22 +14,95 @@ from .._report.lines import describe
 from .._report.model import Progress
 from .._report.notebook import bar_html, text_html
 from .._report.report import Report
-from .._wire.pool import in_background
+from .._waiting import Latch
+from .outcome import Outcome
 
 Result = TypeVar("Result")
 
 
-class Job(Future[Result]):
+class Reporter(Outcome[Callable[[], Report]]):
+    error = ""
+    """What the call raised in the caller's own thread, before its job or after."""
+
+    def report(self) -> Report:
+        report = self.result()()
+        return dataclasses.replace(report, error=self.error) if self.error and not report.error else report
+
+
+class UsersThreads:
+    """Those in which a cluster calls the user's callbacks and progress functions."""
+
+    def __init__(self) -> None:
+        self._running: set[Latch] = set()
+        self._own = threading.local()
+
+    def start(self, function: Callable[[], None], *, holds_up_exit: bool) -> Latch:
+        def run() -> None:
+            self._own.is_inside = True
+            try:
+                function()
+            finally:
+                end()
+
+        def end() -> None:
+            self._running.discard(ended)
+            ended.set()
+
+        ended = Latch()
+        try:
+            self._running.add(ended)
+            threading.Thread(target=run, name="treefold-callbacks", daemon=not holds_up_exit).start()
+        except BaseException:
+            end()
+            raise
+        return ended
+
+    def wait(self) -> None:
+        """One of them waits for none, since two could wait for each other."""
+        while not hasattr(self._own, "is_inside") and (running := self._running.copy()):
+            for ended in running:
+                ended.wait()
+
+
+class Job(Outcome[Result]):
     """A `concurrent.futures.Future` whose `cancel` also stops work that has begun."""
 
     def __init__(self) -> None:
         super().__init__()
-        self._reporter: Future[Callable[[], Report]] = Future()
+        self._reporter = Reporter()
+        self._threads: UsersThreads | None = None
+        """Where its callbacks run, if it is the user's."""
+        self._is_settling = threading.Lock()
+        self._afterwards: list[Latch] = []
+        """What its end leads to, and the process must live to see."""
         self.id = self.name = ""
         """As in `treefold status`."""
         self._progress: Progress | None = None
         # To the base class it stays pending, which is what lets it be cancelled.
         self.add_done_callback(lambda job: job.cancelled() and job.set_running_or_notify_cancel())
+
+    def set_result(self, result: Result) -> None:
+        self._settle(functools.partial(super().set_result, result))
+
+    def set_exception(self, exception: BaseException | None) -> None:
+        self._settle(functools.partial(super().set_exception, exception))
+
+    def _settle(self, put: Callable[[], None]) -> None:
+        """The user's callbacks get a thread that Python waits for. It starts before the main one can wake and end."""
+
+        def put_and_see_it_through() -> None:
+            with contextlib.suppress(InvalidStateError):  # cancelled meanwhile
+                put()
+            for latch in self._afterwards:
+                latch.wait()
+
+        if self.done() or not self._is_settling.acquire(blocking=False):
+            raise InvalidStateError("the job is over")
+        if self._threads:
+            with contextlib.suppress(RuntimeError):  # no thread can start
+                self._threads.start(put_and_see_it_through, holds_up_exit=True)
+                return
+        put()
 
     def running(self) -> bool:
         return not self.done()
@@ -34,7 +111,7 @@ class Job(Future[Result]):
         if self.cancelled():
             state = "cancelled"
         elif self.done():
-            state = f"failed with {error!r}" if (error := self.exception()) else "finished"
+            state = f"failed with {error!r}" if (error := self.exception()) is not None else "finished"
         else:
             state = describe(self._progress) if self._progress else "starting"
         return f"<{' '.join(filter(None, ['treefold.Job', self.id, self.name and repr(self.name)]))}: {state}>"
@@ -49,7 +126,11 @@ class Job(Future[Result]):
     @property
     def report(self) -> Report:
         """What the job did. Waits for it to end, with a result or without."""
-        return self._reporter.result()()
+        return self._reporter.report()
+
+
+def describe_error(error: BaseException) -> str:
+    return traceback.format_exception_only(error)[0].strip().partition("\n")[0]
 
 
 def fail(job: Job[Any], error: BaseException) -> None:
@@ -62,11 +143,5 @@ def fail(job: Job[Any], error: BaseException) -> None:
             error = JobError(f"treefold's driver, in the calling process, failed with {cause!r}")
         error.__cause__ = cause
 
-    def settle() -> None:
-        with contextlib.suppress(InvalidStateError):  # it is over already
-            job.set_exception(error)
-
-    try:
-        in_background(settle)  # the future's callbacks are user code, which should not hold up the loop
-    except RuntimeError:  # no thread can start
-        settle()
+    with contextlib.suppress(InvalidStateError):  # it is over already
+        job.set_exception(error)

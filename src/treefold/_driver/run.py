@@ -5,9 +5,8 @@ import contextlib
 import functools
 import queue
 import time
-import traceback
 from collections.abc import Callable
-from concurrent.futures import InvalidStateError
+from concurrent.futures import Executor, InvalidStateError
 from typing import Any
 
 from .._call.packed_job import PackedJob
@@ -32,7 +31,7 @@ from .._wire.streams import send_value
 from . import reporting
 from .chunking import serve_chunks
 from .collector import Collector
-from .job import Job, fail
+from .job import Job, describe_error, fail
 from .links import Link, Links
 from .news import NodeNews
 
@@ -65,12 +64,13 @@ class Run:
         links: Links,
         pool: Pool,
         *,
-        flush_output: Callable[[], None],
+        flush_output: Callable[[], object],
         on_closed: Callable[["Run"], None],
         news: NodeNews,
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
+        self._readers = packed.readers
         self._blocks, self._requirements = blocks, packed.requirements
         packed.verdicts.maps.append(coordinator.attempts.verdicts)
         self._folder, self._processor, self._kinds_warning = packed.folder, packed.processor, ""
@@ -146,7 +146,7 @@ class Run:
         self._free_the_nodes()
         updates, self._updates = self._updates, None
         if updates:
-            if self.job.done() and not self.job.cancelled() and not self.job.exception():
+            if self.job.done() and not self.job.cancelled() and self.job.exception() is None:
                 updates.put(reporting.progress(self.coordinator, self.tally, time.monotonic(), done=True))
             updates.put(None)
         self._timer.cancel()
@@ -176,11 +176,15 @@ class Run:
         self.job._reporter.set_result(functools.cache(reporter))
         del self.job  # which holds the result
 
-    def serve(self, channel: Channel, request: PullChunks | PullPage | PullAnswer) -> None:
+    def serve(self, channel: Channel, request: PullChunks | PullPage | PullAnswer, encoders: Executor) -> None:
+        with self._readers.reading():
+            self._serve(channel, request, encoders)
+
+    def _serve(self, channel: Channel, request: PullChunks | PullPage | PullAnswer, encoders: Executor) -> None:
         packed, blocks = self._packed, self._blocks
         with self._scope.using(channel):
             if isinstance(request, PullChunks):
-                serve_chunks(channel, request, blocks, self._encoder, self._count_model)
+                serve_chunks(channel, request, blocks, self._encoder, self._count_model, encoders)
             elif packed:
                 try:
                     if isinstance(request, PullPage):
@@ -315,13 +319,13 @@ def _outcome_of(job: Job[Any]) -> str:
     """It leaves out an exception's text, which may hold the user's data."""
     if not job.done() or job.cancelled():
         return "was cancelled"
-    return f"failed with {type(error).__name__}" if (error := job.exception()) else "succeeded"
+    return f"failed with {type(error).__name__}" if (error := job.exception()) is not None else "succeeded"
 
 
 def error_of(job: Job[Any]) -> str:
     if not job.done() or job.cancelled():
         return "it was cancelled"
-    return traceback.format_exception_only(error)[0].strip().partition("\n")[0] if (error := job.exception()) else ""
+    return "" if (error := job.exception()) is None else describe_error(error)
 
 
 def _raise(error: BaseException) -> None:

@@ -2,11 +2,7 @@
 
 import asyncio
 import contextlib
-import functools
-import logging
 import queue
-import threading
-import traceback
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
@@ -16,7 +12,7 @@ from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, IDLE_PING_S, PEER_UNUS
 from .._errors import JobTimeout, NoNodesLeft, NotSerializable
 from .._pack.caches import clear_listeners
 from .._pack.tables import forget_tables
-from .._report.output import OutputPrinter
+from .._threads import Threads
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.handshake import Credentials
@@ -47,8 +43,10 @@ from .job import Job, fail
 from .job_queue import JobQueue, most_at_once
 from .links import Link, Links
 from .news import NodeNews
+from .printing import Printing
 from .run import Run
 
+MOST_ENCODERS = 64
 MOST_REDIALS = 4  # for one request; after that, the node asks again
 
 
@@ -69,20 +67,19 @@ class Session:
         self.links = Links(seeds, keys, self)
         self.pool = Pool(self._connect, self.links.lag)
         self._busy_at = self._pinged_at = self._loop.time()
-        self._scope = Scope()
+        self._scope, self._encoders = Scope(), Threads(MOST_ENCODERS, "treefold-encode")
         self._overviews: dict[NodeId, asyncio.Future[Overview]] = {}
         self._stamps: dict[tuple[NodeId, bytes], asyncio.Future[str]] = {}
-        self._printer = OutputPrinter()
-        self._printing: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
-        self._has_printed = False
+        self.printing = Printing()
+        self.flush_output, self.is_closed = self.printing.flush, False
         self.news = NodeNews(self.warn)
         self._dials: queue.SimpleQueue[str | None] = queue.SimpleQueue()
-        in_background(self._print)
         in_background(self._start_serving)
         self._timer = self._loop.call_later(PING_S, self._ping)
         clear_listeners.add(self)
 
     def close(self) -> None:
+        self.is_closed = True
         clear_listeners.discard(self)
         forget_tables(even_if_wanted=True)
         self._timer.cancel()
@@ -94,7 +91,8 @@ class Session:
         self.links.close()
         self._scope.cancel()
         self.pool.close()
-        self._printing.put(None)
+        self._encoders.shutdown()
+        self.printing.close()
         self._dials.put(None)
 
     def start(
@@ -121,6 +119,8 @@ class Session:
         timer = None if deadline is None else self._loop.call_at(deadline, time_out)
         self._early_names[job_id] = []
         (self._submitted if is_submitted else self._awaited).add(job_id, job, begin, admit.priority)
+        if job.done():  # its end was posted first
+            self.end(job_id)
         self._advance()
 
     def named(self, names: Names) -> None:
@@ -178,14 +178,6 @@ class Session:
 
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
             self._loop.call_soon_threadsafe(tell_the_nodes)
-
-    def flush_output(self) -> None:
-        """Wait until what workers have printed so far is out."""
-        if self._has_printed:
-            flushed = threading.Event()
-            self._printing.put(self._printer.flush)
-            self._printing.put(flushed.set)
-            flushed.wait(1)
 
     async def overview(self) -> list[dict[str, Any]]:
         links = list(self.links.by_node.values())
@@ -253,11 +245,9 @@ class Session:
             case Dial():
                 self._dials.put(link.reached)
             case Output(stream, text):
-                self._has_printed = True
-                self._printing.put(lambda: self._printer.write(address, stream, text))
+                self.printing.write(address, stream, text)
             case Logged(record):
-                self._has_printed = True
-                self._printing.put(lambda: self._printer.log(address, record))
+                self.printing.log(address, record)
             case Stamp(path, stamp):
                 had, link.has_path[path] = link.has_path.get(path), bool(stamp)
                 for run in self.runs.values() if had != bool(stamp) else ():
@@ -268,14 +258,15 @@ class Session:
                 self._overviews.pop(node).set_result(message)
 
     def warn(self, text: str) -> None:
-        self._has_printed = True
-        self._printing.put(functools.partial(logging.getLogger("treefold").warning, "treefold: %s", text))
+        self.printing.warn(text)
 
     def _alive(self) -> Ping:
         return Ping([*(job for job, run in self.runs.items() if not run.ended), *self.staged_calls])
 
     def _ping(self) -> None:
         self._timer = self._loop.call_later(PING_S, self._ping)
+        for run in [run for run in self.runs.values() if run.job.done() and not run.ended]:
+            self.end(run.id)  # Ctrl-C may have broken off its `cancel`
         now = self._loop.time()
         if self.runs or self._busy_at >= self._pinged_at or now - self._pinged_at >= IDLE_PING_S:
             alive, self._pinged_at = self._alive(), now
@@ -296,14 +287,6 @@ class Session:
         """For an error in what all the jobs share. Any of them may be waiting for it."""
         for run in list(self.runs.values()):
             run.fail(error)
-
-    def _print(self) -> None:
-        while action := self._printing.get():
-            try:
-                action()
-            except BaseException:  # the caller's own stream or log handler, which is no reason to fail a job
-                with contextlib.suppress(Exception):
-                    traceback.print_exc()
 
     def _start_serving(self) -> None:
         """Starting a thread waits for the GIL, and hundreds of those waits would keep the loop from deciding."""
@@ -337,7 +320,7 @@ class Session:
                 requests.join()
         elif isinstance(request, PullChunks | PullPage | PullAnswer) and (run := self.runs.get(request.job)):
             try:
-                run.serve(channel, request)
+                run.serve(channel, request, self._encoders)
             except OSError:
                 raise
             except Exception as error:

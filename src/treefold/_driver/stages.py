@@ -97,7 +97,9 @@ class Stages:
         in_background(self._save)
 
     def _tick(self) -> None:
-        if self._is_stopping or self._job.done():
+        if self._job.done():  # Ctrl-C may have broken off its `cancel`
+            self._end()
+        if self._is_stopping:
             return
         self._timer.cancel()
         self._timer = self._loop.call_later(TICK_S, self._tick)
@@ -113,7 +115,7 @@ class Stages:
         for stage in [each for each in self._running if each.job.done()]:
             self._running.remove(stage)
             self._reports.add(stage.job._reporter)
-            if not (error := CancelledError() if stage.job.cancelled() else stage.job.exception()):
+            if (error := CancelledError() if stage.job.cancelled() else stage.job.exception()) is None:
                 self._hand_over(stage)
             elif self._may_be_bad_items(stage, error):
                 self._put_off[stage.span] = error
@@ -234,6 +236,8 @@ class Stages:
         return [*(stage.job for stage in self._running), *filter(None, [self._merging])]
 
     def _end(self) -> None:
+        if self._job._reporter.done():
+            return
         self._timer.cancel()
         self._session.savers.discard(self._save_now)
         self._stop(CancelledError())

@@ -24,9 +24,9 @@ from .._libc import HUGE_PAGE_BYTES, map_file, memfd_create, punch_hole, whole_p
 from .._machine import free_address_space, limit
 from .._sizes import format_size
 from .._supervision.protocol import INLINE_BYTES, MOST_FILES, Extent
+from .._threads import Threads
 from .._values.arrays import Array
 from .disk import NoRoom, OnDisk, SpillFile, temporary_file
-from .threads import Threads
 
 SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a process may have only 65,530
 LARGEST_FILE_BYTES = 1 << 43

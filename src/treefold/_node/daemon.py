@@ -18,6 +18,7 @@ from .._core.timings import DRIVER_UNUSED_S, PEER_UNUSED_S
 from .._file_stamps import stamp_at
 from .._machine import installed_versions, processor, raise_descriptor_limit
 from .._signals import BATCH_WARNINGS
+from .._threads import Threads
 from .._wire.addresses import join_address, listen_at, own_address_towards, split_address
 from .._wire.channel import Channel
 from .._wire.control import Control
@@ -49,7 +50,6 @@ from .client import Client
 from .listener import Listener
 from .membership import Membership
 from .runtime import Runtime
-from .threads import Threads
 
 SWEEP_S = 1.0
 MOST_STAMPERS = 256  # each question about a file system that hangs keeps a thread

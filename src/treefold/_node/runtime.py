@@ -16,6 +16,7 @@ from .._core.node.scheduler import Scheduler
 from .._gpus import visible_gpus
 from .._libc import return_freed_memory, share_one_heap
 from .._partials.joined import head
+from .._threads import Threads
 from .._values.float_state import reset_float_state
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
@@ -27,7 +28,6 @@ from .client import Client
 from .job_transfers import JobTransfers
 from .owners import Owners
 from .tasks import Tasks
-from .threads import Threads
 from .values import Values
 
 SOONEST_TICK_S, BUSY_TICK_S, IDLE_TICK_S = 0.005, 0.05, 0.5

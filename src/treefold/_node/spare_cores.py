@@ -6,8 +6,8 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, wait
 
+from .._threads import Threads
 from .._wire.chunks import HAND_OVER_BYTES
-from .threads import Threads
 
 MOST_THREADS = 8  # they decode and hash about 14 GB/s
 

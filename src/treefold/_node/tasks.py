@@ -27,6 +27,7 @@ from .._supervision.protocol import (
     Unloaded,
     Written,
 )
+from .._threads import Threads
 from .._wire.protocol import ClearCache
 from .arena import Segment, check_on_disk, parts_of
 from .disk import NoRoom
@@ -35,7 +36,6 @@ from .job_transfers import JobTransfers
 from .launcher import Launcher
 from .owners import Owners
 from .processes import WorkerProcess
-from .threads import Threads
 from .values import Values
 
 NEXT_STAGE_S = 1.0  # short stages can all end before the driver has begun another

@@ -9,12 +9,12 @@ from .._core.node.commands import Spill, Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._libc import prefault
 from .._partials.fused import SLICE_BYTES, FusedValue, stored_flat
+from .._threads import Threads
 from .arena import Segment, Storage, check_on_disk
 from .block_store import Block, BlockStore
 from .disk import NoRoom
 from .job_transfers import JobTransfers
 from .owners import TRY_AGAIN_S, Owners
-from .threads import Threads
 
 
 class Values:

@@ -3,7 +3,6 @@
 import functools
 import itertools
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from types import FunctionType
 from typing import Any
 
@@ -11,6 +10,7 @@ import numpy as np
 
 from treefold._ops.proof.tracers import Tracer
 from treefold._python.closed_code import names_in_a_simple_body
+from treefold._threads import Threads
 
 _FUNCTIONS = {name: getattr(np, name) for name in ("concatenate", "vstack", "hstack")}
 _THREAD_BYTES, _MOST_THREADS = 32 << 20, 8
@@ -54,7 +54,7 @@ def _stack(function: Any, axis: int | None, arrays: list[Any]) -> Any:
     parts = np.split(out := np.empty(shape, arrays[0].dtype), stops[:-1], axis)
     if any(part.shape != array.shape for part, array in zip(parts, arrays, strict=True)):
         raise ValueError
-    with ThreadPoolExecutor(min(out.nbytes // _THREAD_BYTES + 1, _MOST_THREADS)) as threads:
+    with Threads(min(out.nbytes // _THREAD_BYTES + 1, _MOST_THREADS), "treefold-stack") as threads:
         list(threads.map(np.copyto, parts, arrays))
     return out
 

@@ -11,6 +11,7 @@ from threadpoolctl import ThreadpoolController
 
 from treefold._libraries.table import imported
 from treefold._python.import_hooks import call_after_import, find_elsewhere
+from treefold._waiting import renew_after_fork
 
 
 @functools.lru_cache(maxsize=1)
@@ -61,4 +62,5 @@ class _OneThread:
         self._undo.enter_context(pools.select(user_api="openmp").limit(limits=1))
 
 
+renew_after_fork(_OneThread, "_lock")
 one_thread = _OneThread

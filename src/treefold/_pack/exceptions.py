@@ -3,6 +3,7 @@
 import contextlib
 import traceback
 import types
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -14,11 +15,13 @@ from treefold._pack.identity import Originals, ResultPickler
 from treefold._pack.pickling import dump
 from treefold._pack.settings import explain_missing_folder
 from treefold._python.frames import without_our_frames
-from treefold._python.notes import add_note, take_place
+from treefold._python.notes import add_note, show_place, take_place
 
 _LARGEST_PICKLE_BYTES = 64 << 10
 _LONGEST_MESSAGE_BYTES = 16 << 10
 _LONGEST_TRACEBACK_BYTES = 48 << 10
+_ENDS_QUIETLY = (StopIteration, StopAsyncIteration, SystemExit, GeneratorExit)
+"""Raised as themselves, these would end the caller's program or loop as if all had gone well."""
 
 
 class _SentException(msgspec.Struct, array_like=True):
@@ -79,14 +82,24 @@ def rebuild(data: bytes, node: str, originals: Originals) -> Exception:
     if error is None:
         where += f" The traceback there:\n{failure.traceback_text.rstrip()}"
         error = _load_outline(failure, originals)
-    # Raised as themselves, these would end the caller's program or loop as if all had gone well.
-    if not isinstance(error, Exception) or isinstance(error, StopIteration | StopAsyncIteration):
+    if not isinstance(error, Exception) or isinstance(error, _ENDS_QUIETLY):
         cause, error = error, RemoteError(f"{failure.type_name}: {failure.message}")
         error.__cause__ = cause
     if failure.item_index is not None:
         vars(error)["item_index"] = failure.item_index
     add_note(error, where)
     return error
+
+
+def call_here(users_code: Callable[..., Any], *arguments: Any) -> Any:
+    """In the caller's process, with the exceptions that a worker's call would give."""
+    try:
+        return users_code(*arguments)
+    except BaseException as error:
+        show_place(error)
+        if isinstance(error, _ENDS_QUIETLY):
+            raise RemoteError(f"{type(error).__qualname__}: {error}") from error
+        raise
 
 
 def _load_whole(failure: _SentException, originals: Originals) -> BaseException | None:

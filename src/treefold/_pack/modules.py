@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from treefold._pack.packages import SCRIPT_NAMES, is_library_module, is_user_module, is_user_spec
 from treefold._python.mentions import all_code, mentions
+from treefold._waiting import renew_after_fork
 
 
 class ModuleFile(NamedTuple):
@@ -198,3 +199,4 @@ def _loaded_code(module: types.ModuleType, path: str) -> Iterator[types.CodeType
 
 
 catalogue = _Catalogue()
+renew_after_fork(catalogue, "_lock")

@@ -2,7 +2,7 @@
 
 import contextlib
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING
 
@@ -28,7 +28,7 @@ def progress_sink(progress: bool | Sink | None, name: str = "") -> AbstractConte
     if progress is False:
         return contextlib.nullcontext()
     if _is_watched():
-        return _bar_after(0.0 if progress else _A_MOMENT_S)
+        return _BarAfter(0.0 if progress else _A_MOMENT_S)
     return contextlib.nullcontext(Lines(name, at_once=bool(progress)).show if progress or is_under_run() else None)
 
 
@@ -39,31 +39,34 @@ def bars_hidden() -> AbstractContextManager[None]:
     return contextlib.nullcontext()
 
 
-@contextlib.contextmanager
-def _bar_after(delay_s: float) -> Iterator[Sink]:
-    bar: Bar | None = None
-    finished = False
+class _BarAfter:
+    """Not a generator, which would assign to the traceback of the user's exception, and that may be frozen."""
 
-    def show(progress: Progress) -> None:
-        nonlocal bar
-        if finished:
+    def __init__(self, delay_s: float) -> None:
+        self._delay_s, self._is_finished = delay_s, False
+        self._bar: Bar | None = None
+
+    def __enter__(self) -> Sink:
+        return self._show
+
+    def __exit__(self, *_: object) -> None:
+        self._is_finished = True
+        if self._bar is not None:
+            with contextlib.suppress(ValueError):  # Ctrl-C came before it was listed
+                _open_bars.remove(self._bar)
+            self._bar.close()
+
+    def _show(self, progress: Progress) -> None:
+        if self._is_finished:
             return
-        if bar is None:
-            if progress.elapsed_s < delay_s or (delay_s and progress.phase == "done"):
+        if self._bar is None:
+            if progress.elapsed_s < self._delay_s or (self._delay_s and progress.phase == "done"):
                 return
             from treefold._report.bar import Bar  # importing tqdm takes longer than a small job
 
-            bar = Bar(progress)
-            _open_bars.append(bar)
-        bar.show(progress)
-
-    try:
-        yield show
-    finally:
-        finished = True
-        if bar is not None:
-            _open_bars.remove(bar)
-            bar.close()
+            self._bar = Bar(progress)
+            _open_bars.append(self._bar)
+        self._bar.show(progress)
 
 
 def _is_watched() -> bool:

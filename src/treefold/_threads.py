@@ -1,6 +1,7 @@
 """A pool that makes do with the threads that the system allows. Idle ones end, since they count against `ulimit -u`.
 
-The standard pool does neither, and it joins its threads at exit, so a stalled write would keep a node from stopping.
+The standard pool does neither. It joins its threads at exit, so a stalled write would keep a node from stopping, and
+it refuses all work once the main thread has ended.
 """
 
 import contextlib
@@ -16,14 +17,16 @@ _Result = TypeVar("_Result")
 
 
 class Threads(Executor):
-    def __init__(self, most: int, name: str) -> None:
-        self._name = name
-        self._queue: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+    def __init__(self, most: int, name: str, on_start: Callable[[], None] = lambda: None) -> None:
+        self._name, self._on_start = name, on_start
+        self._queue: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._lock = threading.RLock()  # a finalizer may submit from anywhere
         self._most, self._threads, self._unfinished = most, 1, 0
         self._start(idle_s=None)
 
     def submit(self, work: Callable[..., _Result], /, *args: Any, **options: Any) -> Future[_Result]:
+        if not self._most:
+            raise RuntimeError("these threads have ended")
         future = Future[_Result]()
         self._queue.put(functools.partial(_settle, future, functools.partial(work, *args, **options)))
         with self._lock:
@@ -38,15 +41,23 @@ class Threads(Executor):
                     self._threads -= 1
         return future
 
+    def shutdown(self, wait: bool = False, *, cancel_futures: bool = False) -> None:
+        """The threads end once they have done what was submitted. It never waits."""
+        self._most = 0
+        self._queue.put(None)
+
     def _start(self, idle_s: float | None) -> None:
         threading.Thread(target=self._serve, args=(idle_s,), name=self._name, daemon=True).start()
 
     def _serve(self, idle_s: float | None) -> None:
+        self._on_start()
         with contextlib.suppress(queue.Empty):
-            while True:
-                self._queue.get(timeout=idle_s)()
+            while work := self._queue.get(timeout=idle_s):
+                work()
+                del work  # and all that it holds
                 with self._lock:
                     self._unfinished -= 1
+            self._queue.put(None)
         with self._lock:
             self._threads -= 1
 

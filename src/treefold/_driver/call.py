@@ -1,0 +1,100 @@
+"""One call from its entry to its report: its deadline, and what is cleaned up however it ends."""
+
+import contextlib
+import os
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+from .. import _worker
+from .._python.frames import without_our_frames
+from .._report.report import Report
+from .._waiting import Readers
+from .batch import next_report_file, save_report
+from .job import Job, Reporter, describe_error
+from .reporting import Tally, empty_report
+
+Result = TypeVar("Result")
+
+
+class LastReport:
+    """That of the asking thread's last call or, if it has made none, of any thread's."""
+
+    def __init__(self) -> None:
+        self._own = threading.local()
+        self._any: tuple[int, Reporter] | None = None
+
+    def note(self, reporter: Reporter) -> None:
+        self._own.last = self._any = os.getpid(), reporter
+
+    def get(self) -> Report | None:
+        if (last := getattr(self._own, "last", self._any)) is None:
+            return None
+        pid, reporter = last
+        return reporter.report() if pid == os.getpid() or reporter.done() else None  # a fork would wait for ever
+
+
+last_blocking = LastReport()
+
+
+class Call:
+    def __init__(self, timeout: float | None, job: Job[Any] | None = None, called_at: float | None = None) -> None:
+        """`job` is that of `submit`."""
+        self.is_submitted, self.job = job is not None, job or Job()
+        self.tally, self._timeout = Tally(called_at or time.monotonic()), timeout
+        self.deadline: float | None = None
+        self.report_file: Path | None = None
+        self.readers = Readers()
+        self.is_launched = False
+        """Whether the loop has the job, and so will make its report."""
+        self.stop: Callable[[], None] = lambda: None
+        """Returns once the loop has seen that the job is over."""
+        self.unless_launched: Callable[[], None] = lambda: None
+        self.let_go: Callable[[], None] = lambda: None
+        """Drops what refers to the inputs."""
+
+    def run(self, work: Callable[["Call"], Result]) -> Result:
+        is_going_on = False
+        try:
+            if not self.is_submitted:
+                last_blocking.note(self.job._reporter)
+            self.report_file = None if _worker.inside else next_report_file()
+            if self._timeout is not None:
+                if not self._timeout >= 0:
+                    raise ValueError(f"timeout must be a number of seconds, not {self._timeout!r}")
+                self.deadline = self.tally.called_at + self._timeout
+            result = work(self)
+            is_going_on = self.is_submitted and not self.job._reporter.done()
+            return result
+        except BaseException as error:
+            is_going_on, self.job._reporter.error = False, describe_error(error)
+            without_our_frames(error)
+            raise
+        finally:
+            try:
+                if not is_going_on:
+                    self._end()
+            except BaseException:  # Ctrl-C, perhaps for the second time
+                self._end()
+                raise
+
+    def again(self) -> "Call":
+        """Another try, with the same deadline."""
+        return Call(self._timeout, called_at=self.tally.called_at)
+
+    def _end(self) -> None:
+        """It may be repeated."""
+        self.job.cancel()
+        with contextlib.suppress(RuntimeError):  # the cluster has been closed
+            self.stop()
+        reporter = self.job._reporter
+        if not (self.is_launched or reporter.done()):
+            reporter.set_result(empty_report)
+            self.unless_launched()
+        self.readers.close()
+        self.let_go()
+        if self.report_file:  # here, since a forked child ends without waiting for anything
+            save_report(reporter, self.report_file)
+            self.report_file = None

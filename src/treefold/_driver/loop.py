@@ -1,0 +1,63 @@
+"""A driver's event loop, as the caller's threads see it."""
+
+import asyncio
+import contextlib
+import threading
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+from .._cores import use_own_cores
+from .._wire.pool import in_background
+from .outcome import Outcome
+
+Result = TypeVar("Result")
+CLOSED = "this cluster has been closed"
+_LOOK_S = 0.2  # a loop that stops drops what is posted to it at that moment
+
+
+class LoopThread:
+    def __init__(self) -> None:
+        self._loop = asyncio.SelectorEventLoop()  # not the program's choice, which may be uvloop
+        self._thread = in_background(self._run_then_close)
+
+    def post(self, function: Callable[..., object], *arguments: Any) -> None:
+        with contextlib.suppress(RuntimeError):  # it has stopped
+            self._loop.call_soon_threadsafe(function, *arguments)
+
+    def call(self, function: Callable[..., Result], *arguments: Any) -> Result:
+        """After all that was posted before."""
+        outcome = Outcome[Result]()
+        self.post(outcome.settle, function, *arguments)
+        return self._wait_for(outcome)
+
+    def run(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        outcome = Outcome[Result]()
+
+        def start() -> None:
+            self._loop.create_task(coroutine).add_done_callback(
+                lambda task: (
+                    outcome.set_exception(RuntimeError(CLOSED)) if task.cancelled() else outcome.settle(task.result)
+                )
+            )
+
+        self.post(start)
+        return self._wait_for(outcome)
+
+    def close(self) -> None:
+        self.post(self._loop.stop)
+        if self._thread is not threading.current_thread():
+            self._thread.join()
+
+    def _wait_for(self, outcome: Outcome[Result]) -> Result:
+        while not outcome._ended.wait(_LOOK_S):
+            if self._loop.is_closed() and not outcome.done():
+                raise RuntimeError(CLOSED)
+        return outcome.result()
+
+    def _run_then_close(self) -> None:
+        use_own_cores()
+        self._loop.run_forever()
+        for task in asyncio.all_tasks(self._loop):  # another thread may be waiting for one
+            task.cancel()
+        self._loop.run_until_complete(asyncio.sleep(0))  # lets cancelled tasks and closed connections finish
+        self._loop.close()

@@ -1,0 +1,80 @@
+"""The thread that shows what workers print and log, so that a slow reader holds up no job."""
+
+import atexit
+import contextlib
+import functools
+import logging
+import os
+import queue
+import sys
+import threading
+import traceback
+from collections.abc import Callable
+
+from .._errors import JobTimeout
+from .._report.output import OutputPrinter
+from .._waiting import Latch
+from .._wire.pool import in_background
+
+BRIEF_S = 1.0
+IMPATIENT = (KeyboardInterrupt, JobTimeout)
+"""After these, the caller waits only briefly for a reader."""
+
+
+class Printing:
+    def __init__(self) -> None:
+        self._printer, self._pid, self._has_printed = OutputPrinter(), os.getpid(), False
+        self._actions: queue.SimpleQueue[Callable[[], None] | Latch | None] = queue.SimpleQueue()
+        self._ended = Latch()
+        self._flushes: set[Latch] = set()
+        atexit.register(self._flush_at_exit)
+        self._thread = in_background(self._print)
+
+    def write(self, node: str, stream: int, text: str) -> None:
+        self._put(functools.partial(self._printer.write, node, stream, text))
+
+    def log(self, node: str, record: bytes) -> None:
+        self._put(functools.partial(self._printer.log, node, record))
+
+    def warn(self, text: str) -> None:
+        self._put(functools.partial(logging.getLogger("treefold").warning, "treefold: %s", text))
+
+    def flush(self, timeout: float | None = BRIEF_S) -> bool:
+        """Wait until what has come so far is out, and say whether it is."""
+        if not self._has_printed or self._thread is threading.current_thread():
+            return True
+        self._flushes.add(flushed := Latch())
+        self._actions.put(self._printer.flush)
+        self._actions.put(flushed)
+        return self._ended.is_set or flushed.wait(timeout)
+
+    def close(self) -> None:
+        """What has come is still shown."""
+        self._actions.put(self._printer.flush)
+        self._actions.put(None)
+
+    def _put(self, action: Callable[[], None]) -> None:
+        self._has_printed = True
+        self._actions.put(action)
+
+    def _flush_at_exit(self) -> None:
+        is_impatient = isinstance(getattr(sys, "last_value", None), IMPATIENT)
+        if self._pid == os.getpid() and not self.flush(BRIEF_S if is_impatient else None):
+            with contextlib.suppress(OSError):
+                os.write(2, b"treefold: nothing is reading the output, so the rest of the workers' is dropped\n")
+
+    def _print(self) -> None:
+        while action := self._actions.get():
+            try:
+                if isinstance(action, Latch):
+                    self._flushes.discard(action)
+                    action.set()
+                else:
+                    action()
+            except BaseException:  # the caller's own stream or log handler, which is no reason to fail a job
+                with contextlib.suppress(Exception):
+                    traceback.print_exc()
+        self._ended.set()
+        for flushed in self._flushes.copy():
+            flushed.set()
+        atexit.unregister(self._flush_at_exit)

@@ -1,0 +1,32 @@
+"""What the loop and other threads have for the thread that follows a job."""
+
+import queue
+from collections.abc import Callable
+from typing import Any
+
+from .._errors import JobTimeout
+from .._report.model import Progress
+from .._report.progress import Sink
+from .job import Job
+
+
+class Updates(queue.SimpleQueue[Any]):
+    """It takes each `Progress`, functions to call, and None at the job's end."""
+
+    def follow(self, job: Job[Any], sink: Sink | None) -> None:
+        """Until the end. A slow `sink` gets only the newest update of each phase."""
+        while True:
+            news: list[Progress | Callable[[], None] | None] = [self.get()]
+            news += [self.get() for _ in range(self.qsize())]
+            for errand in filter(callable, news):
+                errand()
+            updates = [each for each in news if isinstance(each, Progress)]
+            for update, later in zip(updates, [*updates[1:], None], strict=False):
+                if sink is not None and not (later and later.phase == update.phase) and not _has_timed_out(job):
+                    sink(update)
+            if None in news:
+                return
+
+
+def _has_timed_out(job: Job[Any]) -> bool:
+    return job.done() and not job.cancelled() and isinstance(job.exception(), JobTimeout)
