@@ -16,6 +16,7 @@ from treefold._call.pages import PAGE_BYTES
 from treefold._errors import InputChanged, NotSerializable
 from treefold._libc import memfd_create
 from treefold._options import with_defaults
+from treefold._pack.buffers import memory_of
 from treefold._worker import inputs
 from treefold._worker.inputs import Mapping
 
@@ -151,7 +152,7 @@ def test_views_of_one_model_and_repeats_in_items_travel_once(packed, count, page
     model, others = np.ones((600, 600)), [np.full(50_000, i) for i in range(3)]
     inner = model[4:-4]
     job = packed(lambda item: model[0, 0] + inner[0, 0], max, [(model, others[i % 3]) for i in range(count)])
-    assert sorted(buffer.nbytes for buffer in job.buffers[1:]) == [400_000] * 3 + [model.nbytes]
+    assert sorted(map(len, job.buffers[1:])) == sorted(each.nbytes + each.ctypes.data % 64 for each in (*others, model))
     assert job.page_items == page_items
     assert job.largest_page_bytes < 20_000
     assert len(job.buffers[0]) < 100_000
@@ -294,7 +295,7 @@ def test_an_iterator_that_edits_one_dict_and_repeats_a_model(packed, cluster):
 
     job = packed(fn, operator.add, shots())
     assert cluster.map_reduce(fn, operator.add, shots()) == 4950
-    assert [buffer.nbytes for buffer in job.buffers[1:]] == [model.nbytes]
+    assert [*map(len, job.buffers[1:])] == [model.nbytes + model.ctypes.data % 64]
     assert job.largest_page_bytes < 20_000
 
 
@@ -306,7 +307,7 @@ def test_refilling_that_begins_late_or_is_of_huge_buffers(cluster, size, count, 
 
 def test_scattered_extents_are_mapped_in_order(packed):
     model = np.arange(100_001.0)
-    _, buffer = packed(lambda i: model, max, range(1)).buffers
+    buffer = memory_of(packed(lambda i: model, max, range(1)).buffers[1])[-model.nbytes :]
     cut = 20 * mmap.PAGESIZE
     with open(memfd_create("store"), "wb") as file:
         fd = file.fileno()

@@ -14,6 +14,7 @@ from treefold._core.blocks import block_sizes, digest
 from treefold._pack.arrays import LARGE_BYTES
 from treefold._pack.buffers import Buffer
 from treefold._values.arrays import Array
+from treefold._values.forms import ArrayForm
 
 _TURNS = 64
 
@@ -50,10 +51,9 @@ class Copies:
 
     def keep_array(self, array: Array) -> Callable[[], Array]:
         """A function that gives the array as it is now."""
-        array = array if array.flags.forc else array.copy("K")
-        blocks, _ = self.keep(cut_into_blocks([array.ravel("K").view(np.uint8).data]))
-        shape, dtype, strides = array.shape, array.dtype, array.strides
-        return lambda: np.ndarray(shape, dtype, bytearray().join(blocks), 0, strides)
+        form = ArrayForm.of(array)
+        blocks, _ = self.keep(cut_into_blocks([form.bytes_of(array).data]))
+        return lambda: form.over(np.concatenate(blocks, out=form.zeros()))
 
     def _keep(self, block: memoryview) -> tuple[memoryview, bytes]:
         with self._turns[(name := digest(block))[0] % _TURNS]:

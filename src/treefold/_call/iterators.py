@@ -19,7 +19,7 @@ import numpy as np
 
 from treefold._call.common import NEAR_OBJECTS, SHORT_TUPLE, objects_in, shared_parts
 from treefold._errors import InputChanged, InputTooLarge, JobError, JobTimeout
-from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map, tight_zeros_like
+from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.code import Shipment
 from treefold._pack.contents import Containers
 from treefold._pack.snapshot import Snapshot, digest_of
@@ -28,7 +28,8 @@ from treefold._python.collector import no_collections
 from treefold._python.iterators import STORED, assigned_by, runs_no_code
 from treefold._python.objects import ATOMS, is_immutable, is_larger
 from treefold._python.references import other_references
-from treefold._values.arrays import Array, Index, array_over, bases_of, memory_order
+from treefold._values.arrays import Array, bases_of
+from treefold._values.forms import ArrayForm
 from treefold._values.ownership import holds_only_private_parts
 
 _SPOOLED_IN_MEMORY_BYTES = 32 << 20
@@ -138,13 +139,9 @@ class _Spool:
         version = self._version_of(array) if array.nbytes >= LARGE_BYTES else None
         if version and version.fetch:
             return version.fetch
-        order = memory_order(array)
-        data = (array.transpose(order) if order else array).ravel().view(np.uint8).data
-        fetch: Callable[[], Array] = functools.partial(
-            self._read, self._file.seek(0, 2), array.nbytes, zlib.crc32(data), array.dtype, array.shape, order
-        )
-        if not array.flags.forc:  # The bits of its sum depend on its gaps.
-            fetch = functools.partial(_with_gaps, fetch, array.strides)
+        form = ArrayForm.of(array)
+        data = form.bytes_of(array).data
+        fetch = functools.partial(self._read, self._file.seek(0, 2), zlib.crc32(data), form)
         self._file.write(data)
         if version:
             version.live, version.fetch = weakref.ref(array), functools.partial(self._unless_unchanged, version, fetch)
@@ -167,23 +164,17 @@ class _Spool:
             version.fetched = weakref.ref(array := fetch())
         return array
 
-    def _read(self, offset: int, nbytes: int, checksum: int, *layout: Any) -> Array:
+    def _read(self, offset: int, checksum: int, form: ArrayForm) -> Array:
         with self._lock:
             self._file.seek(offset)
-            self._file.readinto(memory := np.empty(nbytes, np.uint8).data)
-        if zlib.crc32(memory) != checksum:  # Pages whose write-back has failed read as zeros.
+            self._file.readinto((memory := form.zeros()).data)
+        if zlib.crc32(memory.data) != checksum:  # Pages whose write-back has failed read as zeros.
             raise JobError("the disk of the caller's $TMPDIR gave back other bytes than an item had")
-        return array_over(memory, *layout)
-
-
-def _with_gaps(fetch: Callable[[], Array], strides: Index) -> Array:
-    spread = tight_zeros_like(packed := fetch(), strides)
-    spread[...] = packed
-    return spread
+        return form.over(memory)
 
 
 def _key(array: Array) -> object:
-    return extent_of(array), array.shape, array.dtype
+    return extent_of(array), array.shape, array.strides, array.dtype
 
 
 def _within_limit(reread_bytes: int) -> int:

@@ -19,11 +19,12 @@ from treefold._core.tree import floor_power_of_two
 from treefold._errors import ImpureFunction, InputChanged, InputTooLarge, NotSerializable
 from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._libraries.torch import is_tensor
-from treefold._pack.arrays import ArrayLayout
+from treefold._pack.arrays import ArrayLayout, SentMemory
 from treefold._pack.code import InputPickler, Part, Shipment
 from treefold._pack.left_behind import Culprit, culprits, refusal
 from treefold._pack.packet import Packet, Page, to_message
 from treefold._pack.pickling import Call, Pickler, dump
+from treefold._pack.snapshot import Snapshot
 from treefold._python.collector import no_collections
 from treefold._python.references import have_other_references, other_references, other_references_to_attribute
 from treefold._sizes import format_size
@@ -49,6 +50,7 @@ _SMALL_PAGE_BYTES = 64 << 10
 _ODD_PAGE_BYTES = 16 << 20
 _SAMPLES = 9
 _PLACE_BYTES = 88
+_ADDRESS_BITS = 64
 _MOST_PAGE_OBJECTS = 4096
 """Of those that pickle themselves, such as `Path`s. They take few bytes, but microseconds each to make and to load."""
 
@@ -58,6 +60,7 @@ class _PickledPage(NamedTuple):
     is_callers: Array
     """For each array, whether it travels here and is the caller's memory, and not a copy that pickling has made."""
     objects: int
+    renamed: dict[int, int]
 
     @property
     def nbytes(self) -> int:
@@ -71,6 +74,13 @@ class _PickledPage(NamedTuple):
     def uses(self) -> Uses:
         arrays = itertools.compress(self.part.layout.arrays, self.is_callers.tolist())
         return Uses([*arrays], self.columns("low", "high", "cost", "is_writable"))
+
+
+class _Sent(NamedTuple):
+    """What workers have from the job's parts, and a page only refers to."""
+
+    originals: dict[int, Any]
+    memory: list[SentMemory]
 
 
 class _Seen(NamedTuple):
@@ -91,44 +101,68 @@ class ItemPages:
         self, items: Sequence[Any], shipment: Shipment, common: Common, workers: int, memory: int, snapshot: bool
     ) -> None:
         self._items, self._shipment, self._common, self._snapshot = items, shipment, common, snapshot
-        self._memory, self._sent, self._workers = memory, shipment.sent, max(workers, 1)
+        self._memory, self._workers = memory, max(workers, 1)
         self._primed = Pickler([*common.objects, *shipment.captured])
         self._are_aliases = self._may_overlap = True
         self._seen: dict[int, _Seen] = {}
         self._uses: dict[int, Uses] = {}
         self._written: dict[int, set[int]] = defaultdict(set)
         self._kept: dict[int, _PickledPage | list[memoryview]] = {}
-        self._known, self._shared = shipment.reach.originals, list[Array]()
+        self._sent, self._shared = self._sent_by_now(), list[Array]()
+        self._sent_before: dict[int, _Sent] = {}
+        """By page, so that a page is the same each time it is made."""
+        self._picklings = itertools.count(1)
         self.parts: list[Part] = []
         """What the job's own pickle must be followed by, for the items' sake."""
         self.originals: dict[int, Any] = {}
         """The items' objects that compare by identity, by token."""
+        self._at_submit: tuple[list[Any], bytes] = [], b""
         self.page_items = self.largest_bytes = 0
-        self.inline: range | bytes | None = items if isinstance(items, range) else self._few_tiny_items()
+        self.inline: range | bytes | None = None
+        self._cut()
+
+    def _cut(self) -> None:
+        """And again, if the items' code has brought globals that hold some of the items' objects."""
+        items = self._items
+        self._sent, self.page_items, self.largest_bytes = self._sent_by_now(), 0, 0
+        self._kept, self._seen, self._uses, self._sent_before = {}, {}, {}, {}
+        self.inline = items if isinstance(items, range) else self._few_tiny_items()
         if self.inline is None:
             with no_collections():
-                if snapshot or len(items) <= MOST_SURVEYED_ITEMS or not self._sample():
+                if self._snapshot or len(items) <= MOST_SURVEYED_ITEMS or not self._sample():
                     self.page_items, _ = self._guess_page(max(self._samples, key=self._samples.__getitem__))
                     self._survey()
-        if pending := shipment.reach.take_pending():
-            shipment.reach.pending = pending
-            self.parts.append(shipment.add({}))
-        self._known = dict(shipment.reach.originals)  # It is copied, so that a page is the same each time it is made.
+        if pending := (reach := self._shipment.reach).take_pending():
+            reach.pending = pending
+            self.parts.append(self._shipment.add({}))
+            if self._has_copies(self._sent):
+                self._cut()
 
     def detach(self, copies: Copies) -> None:
         """Copy what the pages still share with the caller."""
         for number, page in self._kept.items():
             if isinstance(page, _PickledPage):
                 self._kept[number] = copies.keep(self._message(page))[0]
+        self._at_submit = (objects := [*self.originals.values()]), Snapshot(objects, is_a_mark=True).digest()
+
+    def have_changed_here(self) -> bool:
+        """Whether the caller has changed any of the `originals` since `detach`."""
+        objects, digest = self._at_submit
+        return bool(objects) and Snapshot(objects, is_a_mark=True).digest() != digest
 
     def page(self, number: int, lock: threading.RLock, send_news: Callable[[], int]) -> list[memoryview]:
         """From any thread. `lock` guards the shipment, and `send_news` gives how many parts a worker then needs."""
         if isinstance(page := self._kept.get(number), list):
             return page
         if page is None:
+            start, is_final = number * self.page_items, False
             with lock:
-                dumped, parts = self._dump(start := number * self.page_items, start + self.page_items), send_news()
-            page = self._lay_out(*dumped)
+                while not is_final:
+                    sent = self._sent_before.get(number) or self._sent_by_now()
+                    dumped, parts = self._dump(start, start + self.page_items, sent), send_news()
+                    is_final = number in self._sent_before or not self._has_copies(sent)
+                self._sent_before[number] = sent
+            page = self._lay_out(sent, *dumped)
             self._uses.setdefault(number, page.uses())
             self._check_size(start, page.nbytes, self._seen.setdefault(number, _Seen(page.nbytes, parts)).nbytes)
         return self._message(page, self._seen[number].parts)
@@ -169,19 +203,28 @@ class ItemPages:
     def _message(self, page: _PickledPage, parts: int = 0) -> list[memoryview]:
         is_watched = self.page_items and self._may_overlap and page.is_callers.any()
         homes = page.columns("number", "home_offset", "home_bytes").tobytes() if is_watched else b""
-        return to_message(lambda beside: Page(Packet.of(*page.part, beside), parts, homes))
+        return to_message(lambda beside: Page(Packet.of(*page.part, beside), parts, homes, page.renamed))
 
     def _pickle(self, start: int, stop: int) -> _PickledPage:
-        return self._lay_out(*self._dump(start, stop))
+        return self._lay_out(self._sent, *self._dump(start, stop, self._sent))
 
-    def _lay_out(self, frames: list[Any], arrays: list[Any], objects: int) -> _PickledPage:
+    def _sent_by_now(self) -> _Sent:
+        return _Sent(self._shipment.reach.originals, self._shipment.sent)
+
+    def _has_copies(self, sent: _Sent) -> bool:
+        """Whether pages that were made after only `sent` may hold copies of what has been sent since."""
+        originals, memory = self._sent_by_now()
+        new = () if originals is sent.originals else originals.keys() - sent.originals.keys()
+        return len(memory) > len(sent.memory) or not self.originals.keys().isdisjoint(new)
+
+    def _lay_out(self, sent: _Sent, frames: list[Any], arrays: list[Any], *facts: Any) -> _PickledPage:
         is_held = _are_held_elsewhere(arrays)
-        layout = ArrayLayout(arrays, *self._sent)
-        return _PickledPage(Part(frames, layout), is_held & (layout.rows["number"] >= 0), objects)
+        layout = ArrayLayout(arrays, *sent.memory)
+        return _PickledPage(Part(frames, layout), is_held & (layout.rows["number"] >= 0), *facts)
 
-    def _dump(self, start: int, stop: int) -> tuple[list[Any], list[Any], int]:
+    def _dump(self, start: int, stop: int, before: _Sent) -> tuple[list[Any], list[Any], int, dict[int, int]]:
         items, reach = self._items[start:stop], copy.copy(self._shipment.reach)
-        reach.originals, reach.pending = self._known, []  # All else that it learns goes straight into the job's reach.
+        reach.originals, reach.pending = before.originals, []  # All else that it learns goes into the job's reach.
         try:
             pickler = dump(lambda: InputPickler(reach, self._primed), items)
             managers = pandas_managers(pickler.noted.values())
@@ -196,8 +239,11 @@ class ItemPages:
         self._are_aliases &= not managers
         del pickler, items, managers, blocks
         # What pickling made must not be kept, since it may be a copy of all that an item holds.
-        self.originals |= {key: noted[key] for key in noted if other_references(noted, key)}
-        return dumped
+        passing = [key for key in noted if not other_references(noted, key)]
+        pickling = next(self._picklings) << _ADDRESS_BITS  # Their addresses will be used again.
+        renamed = {key: pickling | key for key in passing}
+        self.originals |= {key: noted[key] for key in noted if key not in renamed}
+        return *dumped, renamed
 
     def _few_tiny_items(self) -> bytes | None:
         count = len(self._items)
@@ -228,13 +274,13 @@ class ItemPages:
 
     def _survey(self) -> None:
         """Pickle every page, and again if they must be shorter or more memory must be broadcast."""
-        self._kept, self._seen, self._uses, kept_bytes = {}, {}, {}, 0
+        self._kept, self._seen, self._uses, self._sent_before, kept_bytes = {}, {}, {}, {}, 0
         for number, start in enumerate(range(0, len(self._items), self.page_items)):
             size = (page := self._pickle(start, start + self.page_items)).nbytes
             if size > 2 * self._page_bytes and self._halving_helps(start, self.page_items, size):
                 self.page_items //= 2
                 return self._survey()
-            self._seen[number], self._uses[number] = _Seen(size, 0), page.uses()
+            self._seen[number], self._uses[number], self._sent_before[number] = _Seen(size, 0), page.uses(), self._sent
             # The caller's memory costs nothing to keep. What pickling has allocated does.
             own_bytes = size - int(self._uses[number].extents[:, 2].sum())
             own_bytes *= own_bytes > _LIGHT_PAGE_SHARE * size
@@ -253,7 +299,7 @@ class ItemPages:
         if shared := overlaps.to_share(room=room, are_aliases=self._are_aliases, if_writable=if_writable):
             self._shared += shared
             self.parts.append(self._shipment.add({"shared": self._shared}))
-            self._sent, self._known = self._shipment.sent, self._shipment.reach.originals
+            self._sent = self._sent_by_now()
         return bool(shared)
 
     @functools.cached_property

@@ -1,9 +1,9 @@
 """Lays out the arrays of a pickle as regions of memory. Arrays that overlap in the caller lie in one region.
 
-Strides are kept, because `view.sum()` and `view.copy().sum()` can differ in their last bits.
+Each array keeps its strides and its alignment, on which the last bits of a sum can depend. A worker has every region at
+an aligned address, so zeros come before an array that is not aligned here.
 """
 
-import ctypes
 import itertools
 import mmap
 from collections.abc import Callable, Sequence
@@ -15,19 +15,19 @@ from numpy.lib.stride_tricks import as_strided
 
 from treefold._native.kernels import describe
 from treefold._pack.buffers import Buffer, concatenated
-from treefold._values.arrays import ALIGNMENT, Array, Index, aligned, bases_of, owner_of
+from treefold._python.references import have_other_references
+from treefold._values.arrays import ALIGNMENT, Array, Index, bases_of, owner_of
+from treefold._values.forms import ArrayForm
+from treefold._values.forms import extent_of as extent_of
 
 LARGE_BYTES = 256 << 10
 """Memory of this size or more is sent without a copy. Smaller regions are packed together."""
 _LARGE_MAP_BYTES = 16 << 20
 MOST_KEPT_BYTES = 8 << 20
 """Of the arrays that one cache or kernel reads."""
-_ITEM_ALIGNMENT = 16
 _NEIGHBOURS = 64
 _MOST_WORK: Any = 10_000
-_C_CONTIGUOUS, _WRITABLE = 0x1, 0x400
-_word_at, _DATA_FIELD = ctypes.c_size_t.from_address, object.__basicsize__
-"""The C API fixes where an array keeps its address. Reading that is five times quicker than `array.ctypes.data`."""
+_C_CONTIGUOUS, _OWNS_DATA, _WRITABLE = 0x1, 0x4, 0x400
 _ROW = np.dtype(
     [(name, np.int64) for name in ("low", "high", "number", "offset", "home", "home_offset", "home_bytes", "cost")]
     + [("is_writable", bool)]
@@ -37,15 +37,6 @@ travels in; and that size again for the first array there. One that an earlier p
 
 Location = tuple[int, int, Index | int]
 """A region's number, an array's offset in it, and its strides. For a plain buffer, its length instead of strides."""
-
-
-def extent_of(array: Array) -> tuple[int, int, int]:
-    """The lowest address that it uses, the end of the highest, and the address of its first element."""
-    first = _word_at(id(array) + _DATA_FIELD).value
-    if array.flags.forc:
-        return first, first + array.nbytes, first
-    before, nbytes = _extent(array.shape, array.strides, array.itemsize)
-    return first - before, first - before + nbytes, first
 
 
 def is_a_files_memory(array: Array) -> bool:
@@ -67,13 +58,13 @@ class Region(NamedTuple):
     nbytes: int
     array: Array
     """It begins there. This keeps the memory alive."""
+    offset: int = 0
+    """Its place in the buffer that it travels in."""
 
     def read(self) -> memoryview:
         array = self.array
         if not self.start:
-            strides, memory = _tight_strides(array), np.zeros(self.nbytes, np.uint8)
-            np.ndarray(array.shape, array.dtype, memory, _extent(array.shape, strides, 0)[0], strides)[...] = array
-            return memory.data
+            return ArrayForm.of(array).bytes_of(array).data
         if array.flags.forc and array.nbytes == self.nbytes:
             return array.ravel("K").view(np.uint8).data
         first = array[(*[slice(1)] * array.ndim, None)].reshape(1).view(np.uint8)
@@ -89,6 +80,7 @@ class ArrayLayout:
 
         `kept` are the lowest addresses of arrays that may outlive the job in a worker, which so needs its own copy.
         """
+        self._are_held = have_other_references(arrays, 0)
         self.arrays, self._are_buffers = [each for each, _ in arrays], [order is None for _, order in arrays]
         self.rows = np.zeros(len(arrays), _ROW)
         self.sizes = [0]
@@ -98,6 +90,7 @@ class ArrayLayout:
         self.overlapping: list[Location] = []
         """The regions that several arrays use, or several elements of one."""
         self._lone: list[Array] = []
+        self._lone_offsets: Array = np.zeros(0, np.int64)
         self._small: list[Region] = []
         self._large: list[Region] = []
         self._strides: dict[int, Index] = {}
@@ -120,7 +113,9 @@ class ArrayLayout:
 
     def read(self) -> list[Buffer]:
         small = [*self._lone, *(np.asarray(region.read()) for region in self._small)]
-        return [concatenated(small) if small else memoryview(b""), *(region.read() for region in self._large)]
+        offsets = np.append(self._lone_offsets, np.array([region.offset for region in self._small], np.int64))
+        large = (concatenated([np.asarray(each.read())], [each.offset]) for each in self._large)
+        return [concatenated(small, offsets, self.sizes[0]) if small else memoryview(b""), *large]
 
     def _lay_out(self, sent: Sequence["SentMemory"]) -> None:
         """Small contiguous arrays that overlap nothing can be millions, so they are placed all at once."""
@@ -130,6 +125,8 @@ class ArrayLayout:
         lows, highs = rows["low"], rows["high"]
         for index in np.flatnonzero(~flags & _C_CONTIGUOUS).tolist():
             lows[index], highs[index], _ = extent_of(arrays[index])
+        # Where a copy that pickling has made lies is chance, and must not change the bytes that are sent.
+        self._shifts = np.where(self._are_held | (flags & _OWNS_DATA == 0), lows % ALIGNMENT, 0)
         new = np.arange(len(arrays))
         for each in filter(lambda each: len(each.starts), sent):
             at = np.searchsorted(each.starts, lows[new], "right") - 1
@@ -146,8 +143,9 @@ class ArrayLayout:
         if self._kept:
             is_lone &= ~np.isin(lows[new], list(self._kept))
         if len(lone := new[is_lone]):
-            room = sizes[lone] + -sizes[lone] % ALIGNMENT
-            rows["offset"][lone] = rows["home_offset"][lone] = np.cumsum(room) - room
+            room = _room_for(sizes[lone])
+            self._lone_offsets = _shifted(np.cumsum(room) - room, self._shifts[lone])
+            rows["offset"][lone] = rows["home_offset"][lone] = self._lone_offsets
             rows["home"][lone], rows["home_bytes"][lone], rows["cost"][lone] = lows[lone], sizes[lone], sizes[lone]
             self._lone, self.sizes[0] = [arrays[index] for index in lone.tolist()], int(room.sum())
         # Regions follow the pickle's order and not the addresses, so that unchanged inputs give the same bytes.
@@ -163,12 +161,10 @@ class ArrayLayout:
         members = [self.arrays[extent[3]] for extent in group]
         start, stop = group[0][0], max(extent[1] for extent in group)
         is_sparse = stop - start > 2 * sum(array.nbytes for array in members)
-        if len(group) > 1 and (not is_sparse or any_share_memory(members)):
-            # Each type is then as well aligned as it is here.
-            start, is_sparse = start - start % _ITEM_ALIGNMENT, False
         is_kept = not self._kept.isdisjoint(extent[0] for extent in group)
-        if not is_sparse:
-            number, offset = self._new_region(start, nbytes := stop - start, members[0], is_kept)
+        if not is_sparse or (len(group) > 1 and any_share_memory(members)):
+            nbytes, shift = stop - start, int(self._shifts[group[0][3]])
+            number, offset = self._new_region(Region(start, nbytes, members[0]), shift, is_kept)
             if len(group) > 1 or (members[0].nbytes > nbytes and members[0].flags.writeable):
                 self.overlapping.append((number, offset, nbytes))
             for (low, high, first, index), array in zip(group, members, strict=True):
@@ -176,24 +172,33 @@ class ArrayLayout:
                 self.rows[index] = low, high, number, offset + first - start, *home, array.flags.writeable
             return
         for (low, high, _, index), array in zip(group, members, strict=True):
-            self._strides[index] = strides = _tight_strides(array)
-            before, nbytes = _extent(array.shape, strides, array.itemsize)
-            number, offset = self._new_region(0, nbytes, array, is_kept)
+            _, _, self._strides[index], before, nbytes, shift = ArrayForm.of(array)
+            number, offset = self._new_region(Region(0, nbytes, array), shift, is_kept)
             self.rows[index] = low, high, number, offset + before, 0, offset, nbytes, nbytes, array.flags.writeable
 
-    def _new_region(self, start: int, nbytes: int, array: Array, is_kept: bool) -> tuple[int, int]:
+    def _new_region(self, region: Region, shift: int, is_kept: bool) -> tuple[int, int]:
+        nbytes, array = region.nbytes, region.array
         if is_kept and nbytes <= MOST_KEPT_BYTES:
             self.copied.add(len(self.sizes))
         if nbytes >= LARGE_BYTES or is_kept:
-            place = len(self.sizes), 0
-            self.sizes.append(nbytes)
+            place = len(self.sizes), shift
+            self.sizes.append(shift + nbytes)
         else:
-            place = 0, self.sizes[0]
-            self.sizes[0] += aligned(nbytes)
-        (self._large if place[0] else self._small).append(Region(start, nbytes, array))
+            place = 0, _shifted(self.sizes[0], shift)
+            self.sizes[0] += _room_for(nbytes)
+        (self._large if place[0] else self._small).append(region._replace(offset=place[1]))
         if array.base is not None and is_a_files_memory(array):
             self.files.append((*place, nbytes))
         return place
+
+
+def _room_for(nbytes: Any) -> Any:
+    """It is the same at any alignment, so that a new array in the place of one moves no other."""
+    return nbytes + ALIGNMENT - 1
+
+
+def _shifted(start: Any, shift: Any) -> Any:
+    return start + (shift - start) % ALIGNMENT
 
 
 class SentMemory:
@@ -216,7 +221,6 @@ def overlap_groups(lows: Array, highs: Array) -> Array:
 
 def memory_between(start: int, stop: int, array: Array) -> Array:
     """The bytes at those addresses. `array` must keep them alive."""
-    start -= start % _ITEM_ALIGNMENT
     return np.asarray(Region(start, stop - start, array).read())
 
 
@@ -249,29 +253,3 @@ def array_at(buffer: tuple[memoryview, int, Index], form: tuple[Any, Index, bool
     if not writable:
         array.flags.writeable = False
     return array
-
-
-def _extent(shape: Index, strides: Index, itemsize: int) -> tuple[int, int]:
-    """The first element's distance from the lowest address, and the bytes from there to the highest."""
-    reaches = [(size - 1) * stride for size, stride in zip(shape, strides, strict=True)]
-    return -sum(reach for reach in reaches if reach < 0), sum(map(abs, reaches)) + itemsize
-
-
-def tight_zeros_like(array: Array, strides: Index) -> Array:
-    """Numpy loops over them as it would over an array with those strides."""
-    strides = _tight_strides(as_strided(array, array.shape, strides))
-    before, nbytes = _extent(array.shape, strides, array.itemsize)
-    return np.ndarray(array.shape, array.dtype, np.zeros(nbytes, np.uint8), before, strides)
-
-
-def _tight_strides(array: Array) -> Index:
-    """The smallest strides that numpy loops over in the same way: same order and direction, and gaps kept."""
-    strides = [0] * array.ndim
-    gapless = tight = array.itemsize
-    for axis in sorted(range(array.ndim), key=lambda axis: abs(array.strides[axis])):
-        size, stride = array.shape[axis], array.strides[axis]
-        if size > 1 and stride:
-            tight += array.itemsize * (abs(stride) != gapless)
-            strides[axis] = tight if stride > 0 else -tight
-            gapless, tight = abs(stride) * size, tight * size
-    return tuple(strides)

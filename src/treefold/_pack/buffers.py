@@ -1,6 +1,7 @@
 """Many small arrays as one buffer. They are copied together only a stretch at a time, as it is hashed or sent."""
 
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
@@ -21,19 +22,29 @@ class Concatenated:
     def __len__(self) -> int:
         return len(self.stretch)
 
-    def __getitem__(self, part: slice) -> "Concatenated":
-        return replace(self, stretch=self.stretch[part])
+    def __getitem__(self, part: slice) -> "Buffer":
+        stretch, first = self.stretch[part], int(self.table[0, 0])
+        if len(self.arrays) == 1 and first <= stretch.start and stretch.stop <= first + self.arrays[0].nbytes:
+            return self.arrays[0].reshape(-1).view(np.uint8).data[stretch.start - first : stretch.stop - first]
+        return replace(self, stretch=stretch)
 
 
 Buffer = memoryview | Concatenated
 
 
-def concatenated(arrays: list[Array]) -> Buffer:
-    """Contiguous arrays, each aligned."""
+def concatenated(arrays: list[Array], starts: Any, nbytes: int = 0) -> Buffer:
+    """Contiguous arrays at those places, with zeros between them, and after them up to `nbytes`."""
     addresses, sizes, _, _ = describe(arrays).T
-    stops = np.cumsum(room := sizes + -sizes % ALIGNMENT)
-    whole = Concatenated(arrays, np.column_stack([stops - room, addresses, sizes]), range(stops[-1]))
-    return whole if len(whole) > AT_ONCE_BYTES else memory_of(whole)
+    stretch = range(max(starts[-1] + sizes[-1], nbytes))
+    whole = Concatenated(arrays, np.column_stack([starts, addresses, sizes]), stretch)[:]
+    return whole if len(arrays) == 1 or len(whole) > AT_ONCE_BYTES else memory_of(whole)
+
+
+def parts_of(buffer: Buffer) -> list[memoryview]:
+    """Its memory, with no copy of an array that only a few zeros precede."""
+    if isinstance(buffer, Concatenated) and len(buffer.arrays) == 1:
+        return [memory_of(buffer[:ALIGNMENT]), memory_of(buffer[ALIGNMENT:])]
+    return [memory_of(buffer)]
 
 
 def memory_of(buffer: Buffer) -> memoryview:

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from blake3 import blake3
 
+from treefold._libraries import table as libraries
 from treefold._libraries.c_libraries import OpenLibrary, declarations_in, declare
 from treefold._libraries.numba import may_hold_an_address, numba_overloads
 from treefold._libraries.row import OpenFile
@@ -33,7 +34,6 @@ from treefold._pack.pickling import (
     is_library_function,
     name_a_nan,
     receive,
-    set_attributes,
 )
 from treefold._pack.reach import Reach, Setting, label
 from treefold._pack.settings import capture_variables, current_folder
@@ -42,7 +42,15 @@ from treefold._pack.variables import is_plain_user_class, nearest_objects
 from treefold._python.collector import no_collections
 from treefold._python.containers import attributes
 from treefold._python.mentions import mentions
-from treefold._python.objects import CONSTANTS, compares_by_identity, reachable, referents, shows_all_its_state
+from treefold._python.objects import (
+    CONSTANTS,
+    compares_by_identity,
+    needs_a_token,
+    reachable,
+    referents,
+    shows_all_its_state,
+)
+from treefold._python.reductions import reducer_of_subclass, set_attributes
 from treefold._values.arrays import Array, owner_of
 
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
@@ -78,7 +86,8 @@ class InputPickler(Pickler):
                 return self._reduce_left_behind(obj, culprit)
             self.reduced.add(id(obj))
         # These are common, so they come first.
-        if (kind := type(obj)) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:
+        kind: Any = type(obj)
+        if kind is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:
             return self.reduce_array(obj)
         if id(obj) in self.reach.originals:
             return receive, ("original", id(obj))
@@ -87,6 +96,8 @@ class InputPickler(Pickler):
                 return receive, ("reopened", kind, *obj)
             if not self._shipment and (reopen := reopener_for(kind)):
                 return reopen(obj)
+            if needs_a_token(obj) and (libraries.reducer_for(kind) or reducer_of_subclass(kind)):
+                self.noted[id(obj)] = obj
             return NotImplemented if obj is array_at or obj is np.dtype else super().reducer_override(obj)
         self.reductions += 1
         if by_identity:
@@ -278,10 +289,12 @@ class Shipment:
         self.reach.originals |= pickler.noted
         self.captured += captured
         self.table_bytes += pickler.tables.nbytes
-        layout = ArrayLayout(pickler.arrays, *self.sent, kept=self._kept)
-        self.sent = [*self.sent, SentMemory(layout, self._region_count)] if pickler.arrays else self.sent
+        frames, arrays = pickler.frames, pickler.arrays
+        del pickler  # The layout asks what else holds each array.
+        layout = ArrayLayout(arrays, *self.sent, kept=self._kept)
+        self.sent = [*self.sent, SentMemory(layout, self._region_count)] if arrays else self.sent
         self._region_count += len(layout.sizes)
-        return Part(pickler.frames, layout)
+        return Part(frames, layout)
 
     def stamp(self, cache: Any) -> tuple[str, Reach]:
         """A digest that changes with the code and the values that a cached function reaches, and what those are."""
@@ -346,7 +359,7 @@ def _add_captured(pickler: InputPickler, roots: dict[str, Any]) -> list[Any]:
         each
         for each in nearest_objects(values, _MOST_CAPTURED)
         if (pickler.tables.has_met(each) or id(each) in pickler.reduced)
-        and not (id(each) in listed or compares_by_identity(each) or issubclass(type(each), CONSTANTS))
+        and not (id(each) in listed or needs_a_token(each) or issubclass(type(each), CONSTANTS))
     ]
     if captured:
         pickler.dump([(None, "", Call(list.append, roots["captured"], each)) for each in captured])

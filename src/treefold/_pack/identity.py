@@ -1,20 +1,27 @@
-"""Objects that compare by identity are themselves wherever they have been. Each has a token: its id in the caller."""
+"""Objects that compare by identity are themselves wherever they have been.
 
-import copy
-import functools
+Each has a token: its id in the caller, which keeps it alive. A result names the token and then gives the state, so a
+process that has the object uses its own, if that state proves to be the same.
+"""
+
+import enum
+import itertools
 import pickle
 import sys
 import types
 from collections import ChainMap
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
+from treefold._errors import ImpureFunction
 from treefold._libraries.row import Reducer
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._pack.pickling import NEXT_BUFFER, Call, Loader, Pickler, complete_classes, copy_of_globals, dump, receive
-from treefold._python.objects import compares_by_identity
+from treefold._python.objects import needs_a_token
+from treefold._python.reductions import Reduction, fill
 from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over
-from treefold._values.compare import digest
 from treefold._values.ownership import Ownership
+from treefold._values.sameness import are_same, have_same_parts
 
 Space = str | int
 """A namespace of globals: a module's name, or the token of one that cannot be imported."""
@@ -40,19 +47,42 @@ def globals_of(module: Any) -> dict[str, Any]:
     return getter(module) if issubclass(type(module), types.ModuleType) else vars(module)  # type: ignore[no-any-return]
 
 
+class _Role(enum.IntEnum):
+    """What an object with a token is to the worker that sends it. See `Ownership`."""
+
+    KEY = enum.auto()
+    LOAN = enum.auto()
+    COPY = enum.auto()
+
+
+class _Token(NamedTuple):
+    """The origin of a copy that has come from another worker."""
+
+    number: int
+
+
 class Originals:
     """One process's objects for a job's tokens. It pickles and loads the job's results."""
 
     def __init__(self) -> None:
         self.objects: dict[int, Any] = {}
         """Those that came with `fn`, which every worker has."""
-        self.local: dict[int, Any] = {}
-        """Those that only some items hold."""
+        self.local = {}
         self.spaces: dict[Space, dict[str, Any]] = {}
         self.ownership: Ownership | None = None
         """In a worker, where `op` may change what is loaded."""
-        self._tokens: dict[int, int] = {}
-        self._tokens_known = 0
+        self.keys_may_differ: Callable[[], bool] = lambda: False
+        """Whether a key that is not what it was is no fault."""
+        self._tokens = _Tokens()
+
+    @property
+    def local(self) -> dict[int, Any]:
+        """Those that only some items hold."""
+        return self._local
+
+    @local.setter
+    def local(self, objects: dict[int, Any]) -> None:
+        self._local, self._local_tokens = objects, _Tokens()
 
     def dump(self, value: Any) -> tuple[list[Any], list[tuple[Array, Index | None]]]:
         if type(value) in (int, float) and value == value:  # A tiny job would feel the making of a pickler.
@@ -63,34 +93,27 @@ class Originals:
     def load(self, stream: Any, buffers: list[Any]) -> Any:
         if len(stream) <= _NUMBER_BYTES:
             return pickle.loads(stream, buffers=buffers)
-        return Loader([stream], buffers, self, ChainMap(self.local, self.objects)).load()
+        changed: set[int] = set()
+        while True:  # What holds a changed object has changed too, which the next round finds.
+            arrivals = _Arrivals(self, changed)
+            value = Loader([stream], buffers, arrivals, ChainMap(self.local, self.objects)).load()
+            if not (found := arrivals.find_changed()):
+                arrivals.adopt()
+                return value
+            changed |= found
 
-    def tokens(self) -> ChainMap[int, int]:
-        """By the objects' ids in this process."""
-        if self._tokens_known != len(self.objects):
-            self._tokens, self._tokens_known = (
-                {id(obj): token for token, obj in self.objects.items()},
-                len(self.objects),
-            )
-        return ChainMap(self._tokens, {id(obj): token for token, obj in self.local.items()})
+    def send(self, value: Any) -> Any:
+        """What would arrive for it."""
+        frames, arrays = self.dump(value)
+        return self.load(b"".join(frames), [bytearray(each.tobytes("A")) for each, _ in arrays])
+
+    def token_of(self, obj: Any) -> int | None:
+        return self._tokens.of(self.objects).get(id(obj)) or self._local_tokens.of(self.local).get(id(obj))
 
     # What pickles ask for
 
     def original(self, token: int) -> Any:
         return self.objects[token]
-
-    def arrived(self, token: int, duplicate: Any, is_key: bool) -> Any:
-        """The object itself, unless `fn` or `op` had changed it. A key is itself in any case."""
-        known = self.objects[token] if token in self.objects else self.local.setdefault(token, duplicate)
-        if is_key:
-            return known
-        if known is not duplicate and digest(known) != digest(duplicate):
-            return duplicate
-        if self.ownership is None or self.ownership.lend(known):
-            return known
-        duplicate = self.ownership.copy(known) if known is duplicate else duplicate
-        self.ownership.note_origin(duplicate, known)
-        return duplicate
 
     def namespace(self, space: Space) -> dict[str, Any]:
         if space in self.spaces or isinstance(space, int):
@@ -104,31 +127,121 @@ class Originals:
         complete_classes.add(kind)
 
 
+class _Tokens:
+    """A table of objects by token, the other way round. Such a table only grows, or is replaced."""
+
+    def __init__(self) -> None:
+        self._objects: dict[int, Any] = {}
+        self._count, self._tokens = 0, dict[int, int]()
+
+    def of(self, objects: dict[int, Any]) -> dict[int, int]:
+        if objects is not self._objects or len(objects) != self._count:
+            self._objects, self._count = objects, len(objects)
+            self._tokens = {id(obj): token for token, obj in objects.items()}
+        return self._tokens
+
+
+class _Arrivals:
+    """Receives one load of a result. Each mention of a token there has a number, and those are `changed`."""
+
+    def __init__(self, originals: Originals, changed: set[int]) -> None:
+        self._originals, self._changed = originals, changed
+        self._new: dict[int, Any] = {}
+        """By token, those that this process did not have."""
+        self._begun: dict[int, tuple[Any, int, _Role]] = {}
+        self._sent: dict[int, Reduction] = {}
+        """Of each for which this process's own object stands in."""
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._originals, name)
+
+    def original(self, token: int) -> Any:
+        known = self._known(token)
+        return self._originals.original(token) if known is None else known
+
+    def begin(self, number: int, token: int, role: int, make: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+        is_a_copy = number in self._changed or (role == _Role.COPY and self._originals.ownership is not None)
+        if not is_a_copy and (obj := self._known(token)) is not None:
+            self._sent[number] = Reduction(make, arguments)
+        else:
+            obj = make(*arguments)
+            self._new |= {} if is_a_copy else {token: obj}
+        self._begun[number] = obj, token, _Role(role)
+        return obj
+
+    def end(self, obj: Any, number: int, *rest: Any) -> None:
+        if number in self._sent:
+            self._sent[number] = Reduction(*self._sent[number][:2], *rest)
+        else:
+            fill(obj, *rest)
+
+    def find_changed(self) -> set[int]:
+        found, pickler = set[int](), self._sent and ResultPickler(self._originals)
+        for number, sent in self._sent.items():
+            known, _, role = self._begun[number]
+            if type(known) is types.FunctionType:
+                code, namespace, closure = sent.arguments
+                fill(duplicate := types.FunctionType(code, namespace, closure=closure), *sent[2:])
+                found |= set() if are_same(known, duplicate) else {number}
+            elif not (pickler and (own := pickler.reduction(known)) and have_same_parts(type(known), own, sent)):
+                if role is not _Role.KEY:
+                    found.add(number)
+                elif not self._originals.keys_may_differ():
+                    raise ImpureFunction(
+                        f"fn changed an item's {type(known).__qualname__} and used it as a key. A key comes back as "
+                        "your own object, so the change would be lost. Return it in a list, or return the new values. "
+                        "If the change is only a memo, list those objects in scratch=."
+                    )
+        return found
+
+    def adopt(self) -> None:
+        self._originals.local.update(self._new)
+        if ownership := self._originals.ownership:
+            for obj, token, role in self._begun.values():
+                if obj is not self._known(token):
+                    ownership.origins.note(obj, _Token(token))
+                elif role is _Role.LOAN:
+                    ownership.lend(obj)
+
+    def _known(self, token: int) -> Any:
+        tables = self._originals.local, self._new, self._originals.objects
+        return next((table[token] for table in tables if token in table), None)
+
+
+def _end(obj: Any, state: tuple[Any, ...]) -> None:
+    receive("end", obj, *state)
+
+
 class ResultPickler(Pickler):
     def __init__(self, originals: Originals, reduce_first: Reducer | None = None) -> None:
         """`reduce_first` gives None for the objects that it leaves to the usual rules."""
         super().__init__()
         self._originals, self._reduce_first = originals, reduce_first
-        self._begun: set[int] = set()
-
-    @functools.cached_property
-    def _tokens(self) -> ChainMap[int, int]:
-        return self._originals.tokens()
+        self._numbers = itertools.count()
 
     def reducer_override(self, obj: Any) -> Any:
         if self._reduce_first and (reduction := self._reduce_first(obj)):
             return reduction
-        if not compares_by_identity(obj) or type(obj) is Call or id(obj) in self._begun:
+        if not needs_a_token(obj) or type(obj) is Call:
             return super().reducer_override(obj)
-        ownership = self._originals.ownership
-        origin = ownership.origins[obj] if ownership and obj in ownership.origins else obj
-        if (token := self._tokens.get(id(origin))) is None:
+        originals, ownership = self._originals, self._originals.ownership
+        origin = ownership.origins.of(obj) if ownership else obj
+        if (token := origin.number if type(origin) is _Token else originals.token_of(origin)) is None:
             return super().reducer_override(obj)
-        is_key = origin is obj and not (ownership and id(obj) in ownership.loans)
-        if is_key and token in self._originals.objects:
+        role = _Role.COPY if origin is not obj else _Role.KEY
+        role = _Role.LOAN if ownership and id(obj) in ownership.loans else role
+        if role is _Role.KEY and token in originals.objects:
             return receive, ("original", token)
-        self._begun.add(id(obj))  # If it holds itself, it travels as a plain copy.
-        return receive, ("arrived", token, copy.copy(obj), is_key)
+        if (parts := self.reduction(obj)) is None:
+            return super().reducer_override(obj)
+        number = next(self._numbers)
+        return receive, ("begin", number, token, int(role), *parts[:2]), (number, *parts[2:]), None, None, _end
+
+    def reduction(self, obj: Any) -> Reduction | None:
+        """None for an object that travels by its name."""
+        if (parts := super().reducer_override(obj)) is NotImplemented and type(obj) is not types.FunctionType:
+            parts = self.dispatch_table[type(obj)](obj) if type(obj) in self.dispatch_table else obj.__reduce_ex__(4)
+        return Reduction.of(parts) if type(parts) is tuple else None
 
     def reduce_array(self, array: Array) -> Any:
         if len(self.arrays) >= _MANY_ARRAYS and (tiny := reduce_tiny(array)):
@@ -147,4 +260,4 @@ class ResultPickler(Pickler):
         return Call(receive, "namespace", space), None
 
     def nan_token(self, nan: float) -> int | None:
-        return self._tokens.get(id(nan))
+        return self._originals.token_of(nan)

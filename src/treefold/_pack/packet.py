@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._pack.arrays import LARGE_BYTES, ArrayLayout, Location, extent_of
-from treefold._pack.buffers import Buffer, Concatenated, memory_of
+from treefold._pack.buffers import Buffer, Concatenated, memory_of, parts_of
 from treefold._values.arrays import ALIGNMENT
 
 _LENGTHS = struct.Struct("<QQ")
@@ -48,11 +48,13 @@ class Page(NamedTuple):
     """How many of the job's parts a worker must load first."""
     homes: bytes
     """The arrays whose changes a worker reports: three `int64` each, for the region, the offset and the length."""
+    renamed: dict[int, int]
+    """The tokens of the objects that existed only while it was pickled, by the ids that they had."""
 
 
 def payload_for(data: Any, beside: list[Buffer]) -> Payload:
     if len(data) < LARGE_BYTES:
-        return bytes(data)
+        return bytes(memory_of(data))
     beside.append(data if isinstance(data, Concatenated) else memoryview(data))
     return len(beside) - 1
 
@@ -62,7 +64,8 @@ def to_message(make: Callable[[list[Buffer]], Any]) -> list[memoryview]:
     beside: list[Buffer] = []
     value = pickle.dumps(make(beside))
     sizes = pickle.dumps([len(payload) for payload in beside])
-    return [memoryview(_LENGTHS.pack(len(sizes), len(value)) + sizes + value), *map(memory_of, beside)]
+    head = memoryview(_LENGTHS.pack(len(sizes), len(value)) + sizes + value)
+    return [head, *(part for payload in beside for part in parts_of(payload))]
 
 
 def from_message(message: memoryview) -> tuple[Any, list[memoryview]]:

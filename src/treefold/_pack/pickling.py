@@ -36,6 +36,7 @@ from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is
 from treefold._python.collector import no_collections
 from treefold._python.mentions import mentions, own_names
 from treefold._python.objects import HEAP_TYPE, compares_by_identity
+from treefold._python.reductions import reducer_of_subclass, set_attributes
 from treefold._values.arrays import Array, Index
 
 NEXT_BUFFER = pickle.PickleBuffer(bytearray())
@@ -49,7 +50,6 @@ _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defa
 _GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it.
 _C_LAYOUT = ("_fields_", "_pack_", "_align_", "_layout_", "_anonymous_")
 _HOOK = "__init_subclass__"
-_ARRAY_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 
 complete_classes: weakref.WeakSet[type] = weakref.WeakSet()
 """cloudpickle finds a class again when it comes back by value. These are not to be filled in once more."""
@@ -109,8 +109,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self.reduce_class(obj)
         if reduce := _REDUCERS.get(kind) or hints.REDUCERS.get(kind) or libraries.reducer_for(kind):
             return reduce(obj)
-        if issubclass(kind, np.ndarray):
-            return _reduce_subclass(obj)
+        if reduce := reducer_of_subclass(kind):
+            return reduce(obj)
         if issubclass(type(obj), enum.Enum) and kind.__members__.get(obj.name) is obj:
             return operator.getitem, (kind, obj.name)  # Its value may be a copy, which equals nothing.
         if issubclass(kind, io.TextIOWrapper | ctypes.CDLL):  # These would become a copy of the text, and an address.
@@ -337,22 +337,6 @@ def _reduce_handle(handle: Any) -> Any:
     raise TypeError(
         "cannot pickle a loaded library" if isinstance(handle, ctypes.CDLL) else "cannot pickle an open file"
     )
-
-
-def _reduce_subclass(array: Array) -> Any:
-    """As a plain array and its attributes, unless it has its own way to be pickled."""
-    kind = type(array)
-    known = (getattr(module, row.array_class, np.ndarray) for module, row in libraries.imported() if row.array_class)
-    usual = next(base for base in (np.ma.MaskedArray, *known, np.ndarray) if issubclass(kind, base))
-    if kind in copyreg.dispatch_table or any(getattr(kind, hook) is not getattr(usual, hook) for hook in _ARRAY_HOOKS):
-        return NotImplemented
-    held = getattr(array, "__dict__", {})
-    held = held | {"_mmap": None} if "_mmap" in held else held
-    return np.ndarray.view, (np.ndarray.view(array, np.ndarray), kind), held or None, None, None, set_attributes
-
-
-def set_attributes(obj: Any, held: dict[str, Any]) -> None:
-    vars(obj).update(held)
 
 
 def _place_in_a_library(obj: Any) -> tuple[str, str] | None:

@@ -17,6 +17,7 @@ from treefold._pack.pickling import NEXT_BUFFER, Loader, Pickler, copy_of_global
 from treefold._python.collector import no_collections
 from treefold._python.objects import CONSTANTS
 from treefold._values.arrays import Array
+from treefold._values.forms import exact_copy
 
 _LONG_STREAM_BYTES = 4096
 _ITSELF = (-1,)
@@ -147,7 +148,7 @@ def _rebuild(stream: Callable[[], Any], beside: list[Callable[[], Any]], primed:
 
 
 def keep_in_memory(array: Array) -> Callable[[], Array]:
-    return functools.partial(_same, array.copy("K"))
+    return functools.partial(_same, exact_copy(array))
 
 
 def freeze(value: Any, store: Callable[[Array], Callable[[], Array]] = keep_in_memory) -> Callable[[], Any]:

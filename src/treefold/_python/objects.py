@@ -39,7 +39,12 @@ _PARTS_LOOKED_AT = 32
 
 def compares_by_identity(value: Any) -> bool:
     kind: Any = type(value)
-    return kind.__eq__ is object.__eq__ and kind.__hash__ is object.__hash__
+    return kind.__eq__ is object.__eq__
+
+
+def needs_a_token(value: Any) -> bool:
+    """Whether a copy would be another key. A tensor has an `==`, but is hashed by its address."""
+    return compares_by_identity(value) or is_tensor(value)
 
 
 def is_immutable(value: Any) -> bool:

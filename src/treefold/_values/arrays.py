@@ -45,6 +45,7 @@ def owns_its_memory(array: Any, mappings: Sequence[Any] = ()) -> bool:
             and is_private_attribute(array, "base")
             and array.base.flags.owndata
             and array.base.nbytes <= 2 * array.nbytes
+            and array.ctypes.data == array.base.ctypes.data  # Otherwise a journey would change its alignment.
         )
     )
 

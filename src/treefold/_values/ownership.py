@@ -7,11 +7,11 @@ if it holds only immutable attributes. In the second case it is *lent*: its attr
 """
 
 import collections
-import contextlib
 import copy
+import functools
 import operator
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -24,15 +24,17 @@ from treefold._python.objects import (
     CONSTANTS,
     compares_by_identity,
     is_immutable,
+    needs_a_token,
     reachable,
     referents,
     shows_all_its_state,
 )
-from treefold._python.references import is_private, is_private_attribute
+from treefold._python.references import is_private, is_private_attribute, other_references
 from treefold._values.add import add
 from treefold._values.arrays import owns_its_memory
-from treefold._values.compare import digest
+from treefold._values.copying import Memo, TreeMemo, deep_copy
 from treefold._values.elementwise import elementwise
+from treefold._values.sameness import are_same
 from treefold._values.window import Window
 
 _COLLECTIONS = {tuple, list, dict, collections.Counter}
@@ -40,41 +42,57 @@ _DEEPEST = 32
 _ANY_WIDTH = 1 << 62
 
 
-class _Memo(dict[int, Any]):
-    """A memo for `deepcopy` that keeps a graph's shape, but gives each mention of an array its own copy."""
+class Origins:
+    """For each copy of an object that compares by identity, that object or its token."""
 
-    separate: type = np.ndarray
+    def __init__(self) -> None:
+        self._origins: dict[int, tuple[Callable[[], Any], Any]] = {}
+        self._held: dict[int, Any] = {}
+        """The copies that allow no weak reference."""
+        self._sweep_at = 0
 
-    def __setitem__(self, key: int, value: Any) -> None:
-        if key == id(self) or not isinstance(value, self.separate) or compares_by_identity(value):
-            super().__setitem__(key, value)
+    def of(self, duplicate: Any) -> Any:
+        """Itself, if it is no copy."""
+        found = self._origins.get(id(duplicate))
+        return found[1] if found and found[0]() is duplicate else duplicate
 
+    def note(self, duplicate: Any, origin: Any) -> None:
+        key, origins = id(duplicate), self._origins
+        try:
+            origins[key] = weakref.ref(duplicate, lambda _: origins.pop(key, None)), origin
+        except TypeError:
+            if len(self._held) > self._sweep_at:
+                for unused in [each for each in self._held if not other_references(self._held, each)]:
+                    del self._held[unused], origins[unused]
+                self._sweep_at = 2 * len(self._held)
+            self._held[key], origins[key] = duplicate, (functools.partial(self._held.get, key), origin)
 
-class _TreeMemo(_Memo):
-    """For an `op` that adds leaf by leaf in place, no container may be mentioned twice either."""
-
-    separate = object
+    def pairs(self) -> list[tuple[Any, Any]]:
+        return [(duplicate(), origin) for duplicate, origin in [*self._origins.values()]]
 
 
 class Ownership:
     def __init__(self, op: Any = None) -> None:
-        self._memo = _TreeMemo if op is add or type(op) is elementwise else _Memo
+        self._memo = TreeMemo if op is add or type(op) is elementwise else Memo
         self.loans: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The objects that are lent, by id, with their attributes at that time."""
         self.loan_has_changed = False
-        self.origins: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
-        """The copies of objects that compare by identity, with those objects."""
+        self.origins = Origins()
+        self.check_keys: Callable[[Any, Any], None] | None = None
+        """In a worker. It is shown each item's value before that is copied."""
         self.mappings: list[Any] = []
         """What owns copy-on-write memory that need not be copied again, because the value is about to be stored."""
 
     def make_private(
-        self, container: Any, key: Any, widest: int = _ANY_WIDTH, depth: int = 0, memo: _Memo | None = None
+        self, container: Any, key: Any, widest: int = _ANY_WIDTH, depth: int = 0, memo: Memo | None = None
     ) -> None:
         """Leave in `container[key]` an equal value that shares nothing mutable with anything else.
 
         The contents of collections with more than `widest` entries are taken to be private.
         """
         kind = type(container[key])
+        if self.check_keys and kind is not np.ndarray and kind is not Window and not depth and widest == _ANY_WIDTH:
+            self.check_keys(container, key)
         alone = is_private(container, key)
         if kind is np.ndarray and not container[key].dtype.hasobject:
             if not (alone and owns_its_memory(container[key], self.mappings)):
@@ -98,7 +116,7 @@ class Ownership:
         ):
             container[key] = self.copy(container[key], memo=memo)
 
-    def copy(self, value: Any, replacements: dict[int, Any] | None = None, memo: _Memo | None = None) -> Any:
+    def copy(self, value: Any, replacements: dict[int, Any] | None = None, memo: Memo | None = None) -> Any:
         """A deep copy, in which `replacements` take the places of the objects with these ids."""
         memo, copied = self._memo() if memo is None else memo, []
         if id(value) in memo:
@@ -106,9 +124,9 @@ class Ownership:
         kept: dict[int, Any] = {}
         for part in reachable(value):
             if issubclass(type(part), dict | set | frozenset) and not ATOMS.issuperset(map(type, part)):
-                kept |= {id(each): each for key in part for each in reachable(key) if compares_by_identity(each)}
+                kept |= {id(each): each for key in part for each in reachable(key) if needs_a_token(each)}
             elif is_tensor(part):
-                if (duplicate := plain_copy(part)) is not None:
+                if id(part) not in kept and (duplicate := plain_copy(part)) is not None:
                     kept[id(part)] = duplicate
             elif compares_by_identity(part):
                 if self.lend(part):
@@ -116,24 +134,21 @@ class Ownership:
                 else:
                     copied.append(part)
         memo.update(kept | (replacements or {}))
-        memo.setdefault(id(memo), []).append(value)  # No id in the memo can then be used again.
+        memo.keep_alive(value)
         try:
-            value = copy.deepcopy(value, memo)
-        except (TypeError, copy.Error) as error:
+            value = deep_copy(value, memo)
+        except MemoryError:
+            raise
+        except Exception as error:
             raise NotSerializable(f"a result of type {type(value).__qualname__} cannot be copied: {error}") from error
         for part in copied:
             if memo.get(id(part), part) is not part:
-                self.note_origin(memo[id(part)], self.origins[part] if part in self.origins else part)  # noqa: SIM401
+                self.origins.note(memo[id(part)], self.origins.of(part))
         return value
-
-    def note_origin(self, duplicate: Any, origin: Any) -> None:
-        with contextlib.suppress(TypeError):  # It allows no weak references.
-            if duplicate is not origin:
-                self.origins[duplicate] = origin
 
     def with_originals(self, value: Any) -> Any:
         """`value`, with the objects themselves in the place of those copies that are still like them."""
-        pairs = [(each, origin) for each, origin in self.origins.items() if digest(each) == digest(origin)]
+        pairs = [(each, origin) for each, origin in self.origins.pairs() if are_same(each, origin)]
         return self.copy(value, {id(each): origin for each, origin in pairs}) if pairs else value
 
     def lend(self, value: Any) -> bool:

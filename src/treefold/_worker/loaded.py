@@ -25,6 +25,7 @@ from treefold._ops.initial import NO_INITIAL
 from treefold._pack.arrays import buffers_at
 from treefold._pack.contents import Containers, Contents
 from treefold._pack.identity import Originals, Space, globals_of
+from treefold._pack.keys import KeyCheck
 from treefold._pack.left_behind import Unavailable, resemblance, steps_in
 from treefold._pack.manifest import Manifest
 from treefold._pack.packet import Packet, Page, Payload, copy_memory, from_message
@@ -110,6 +111,8 @@ class LoadedJob(Originals):
         self.bad_items = BadItems(self.roots["on_error"], MAY_BE_THE_NODES) if "on_error" in self.roots else None
         self.folder = Folder(fn, op, initial, check_op, self.bad_items, position)
         self.ownership = self.folder.ownership
+        self.ownership.check_keys = KeyCheck(self.token_of, self.send)
+        self.keys_may_differ = lambda: not manifest.check_fn
         try:
             if self.roots["setup"]:
                 self.roots["setup"]()
@@ -218,7 +221,8 @@ class LoadedJob(Originals):
         self.local, cells = {}, len(self.cells)
         primed = [*self.roots["items"], *self.roots.get("captured", ())]
         loader, regions = self._loader(packet, beside.__getitem__, beside.__getitem__, primed)
-        self._page, self._page_originals = loader.load(), loader.load()
+        self._page = loader.load()
+        self._page_originals = {page.renamed.get(key, key): each for key, each in loader.load().items()}
         del self.cells[cells:]
         self._page_writes = PageWrites(page, regions) if page.homes and self.manifest.check_fn else None
         self.page_files, self.page_overlaps = (_arrays_at(each, regions) for each in (packet.files, packet.overlapping))

@@ -1,0 +1,168 @@
+"""How an object is taken apart and built again, to send, copy or compare it.
+
+pickle's own ways run a class's constructor or `__setitem__` on what these have made, so some are replaced here.
+"""
+
+import collections
+import copyreg
+import functools
+import types
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from treefold._libraries import table as libraries
+from treefold._python.containers import attributes
+from treefold._python.objects import HEAP_TYPE
+
+_ARRAY_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
+_PICKLING_HOOKS = (*_ARRAY_HOOKS, "__getstate__", "__getnewargs_ex__")
+_BUILDING_HOOKS = ("__new__", "__init__", "__setitem__", "append", "extend", "__iter__", "items")
+_PLAIN_VALUES: dict[type, Callable[[Any], Any]] = {
+    float: float.__float__,
+    int: int.__int__,
+    complex: complex.__complex__,
+    str: str.__str__,
+    bytes: bytes.__bytes__,
+    tuple: lambda value: (*tuple.__iter__(value),),
+    frozenset: lambda value: [*frozenset.__iter__(value)],
+}
+_FILLED = (collections.OrderedDict, collections.defaultdict, collections.Counter, dict, list, set)
+
+
+class Reduction(NamedTuple):
+    """All six parts of what `__reduce__` gives."""
+
+    make: Callable[..., Any]
+    arguments: tuple[Any, ...]
+    state: Any = None
+    items: Any = None
+    entries: Any = None
+    set_state: Callable[[Any, Any], object] | None = None
+
+    @classmethod
+    def of(cls, parts: tuple[Any, ...]) -> "Reduction":
+        """With lists in the place of its iterators."""
+        return cls(*parts[:3], *(each and [*each] for each in parts[3:5]), *parts[5:])
+
+
+def fill(obj: Any, state: Any, items: Any, entries: Any, set_state: Callable[[Any, Any], object] | None) -> None:
+    """What pickle does with the last four parts of a reduction."""
+    for item in items or ():
+        obj.append(item)
+    for key, value in entries or ():
+        obj[key] = value
+    if state is None:
+        return
+    if set_state := set_state or getattr(type(obj), "__setstate__", None):
+        set_state(obj, state)
+        return
+    held, slots = state if type(state) is tuple and len(state) == 2 else (state, None)
+    if held:
+        vars(obj).update(held)
+    for name, value in (slots or {}).items():
+        object.__setattr__(obj, name, value)
+
+
+def reduction_of(obj: Any) -> Reduction | None:
+    """None for an object that is pickled by its name."""
+    kind: Any = type(obj)
+    reduce = libraries.reducer_for(kind) or reducer_of_subclass(kind)
+    if (parts := reduce(obj) if reduce else NotImplemented) is NotImplemented:
+        parts = copyreg.dispatch_table[kind](obj) if kind in copyreg.dispatch_table else obj.__reduce_ex__(4)
+    return None if isinstance(parts, str) else Reduction.of(parts)
+
+
+def reducer_of_subclass(kind: type) -> Callable[[Any], Any] | None:
+    """For a subclass of an array, an exception or a built-in value, unless it has its own way to be pickled."""
+    if not kind.__flags__ & HEAP_TYPE or kind in copyreg.dispatch_table:
+        return None
+    if issubclass(kind, np.ndarray):
+        return _reduce_array
+    base: type
+    reduce: Callable[[Any, Any], Any]
+    if issubclass(kind, BaseException):
+        base = next(each for each in kind.__mro__ if issubclass(each, BaseException) and _is_built_in(each))
+        reduce = _reduce_exception
+    elif issubclass(kind, (*_FILLED, *_PLAIN_VALUES)):
+        base = next(each for each in (*_FILLED, *_PLAIN_VALUES) if issubclass(kind, each))
+        reduce = _reduce_container if base in _FILLED else _reduce_value
+    else:
+        return None
+    has_own_arguments = _overrides(kind, base, ["__getnewargs__"]) and not hasattr(kind, "_fields")
+    if has_own_arguments or _overrides(kind, base, _PICKLING_HOOKS):
+        return None
+    is_named_tuple = kind.__bases__ == (tuple,) and hasattr(kind, "_fields")
+    own = (getattr(kind, name) for name in _BUILDING_HOOKS if _overrides(kind, base, [name]))
+    return functools.partial(reduce, base) if not is_named_tuple and types.FunctionType in map(type, own) else None
+
+
+def _is_built_in(kind: type) -> bool:
+    return not kind.__flags__ & HEAP_TYPE
+
+
+def _overrides(kind: type, base: type, names: Any) -> bool:
+    return any(getattr(kind, name, None) is not getattr(base, name, None) for name in names)
+
+
+def _reduce_array(array: Any) -> Any:
+    """As a plain array and its attributes."""
+    kind = type(array)
+    known = (getattr(module, row.array_class, np.ndarray) for module, row in libraries.imported() if row.array_class)
+    usual = next(base for base in (np.ma.MaskedArray, *known, np.ndarray) if issubclass(kind, base))
+    if _overrides(kind, usual, _ARRAY_HOOKS):
+        return NotImplemented
+    slots = (each for base in kind.__mro__ for each in vars(base).values() if type(each) is types.MemberDescriptorType)
+    held = {slot.__name__: getattr(array, slot.__name__) for slot in slots if hasattr(array, slot.__name__)}
+    held |= getattr(array, "__dict__", {})
+    held = held | {"_mmap": None} if "_mmap" in held else held
+    return np.ndarray.view, (np.ndarray.view(array, np.ndarray), kind), held or None, None, None, set_attributes
+
+
+def set_attributes(obj: Any, held: dict[str, Any]) -> None:
+    """No code of its class runs."""
+    for name, value in held.items():
+        if type(slot := getattr(type(obj), name, None)) is types.MemberDescriptorType:
+            slot.__set__(obj, value)
+        else:
+            vars(obj)[name] = value
+
+
+def _reduce_exception(base: Any, error: Any) -> Any:
+    _, arguments, *held = error.__reduce__()
+    slots = (each for kind in type(error).__mro__ if not _is_built_in(kind) for each in vars(kind).values())
+    names = (each.__name__ for each in slots if type(each) is types.MemberDescriptorType)
+    state = {name: getattr(error, name) for name in names if hasattr(error, name)} | (held[0] if held else {})
+    return _new_exception, (base, type(error), arguments), state or None, None, None, set_attributes
+
+
+def _new_exception(base: Any, kind: type, arguments: tuple[Any, ...]) -> Any:
+    base.__init__(error := base.__new__(kind, *arguments), *arguments)
+    return error
+
+
+def _reduce_value(base: type, value: Any) -> Any:
+    return _new, (base, type(value), _PLAIN_VALUES[base](value)), attributes(value) or None, None, None, set_attributes
+
+
+def _new(base: Any, kind: type, *value: Any) -> Any:
+    return base.__new__(kind, *value)
+
+
+def _reduce_container(base: Any, container: Any) -> Any:
+    base = dict if base is collections.Counter else base
+    content = [*base.items(container)] if issubclass(base, dict) else [*base.__iter__(container)]
+    held = attributes(container)
+    held |= {"default_factory": container.default_factory} if base is collections.defaultdict else {}
+    return _new, (base, type(container)), (base, content, held), None, None, _fill_container
+
+
+def _fill_container(container: Any, state: tuple[Any, list[Any], dict[str, Any]]) -> None:
+    base, content, held = state
+    if issubclass(base, dict):
+        for key, value in content:
+            base.__setitem__(container, key, value)
+    else:
+        base.__init__(container, content)
+    set_attributes(container, held)

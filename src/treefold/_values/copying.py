@@ -1,0 +1,99 @@
+"""The one way to copy a value. It takes objects apart as sending them does, so a copy shares no mutable memory.
+
+A library's `__deepcopy__` may share some, as those of pandas and polars do.
+"""
+
+import copy
+import types
+import weakref
+from typing import Any
+
+import numpy as np
+
+from treefold._libraries.cupy import is_cupy_array
+from treefold._libraries.torch import is_tensor
+from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity
+from treefold._python.reductions import fill, reduction_of
+
+_NEVER_COPIED = (*CONSTANTS, types.BuiltinFunctionType, types.CodeType, property, weakref.ref)
+
+
+class Memo(dict[int, Any]):
+    """The copies, by their originals' ids. It keeps a graph's shape, but gives each mention of an array a copy."""
+
+    separate: type = np.ndarray
+
+    def __setitem__(self, key: int, value: Any) -> None:
+        if key == id(self) or not isinstance(value, self.separate) or compares_by_identity(value):
+            super().__setitem__(key, value)
+
+    def keep_alive(self, value: Any) -> None:
+        """Its id can then not be used again."""
+        self.setdefault(id(self), []).append(value)
+
+
+class TreeMemo(Memo):
+    """For an `op` that adds leaf by leaf in place, no container may be mentioned twice either."""
+
+    separate = object
+
+
+def deep_copy(value: Any, memo: Memo) -> Any:
+    if (kind := type(value)) in ATOMS:
+        return value
+    if (key := id(value)) in memo:
+        return memo[key]
+    if kind is np.ndarray and not value.dtype.hasobject:
+        return value.copy(order="K")
+    if issubclass(kind, _NEVER_COPIED):
+        return value
+    memo.keep_alive(value)
+    if kind is tuple:
+        parts = tuple([deep_copy(part, memo) for part in value])
+        return memo.get(key, parts)  # It may hold itself.
+    if kind is list:
+        memo[key] = items = list[Any]()
+        items += [deep_copy(part, memo) for part in value]
+        return items
+    if kind is dict:
+        memo[key] = entries = dict[Any, Any]()
+        entries |= {deep_copy(name, memo): deep_copy(part, memo) for name, part in value.items()}
+        return entries
+    if kind is set and ATOMS.issuperset(map(type, value)):
+        memo[key] = members = value.copy()
+        return members
+    if kind is types.MethodType:
+        return types.MethodType(value.__func__, deep_copy(value.__self__, memo))
+    if kind is np.ndarray or _copies_itself(value):
+        return _copy_objects(value, memo) if kind is np.ndarray else copy.deepcopy(value, memo)
+    try:
+        return _rebuilt(value, memo)
+    except Exception:  # What cannot be sent may still be copied.
+        if not hasattr(kind, "__deepcopy__"):
+            raise
+        memo.pop(key, None)
+        return copy.deepcopy(value, memo)
+
+
+def _copies_itself(value: Any) -> bool:
+    """An array on a device is to stay there, and an object with an identity may want to stay itself."""
+    is_an_array = is_tensor(value) or is_cupy_array(value) or type(value).__name__ == "ArrayImpl"
+    return hasattr(type(value), "__deepcopy__") and (is_an_array or compares_by_identity(value))
+
+
+def _copy_objects(array: Any, memo: Memo) -> Any:
+    duplicate = array.copy(order="K")
+    for name in array.dtype.names or ():
+        duplicate[name] = deep_copy(array[name], memo)
+    for index in () if array.dtype.kind != "O" else np.ndindex(array.shape):
+        duplicate[index] = deep_copy(array[index], memo)
+    return duplicate
+
+
+def _rebuilt(value: Any, memo: Memo) -> Any:
+    if (reduction := reduction_of(value)) is None:
+        return value
+    memo[id(value)] = duplicate = reduction.make(*[deep_copy(each, memo) for each in reduction.arguments])
+    state, items, entries = (deep_copy(each, memo) for each in reduction[2:5])
+    fill(duplicate, state, items, entries, reduction.set_state)
+    return duplicate

@@ -1,0 +1,108 @@
+"""Proves that one value can stand for another. `compare` only finds differences that are worth an error."""
+
+import contextlib
+import functools
+import operator
+import struct
+import types
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from treefold._python.objects import ATOMS, CONSTANTS
+from treefold._python.reductions import Reduction, reduction_of
+
+_PLAIN_ATOMS = frozenset({int, bool, str, bytes, type(None)})
+_FUNCTION_FIELDS = operator.attrgetter("__name__", "__defaults__", "__kwdefaults__", "__dict__", "__closure__")
+
+_Pairs = Iterable[tuple[Any, Any]]
+
+
+def are_same(first: Any, second: Any) -> bool:
+    """Whether they have the same types, order and bits all through. A `cached_property`'s value does not count."""
+    return _all_same([(first, second)])
+
+
+def have_same_parts(kind: type, first: Reduction, second: Reduction) -> bool:
+    """The same for two objects of one kind that have been taken apart."""
+    return _all_same(_parts_of_reductions(kind, first, second))
+
+
+def _all_same(pairs: _Pairs) -> bool:
+    pending, seen = [*pairs], dict[tuple[int, int], Any]()
+    with contextlib.suppress(Exception):  # What cannot be taken apart is not proved to be the same.
+        while pending:
+            a, b = pair = pending.pop()
+            if a is b or (id(a), id(b)) in seen:
+                continue
+            if (parts := _parts_to_compare(a, b)) is None:
+                return False
+            if type(a) not in ATOMS:
+                seen[id(a), id(b)] = pair  # No id here can then be used again.
+                pending += parts
+        return True
+    return False
+
+
+def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
+    """None if they differ already."""
+    kind = type(a)
+    if kind is not type(b):
+        return None
+    if kind in _PLAIN_ATOMS or kind is bytearray or issubclass(kind, type | types.CodeType):
+        is_same = a == b
+    elif kind is float:
+        is_same = struct.pack("d", a) == struct.pack("d", b)
+    elif kind is memoryview:
+        is_same = bytes(a) == bytes(b)
+    elif kind is complex:
+        return (a.real, b.real), (a.imag, b.imag)
+    elif kind in (list, tuple, dict):
+        return _parts_of_containers(a, b)
+    elif kind in (set, frozenset):
+        twins = {each: each for each in b}
+        return [(each, twins[each]) for each in a] if a == b else None
+    elif kind is np.ndarray or (issubclass(kind, np.generic) and kind is not np.void):
+        return _parts_of_arrays(np.asarray(a), np.asarray(b))
+    elif kind is types.FunctionType:
+        is_alike = a.__code__ == b.__code__ and a.__globals__ is b.__globals__
+        return zip(_FUNCTION_FIELDS(a), _FUNCTION_FIELDS(b), strict=True) if is_alike else None
+    elif kind is types.CellType:
+        return [(a.cell_contents, b.cell_contents)]
+    elif issubclass(kind, CONSTANTS) or kind is types.BuiltinFunctionType:
+        is_same = a == b
+    else:
+        first, second = reduction_of(a), reduction_of(b)
+        return _parts_of_reductions(kind, first, second) if first and second else None
+    return () if is_same else None
+
+
+def _parts_of_containers(a: Any, b: Any) -> _Pairs | None:
+    if len(a) != len(b):
+        return None
+    return zip([*a, *a.values()], [*b, *b.values()], strict=True) if type(a) is dict else zip(a, b, strict=True)
+
+
+def _parts_of_arrays(a: Any, b: Any) -> _Pairs | None:
+    if a.dtype != b.dtype or a.shape != b.shape:
+        return None
+    if a.dtype.names:  # The bytes between fields are arbitrary.
+        return [(a[name], b[name]) for name in a.dtype.names]
+    if a.dtype.hasobject or a.dtype.char in "gG":  # So are a long double's last ones.
+        return [(a.tolist(), b.tolist())] if a.dtype.hasobject else () if np.array_equal(a, b, True) else None
+    words = f"u{a.itemsize}" if a.itemsize in (1, 2, 4, 8) else f"V{a.itemsize}"
+    return () if not a.nbytes or np.array_equal(a.view(words), b.view(words)) else None
+
+
+def _parts_of_reductions(kind: type, *both: Reduction) -> _Pairs:
+    first, second = (each._replace(state=_without_caches(kind, each.state)) for each in both)
+    return zip(first, second, strict=True)
+
+
+def _without_caches(kind: type, state: Any) -> Any:
+    if type(state) is not dict:
+        return state
+    cached = (name for name in state if type(name) is str and hasattr(kind, name))
+    left_out = {name for name in cached if isinstance(getattr(kind, name), functools.cached_property)}
+    return {name: part for name, part in state.items() if name not in left_out} or None

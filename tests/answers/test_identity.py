@@ -1,0 +1,173 @@
+"""An object is itself wherever it has been, and no change to it is lost."""
+
+import numpy as np
+from program_tables import table
+
+import treefold
+from treefold._call import iterators
+
+SHOT = """
+class Shot:
+    def __init__(self, number):
+        self.number, self.picks, self.peak = number, {"near": 2.0, "far": 1.0}, None
+shots = [*map(Shot, range(COUNT))]
+"""
+
+CHANGES = {
+    "order of a dict": "shot.picks = dict(sorted(shot.picks.items()))",
+    "list for a tuple": "shot.pair = [*shot.pair]",
+    "attribute of an object like an array": "shot.trace.peak = 4.0",
+    "type of a number": "shot.count = np.int64(1)",
+    "function of the same name": "shot.gain = lambda: 2",
+    "sign of a zero": "shot.trace.samples[0] = -0.0",
+}
+
+CHANGED = {
+    name: f"""
+        class Trace:
+            def __init__(self):
+                self.samples, self.peak = np.zeros(2), None
+            def __array__(self, dtype=None, copy=None):
+                return self.samples
+        class Shot:
+            def __init__(self):
+                self.picks, self.pair, self.count, self.trace = dict(near=2, far=1), (1, 2), 1, Trace()
+                self.gain = lambda: 1
+        def fn(shot):
+            {change}
+            return [shot]
+        def program(run):
+            shots = run(fn, operator.add, [Shot() for _ in range(COUNT)])
+            return [(s.picks, s.pair, s.count, s.trace.peak, s.trace.samples, s.gain()) for s in shots]
+    """
+    for name, change in CHANGES.items()
+}
+
+ITSELF = {
+    "in a global that its method reads": SHOT
+    + "Shot.fold = lambda self: self in DEAD\nDEAD = set(shots[::3])\nfn, items = lambda s: [s.fold()], shots",
+    "in a global that a late item's method reads": """
+        class Shot:
+            def fold(self):
+                return self in DEAD
+        def program(run):
+            global DEAD
+            items = [0] * 20_000
+            items[12_345] = Shot()
+            DEAD = {items[12_345]}
+            return run(lambda item: item and int(item.fold()), operator.add, items)
+    """,
+    "view of a global that its method reads": """
+        survey = np.zeros((COUNT, 4))
+        class Shot:
+            def __init__(self, row):
+                self.row = row
+            def is_a_view(self):
+                return np.shares_memory(self.row, survey)
+        fn, items = lambda shot: [shot.is_a_view()], [*map(Shot, survey)]
+    """,
+    "with a part that points back": SHOT
+    + "for shot in shots:\n    shot.peak = Shot([shot])\n"
+    + "def program(run):\n"
+    + "    counts = run(lambda shot: {shot: 1}, treefold.add, shots * 3)\n"
+    + "    return [*map(counts.get, shots)], run(lambda shot: [shot], operator.add, shots) == shots",
+    "unchanged part of a changed object": SHOT
+    + "for shot in shots:\n    shot.station = Shot([shot.number])\n"
+    + "def program(run):\n"
+    + "    done = run(lambda shot: [setattr(shot, 'peak', 1) or shot], operator.add, shots)\n"
+    + "    return [(new.peak, new.station is old.station) for new, old in zip(done, shots)]",
+    "holder of a changed object": SHOT
+    + "for shot in shots:\n    shot.station = Shot([shot])\n"
+    + "program = lambda run: [\n"
+    + "    (shot.station.peak, shot.station.number[0] is shot)\n"
+    + "    for shot in run(lambda shot: [setattr(shot.station, 'peak', 1) or shot], operator.add, shots)]",
+    "functions": """
+        wavelets = [lambda k=k: k for k in range(3)]
+        def program(run):
+            scores = run(lambda item: {item[1]: item[1]()}, treefold.add, [*itertools.product(range(400), wavelets)])
+            return [*map(scores.get, wavelets)]
+    """,
+    "with slots": """
+        class Shot:
+            __slots__ = ("trace",)
+            def __init__(self):
+                self.trace = np.zeros(3)
+        shots = [Shot() for _ in range(COUNT)]
+        program = lambda run: run(lambda shot: [shot], operator.add, shots) == shots
+    """,
+    "with its own hash": SHOT
+    + "Shot.__hash__ = lambda self: self.number\n"
+    + "program = lambda run: [*map(run(lambda i: {shots[i % 2]: 1}, treefold.add, range(COUNT)).get, shots)]",
+    "key that has filled a cached property": SHOT
+    + "class Station(Shot):\n    gain = functools.cached_property(lambda self: [2])\n"
+    + "stations = [*map(Station, range(COUNT))]\n"
+    + "program = lambda run: [*map(run(lambda s: {s: s.gain[0]}, treefold.add, stations).get, stations)]",
+    "new keys that nothing else holds": SHOT
+    + "def fn(i):\n    shot = Shot(i)\n    shot.peak = Shot([shot])\n    return {shot: i, float('nan'): i}\n"
+    + "program = lambda run: [*run(fn, treefold.add, range(COUNT)).values()]",
+    "keys that equal their copies": """
+        Line = dataclasses.make_dataclass("Line", ["name"], frozen=True)
+        line = functools.cache(Line)
+        fn, op = lambda i: {line(i % 2): 1, (Line, math.nan): 1, np.add: 1, os.getcwd: 1}, treefold.add
+    """,
+}
+
+STRAY_KEYS = {
+    "from a cache": SHOT + "shot = functools.cache(Shot)\nfn, op = lambda i: {shot(i % 2): 1}, treefold.add",
+    "in a tuple": SHOT + "shot = functools.cache(Shot)\nfn, op = lambda i: [{(0, shot(0))}], operator.add",
+    "the NaN of json": "import json\nfn, op = lambda i: {json.loads('NaN'): 1}, treefold.add",
+    "equal only to itself by its own method": """
+        class Line:
+            __eq__, __hash__ = lambda self, other: self is other, lambda self: 0
+        line = Line()
+        fn, op = lambda i: {line: 1}, treefold.add
+    """,
+}
+
+
+@table(CHANGED)
+def test_a_changed_item_comes_back_with_the_change(check, program):
+    check.same(program)
+
+
+@table(ITSELF)
+def test_an_object_is_itself(check, program):
+    check.same(program)
+
+
+@table(STRAY_KEYS)
+def test_a_key_that_would_be_counted_apart_is_refused(check, program):
+    check.refused(program, treefold.NotSerializable, "as a key")
+
+
+@table({"in a set": SHOT + "fn, op, items = lambda shot: shot.picks.clear() or {shot}, operator.or_, shots"})
+def test_a_changed_key_is_refused(check, program):
+    check.refused(program, treefold.ImpureFunction, "used it as a key")
+
+
+@table(
+    {
+        "parameters": """
+            # needs: torch
+            import torch
+            keys = [*torch.nn.Linear(2, 1).parameters()]
+            def program(run):
+                captured = run(lambda i: dict.fromkeys(keys, 1), treefold.add, range(COUNT))
+                return [*map(captured.get, keys)]
+        """
+    }
+)
+def test_tensors_as_keys(script, program):
+    script(program)
+
+
+class Header:
+    def __init__(self, number):
+        self.number = number
+
+
+def test_each_record_of_a_generator_is_a_key_of_its_own(clusters, layout, monkeypatch):
+    monkeypatch.setattr(iterators, "_MOST_HELD_BYTES", 0)
+    records = ((Header(number), np.full(100_000, number)) for number in range(100))
+    firsts = clusters(layout).map_reduce(lambda record: {record[0]: record[1][0]}, treefold.add, records)
+    assert [(header.number, first) for header, first in firsts.items()] == [*enumerate(range(100))]
