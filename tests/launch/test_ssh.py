@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 
+import psutil
 import pytest
 from sites import TREEFOLD, output, start_sshd, wait_until
 from users import PIPES, by_host, command_lines, finish, first_report, treefold_runs_on, write_script
@@ -103,3 +104,32 @@ def test_localhost_beside_other_hosts_is_reached_by_them_on_the_given_ports(bed,
     assert addresses == f"{bed.address(0)}:7000,host1:7001,host2:7000"
     nodes = json.loads(output(bed, 3, [*TREEFOLD, "status", "--json", addresses]))
     assert [node.get("workers") for node in nodes] == [1, 1, 1]
+
+
+def test_a_node_whose_login_breaks_is_started_again_at_its_address(bed, tmp_path):
+    launcher = bed.popen(0, [*over_ssh("run", tmp_path, "host1 1"), write_script(tmp_path)], **PIPES)
+    first_report(launcher)
+    wait_until(lambda: list(tmp_path.glob("mapping-on-*")))
+    (ssh,) = (child for child in psutil.Process(launcher.pid).children(recursive=True) if child.name() == "ssh")
+    ssh.kill()
+    for line in launcher.stderr:
+        if "was started again" in line:
+            break
+    finish(launcher, tmp_path)
+
+
+def test_a_dropped_login_is_tried_again_whatever_ssh_says(bed, tmp_path):
+    (tmp_path / "quiet").write_text(
+        f'#!/bin/sh\ncase "$*" in *" -G "*) ;; *) mkdir {tmp_path}/dropped 2>/dev/null && exit 255;; esac\n'
+        'exec ssh "$@"\n'
+    )
+    (tmp_path / "quiet").chmod(0o755)
+    command = over_ssh("run", tmp_path, "host1 1")
+    at = command.index("--ssh") + 1
+    command[at] = command[at].replace("ssh", str(tmp_path / "quiet"), 1)
+    assert "started 1 of 1 node" in bed.popen(0, [*command, "true"], **PIPES).communicate()[1]
+
+
+def test_a_host_whose_name_cannot_be_looked_up_costs_only_itself(bed, tmp_path):
+    messages = bed.popen(0, [*over_ssh("run", tmp_path, "host1 1\ncn7..lab 1"), "true"], **PIPES).communicate()[1]
+    assert "started 1 of 2 nodes" in messages and "cn7..lab did not start" in messages

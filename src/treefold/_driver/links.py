@@ -19,6 +19,7 @@ import msgspec
 from .._core.messages import Goodbye, Message, NodeId, Status
 from .._core.timings import DIAL_S, HANDSHAKE_S, LEAVE_OUT_S, REDIAL_S, SETTLE_S, patience_under
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
+from .._under_run import note_caller
 from .._wire.addresses import join_address
 from .._wire.control import Control
 from .._wire.handshake import Connection, Credentials, OtherVersion
@@ -81,6 +82,7 @@ class Links:
         self.by_node: dict[NodeId, Link] = {}
         self._seeds, self._keys, self._listener = seeds, keys, listener
         self._owner = f"{_user()}@{socket.gethostname()}, pid {os.getpid()}".encode(errors="replace").decode()
+        note_caller()
         self._loop = asyncio.get_running_loop()
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self.lag = Lag()

@@ -1,7 +1,9 @@
 """A group of commands that start nodes, here or on other machines."""
 
+import contextlib
 import logging
 import os
+import random
 import threading
 import time
 from collections import Counter, defaultdict
@@ -14,6 +16,7 @@ from treefold._launch.process import LaunchProcess
 
 MOST_LOGINS = 8
 """At once, through one gateway. With sshd's default `MaxStartups`, it begins to drop them at ten."""
+FIRST_RESTART_S, MOST_RESTART_S, _POLL_S = 0.5, 15.0, 0.05
 
 _log = logging.getLogger("treefold")
 
@@ -34,15 +37,12 @@ class NodeGroup:
         self._news = threading.Event()
         self._failures: defaultdict[str, list[str]] = defaultdict(list)
         """By the first node that each is about."""
-        environment = {**os.environ, **supervised.SINGLE_THREADED}
-        environment.pop("TREEFOLD_KEY", None)
-
-        def start(launch: Launch) -> LaunchProcess:
-            self._processes.append(process := LaunchProcess(launch, key, environment, self._news.set, on_exit))
-            return process
-
+        self._key, self._on_exit, self._start_timeout_s = key, on_exit, start_timeout_s
+        self._environment = {**os.environ, **supervised.SINGLE_THREADED}
+        self._environment.pop("TREEFOLD_KEY", None)
+        self._closed = threading.Event()
         try:
-            self._start_all(launches, start, start_timeout_s)
+            self._start_all(launches, start_timeout_s)
         except BaseException:
             self.close()
             raise
@@ -66,22 +66,42 @@ class NodeGroup:
 
     def wait(self) -> None:
         """Block until no node is left."""
-        for process in self._processes:
-            if process.addresses:
-                process.ended.wait()
+        while running := [each for each in self._processes if each.addresses and not each.ended.is_set()]:
+            running[0].ended.wait()
 
     def close(self) -> None:
         if os.getpid() != self._owner_pid:  # a forked child's exit handlers must leave its parent's nodes alone
             return
-        for process in self._processes:
+        self._closed.set()
+        for process in (processes := self._processes.copy()):
             process.ask_to_stop()
         deadline = time.monotonic() + STOP_S
-        for process in self._processes:
+        for process in processes:
             process.wait_or_kill(deadline)
 
-    def _start_all(
-        self, launches: Sequence[Launch], start: Callable[[Launch], LaunchProcess], timeout_s: float
-    ) -> None:
+    def _start(self, launch: Launch) -> LaunchProcess:
+        process = LaunchProcess(launch, self._key, self._environment, self._news.set, self._on_exit, self._restart)
+        self._processes.append(process)
+        return process
+
+    def _restart(self, last: LaunchProcess) -> None:
+        """Until its node is back. It holds the thread of the process that has broken, which ends only after it."""
+        address, pause_s = next(iter(last.addresses.values())), FIRST_RESTART_S
+        while (launch := last.restart(address)) and not self._closed.wait(pause_s * random.uniform(1, 2)):
+            pause_s, deadline = min(2 * pause_s, MOST_RESTART_S), time.monotonic() + self._start_timeout_s
+            with contextlib.suppress(OSError, RuntimeError):  # This process is short of something.
+                last = self._start(launch)
+                while not (last.has_settled or time.monotonic() > deadline or self._closed.wait(_POLL_S)):
+                    pass
+                last.accept()
+                if last.addresses and not self._closed.is_set():
+                    self._on_exit(f"{launch.name} at {address} was started again")
+                    return
+                last.ask_to_stop()
+                last.wait_or_kill(time.monotonic() + STOP_S)
+                self._processes.remove(last)
+
+    def _start_all(self, launches: Sequence[Launch], timeout_s: float) -> None:
         """Waits for as long as nodes keep arriving: hundreds of Pythons on one shared file system start slowly."""
         waiting = [(0.0, launch) for launch in launches]
         starting: list[LaunchProcess] = []
@@ -94,7 +114,7 @@ class NodeGroup:
                     waiting.append((due, launch))
                 else:
                     logins[launch.gateway] += 1
-                    starting.append(start(launch))
+                    starting.append(self._start(launch))
                     deadline = time.monotonic() + timeout_s
             if self._news.wait(min([deadline, *(due for due, _ in waiting if due > now)]) - time.monotonic()):
                 self._news.clear()

@@ -32,6 +32,10 @@ class Launch:
         """The nodes that this line says have ended, each with the cause."""
         return {}
 
-    def retry(self, output: str) -> list["Launch"]:
-        """What to try in its place, if it has ended with this output before its nodes had started."""
+    def retry(self, output: str, status: int) -> list["Launch"]:
+        """What to try in its place, if it has ended with this output and status before its nodes had started."""
         return []
+
+    def restart(self, address: str, output: str) -> "Launch | None":
+        """What starts its node again at that address, if the command has ended with no word of the node's end."""
+        return None

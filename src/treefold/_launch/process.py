@@ -22,7 +22,10 @@ _log = logging.getLogger("treefold")
 
 
 class LaunchProcess:
-    """A thread reads what the command prints. It calls `on_news` when a node starts or ends, or a login is through."""
+    """A thread reads what the command prints. It calls `on_news` when a node starts or ends, or a login is through.
+
+    It calls `on_broken` if the command ends although nothing has stopped its node.
+    """
 
     def __init__(
         self,
@@ -31,13 +34,14 @@ class LaunchProcess:
         environment: Mapping[str, str],
         on_news: Callable[[], None],
         on_exit: Callable[[str], None],
+        on_broken: Callable[["LaunchProcess"], None],
     ) -> None:
         self.launch = launch
         self.addresses: dict[str, str] = {}
         """Of the nodes that have started, by name."""
         self.has_logged_in = False
         self.ended = threading.Event()
-        self._on_news, self._on_exit = on_news, on_exit
+        self._on_news, self._on_exit, self._on_broken = on_news, on_exit, on_broken
         self._unheard = set(launch.nodes)
         self._causes: dict[str, str] = {}
         """Why each node has ended."""
@@ -68,7 +72,11 @@ class LaunchProcess:
         return not self._unheard or self.ended.is_set()
 
     def retry(self) -> list[Launch]:
-        return self.launch.retry("\n".join(self._output)) if self.ended.is_set() and self._unheard else []
+        has_failed = self.ended.is_set() and self._unheard
+        return self.launch.retry("\n".join(self._output), self._process.returncode) if has_failed else []
+
+    def restart(self, address: str) -> Launch | None:
+        return self.launch.restart(address, "\n".join(self._output))
 
     def accept(self) -> None:
         """The nodes that listen now are the cluster's, and from here on the end of one is announced."""
@@ -108,7 +116,10 @@ class LaunchProcess:
                     self._hear(supervised.without_key(raw_line.decode(errors="replace").rstrip(), self._key))
         status = self._process.wait()
         with self._lock:
+            is_broken = self._is_accepted and self.addresses and not (self._causes or self._is_stopping)
             self._note_ends(dict.fromkeys(self.launch.nodes, _describe_exit(status)))
+        if is_broken:
+            self._on_broken(self)
         self.ended.set()
         self._on_news()
 

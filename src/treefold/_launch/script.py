@@ -1,19 +1,21 @@
 """Running the user's command in a process that does not outlive this one, and what that is told."""
 
 import contextlib
-import ctypes
 import os
 import signal
 import subprocess
+import sys
 import tempfile
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
-from treefold._signals import BATCH_WARNINGS
+from treefold._launch import keeper
 from treefold._under_run import REPORT_COUNTER, REPORT_FILE, UNDER_RUN
 
-_PR_SET_PDEATHSIG = 1
-_FORWARDED = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, *BATCH_WARNINGS)
+_POLL_S = 0.02
+# If `pkill -f treefold` reached the keeper, that would take the script to be signalled too.
+_START_KEEPER = "import os, runpy; runpy.run_module(os.environ.pop('_KEEPER'), run_name='__main__')"
 
 
 @contextlib.contextmanager
@@ -34,32 +36,21 @@ def report_variables(file: Path | None) -> Iterator[dict[str, str]]:
 
 def run_script(argv: Sequence[str], environment: Mapping[str, str]) -> int:
     """Returns the script's exit status, or 128 plus the signal that ended it. Call it from the main thread."""
-    prctl = ctypes.CDLL(None).prctl
-
-    def prepare() -> None:
-        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        for number in BATCH_WARNINGS:
-            signal.signal(number, signal.SIG_DFL)
-
-    script = subprocess.Popen(argv, env={**os.environ, **environment, UNDER_RUN: "1"}, preexec_fn=prepare)
-
-    def forward(number: int, _frame: object) -> None:
-        # The terminal has sent Ctrl-C to the script too, and a second one would cut its clean-up short.
-        if number != signal.SIGINT or not _in_terminal_foreground():
-            script.send_signal(number)
-
-    previous = {number: signal.signal(number, forward) for number in _FORWARDED}
-    try:
-        status = script.wait()
-    finally:
-        for number, handler in previous.items():
-            signal.signal(number, handler)
-    return status if status >= 0 else 128 - status
-
-
-def _in_terminal_foreground() -> bool:
-    try:
-        with open("/dev/tty", "rb", buffering=0) as terminal:
-            return os.tcgetpgrp(terminal.fileno()) == os.getpgrp()
-    except OSError:
-        return False
+    with tempfile.NamedTemporaryFile(prefix="treefold-callers-") as callers:
+        process = subprocess.Popen(
+            [sys.executable, "-Pc", _START_KEEPER, str(os.getpid()), *argv],
+            env={**os.environ, **environment, UNDER_RUN: callers.name, "_KEEPER": keeper.__name__},
+            close_fds=False,
+            preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, keeper.AWAITED),
+        )
+        previous = {
+            number: signal.signal(number, lambda number, _: process.send_signal(keeper.RELAYS[signal.Signals(number)]))
+            for number in keeper.FORWARDED
+        }
+        try:
+            while process.poll() is None:
+                time.sleep(_POLL_S)  # A signal that another thread takes would not end a plain wait.
+            return keeper.exit_status(process.returncode)
+        finally:
+            for number, handler in previous.items():
+                signal.signal(number, handler)

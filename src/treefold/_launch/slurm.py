@@ -55,7 +55,7 @@ class _Step(Launch):
         lost = _MACHINES_LOST.fullmatch(line)
         return dict.fromkeys(expand_hosts(lost[1]), "Slurm has lost the machine") if lost else {}
 
-    def retry(self, output: str) -> list[Launch]:
+    def retry(self, output: str, status: int) -> list[Launch]:
         if "Invalid generic resource" in output and self.devices.startswith("--gres=gpu"):
             # Slurm 22.05 refuses a number for each machine if machines outside the step have fewer.
             return [_step({name: each}, self.task, f"--gpus={each.gpus}") for name, each in self.machines.items()]

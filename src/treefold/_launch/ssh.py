@@ -8,12 +8,14 @@ from collections.abc import Sequence
 
 from treefold._launch.hostfile import Host
 from treefold._launch.launch import LOGGED_IN, Launch
+from treefold._launch.supervised import shielded
 from treefold._launch.tools import tool_output
 
 _OPTIONS = (
     "-T",  # a terminal would echo the key
     "-oBatchMode=yes",  # hundreds of password prompts at once can't be answered
     "-oConnectTimeout=10",
+    "-oLogLevel=INFO",  # the default, so that a login that fails has last words
     "-oClearAllForwardings=yes",
     "-oRemoteCommand=none",
     # A firewall forgets an idle connection, and its end stops the node. Silence alone is no reason to end it.
@@ -21,18 +23,30 @@ _OPTIONS = (
     "-oServerAliveCountMax=1000000",
 )
 _PAUSES_S = (0.25, 0.5, 1.0, 2.0, 4.0, 8.0)
-# A server beyond its MaxStartups hangs up before it greets. So does a jump host that fails, but that says why.
-_DROPPED = re.compile(r"(kex|ssh)_exchange_identification|Connection (closed|reset) by")
-_HOPELESS = re.compile(r"open failed|Permission denied|verification failed|Could not resolve|connect to host")
+_FAILED = 255  # ssh itself, and not the remote command
+# A server beyond its MaxStartups just hangs up. Where ssh names a lasting cause, another try would only waste time.
+_DENIED = re.compile(r"Permission denied|verification failed")
+_HOPELESS = re.compile(
+    rf"{_DENIED.pattern}|open failed|Could not resolve|invalid characters|[Bb]ad configuration|connect to host"
+)
 
 
 @dataclasses.dataclass(frozen=True)
 class _Login(Launch):
     pauses_s: Sequence[float] = _PAUSES_S
+    node: Sequence[str] = ()
 
-    def retry(self, output: str) -> list[Launch]:
+    def restart(self, address: str, output: str) -> Launch | None:
+        """Callers know it only by its address, so it takes the same port."""
+        if _DENIED.search(output):
+            return None
+        node, at = [*self.node], self.node.index("--listen") + 1
+        node[at] = f"{node[at].rpartition(':')[0]}:{address.rpartition(':')[2]}"
+        return dataclasses.replace(self, command=[*self.command[:-1], _remote(node)])
+
+    def retry(self, output: str, status: int) -> list[Launch]:
         """Other users' logins count against a jump host's limit too."""
-        if not self.pauses_s or not _DROPPED.search(output) or _HOPELESS.search(output):
+        if not self.pauses_s or status != _FAILED or _HOPELESS.search(output):
             return []
         delay_s = self.pauses_s[0] * random.uniform(1, 2)
         return [dataclasses.replace(self, delay_s=delay_s, pauses_s=self.pauses_s[1:])]
@@ -40,15 +54,22 @@ class _Login(Launch):
 
 def look_up(ssh: Sequence[str], host: Host) -> tuple[str, str]:
     """The host's real name, since only ssh can resolve an alias, and its first jump host or proxy, if it has one."""
-    text = tool_output([*_command(ssh, host), "-G", "--", host.name])
+    try:
+        text = tool_output([*_command(ssh, host), "-G", "--", host.name])
+    except OSError:  # The login will fail likewise, and only that host is then left out.
+        text = ""
     settings = dict(re.findall(r"^(\w+) (.+)$", text, re.MULTILINE))
     gateway = settings.get("proxyjump", "").partition(",")[0] or settings.get("proxycommand", "")
     return settings.get("hostname", host.name), gateway
 
 
 def ssh_launch(ssh: Sequence[str], host: Host, gateway: str, node: Sequence[str]) -> Launch:
-    remote = f"echo {LOGGED_IN}; exec {shlex.join(node)}"
-    return _Login(host.name, [*_command(ssh, host), "--", host.name, remote], gateway=gateway)
+    return _Login(host.name, [*_command(ssh, host), "--", host.name, _remote(node)], gateway=gateway, node=node)
+
+
+def _remote(node: Sequence[str]) -> str:
+    """ssh's status is the same for a broken login as for a node that was killed, so a shell tells of the latter."""
+    return f"echo {LOGGED_IN}; exec {shlex.join(shielded(node))}"
 
 
 def _command(ssh: Sequence[str], host: Host) -> list[str]:

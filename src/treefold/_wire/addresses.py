@@ -57,7 +57,7 @@ def own_host(connection: socket.socket) -> str:
 
 def own_address_towards(host: str, family: int = socket.AF_UNSPEC) -> str | None:
     """None if the name does not resolve, or has no route."""
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError, UnicodeError):
         for kind, _, _, _, target in socket.getaddrinfo(host, DEFAULT_PORT, family, socket.SOCK_DGRAM):
             with contextlib.suppress(OSError), socket.socket(kind, socket.SOCK_DGRAM) as probe:
                 probe.connect(target)  # It sends nothing, but finds the route.

@@ -1,0 +1,14 @@
+# `treefold run` signalled only its own child, and some signals twice or never
+
+- **Found by:** an independent model tester, at b040fc4 (`shell_steps_do_not_save`, `shell_steps_outlive_run`, `group_signal_arrives_twice`,
+  `sigint_is_swallowed`, `run_closes_inherited_files`).
+- **How it showed:** under `./steps.sh`, SIGUSR1 saved 64 items of 104 and a step outlived `run`. One SIGTERM to the group cut a `finally` short. `kill -INT`
+  did nothing in a terminal. `<(zcat list.gz)` was not found.
+- **Cause:** `run` passed every signal to its direct child, guessed from the terminal who had sent SIGINT, and closed inherited descriptors.
+- **Fix:** a keeper process is the command's parent and adopts its orphans. `run` tells it of each signal, and it passes that on only if it has not had the same
+  signal itself, as it would from a terminal, `timeout` or Slurm. A process group for the command was the other way; it needs job control, takes the terminal
+  from a pager in the same pipeline, and still doubles a signal that is sent to every process. The first version lost a signal that one of `run`'s other threads
+  took while the main one waited.
+- **Cost:** one more small Python process, and a signal to `run` alone arrives a quarter of a second later. A signal to the group does not reach descendants
+  that have left it, as without `run`.
+- **Test:** `tests/launch/test_command_trees.py`

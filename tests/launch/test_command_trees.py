@@ -1,0 +1,84 @@
+"""`treefold run` treats its command as a tree of processes."""
+
+import contextlib
+import fcntl
+import os
+import pty
+import shlex
+import signal
+import subprocess
+import sys
+import termios
+
+import psutil
+import pytest
+from sites import TREEFOLD, wait_until
+from users import PIPES, is_running
+
+RUN = [*TREEFOLD, "run", "--workers=1", "--memory=1GB"]
+# It takes SIGWINCH last, and then prints the other signals that it has had.
+STEP = """
+import operator, os, signal, sys, treefold
+
+signal.pthread_sigmask(signal.SIG_BLOCK, awaited := {1, 2, 10, 12, 15, signal.SIGWINCH})
+if "calls" in sys.argv:
+    treefold.map_reduce(abs, operator.add, range(4))
+print(os.getpid(), flush=True)
+while (number := signal.sigwait(awaited)) != signal.SIGWINCH:
+    print(int(number), flush=True)
+"""
+
+
+@contextlib.contextmanager
+def running_a_step(*arguments, **options):
+    command = ["sh", "-c", f"{shlex.join([sys.executable, '-c', STEP, *arguments])}; exit 7"]
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    with subprocess.Popen([*RUN, *command], **PIPES | options, env=environment, start_new_session=True) as run:
+        try:
+            yield run, int(run.stdout.readline())
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(run.pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1])
+@pytest.mark.parametrize("kill", [os.kill, os.killpg])
+def test_a_signal_reaches_a_shells_step_once_and_run_waits_for_it(kill, number):
+    with running_a_step("calls") as (run, step):
+        kill(run.pid, number)
+        assert run.stdout.readline() == f"{number:d}\n"
+        run.send_signal(signal.SIGUSR2)  # This one comes after any second copy.
+        assert run.stdout.readline() == f"{signal.SIGUSR2:d}\n"
+        assert run.poll() is None
+        os.kill(step, signal.SIGWINCH)
+        assert run.wait() in (128 + number, 128 + signal.SIGUSR2)
+
+
+def test_a_step_that_does_not_call_treefold_is_neither_warned_nor_waited_for():
+    with running_a_step() as (run, step):
+        run.send_signal(signal.SIGUSR1)
+        assert run.wait() == 128 + signal.SIGUSR1
+        os.kill(step, signal.SIGWINCH)
+        assert run.stdout.read() == ""
+
+
+def test_a_killed_run_takes_the_whole_tree_with_it():
+    with running_a_step() as (run, step):
+        pids = [child.pid for child in psutil.Process(run.pid).children(recursive=True)]
+        run.kill()
+        wait_until(lambda: not any(map(is_running, [step, *pids])))
+
+
+def test_sigint_from_another_process_is_passed_on_in_a_terminals_foreground():
+    keyboard, terminal = pty.openpty()
+    with (
+        open(keyboard, "wb"),
+        open(terminal, "rb"),
+        running_a_step(stdin=terminal, preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0)) as (run, _),
+    ):
+        run.send_signal(signal.SIGINT)
+        assert run.stdout.readline() == "2\n"
+
+
+def test_the_command_has_the_descriptors_that_run_was_given():
+    assert subprocess.run(["bash", "-c", f"{shlex.join(RUN)} cat <(echo shots)"], **PIPES).stdout == "shots\n"
