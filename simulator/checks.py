@@ -1,7 +1,6 @@
 """The promises that are checked when a job ends, and when all have. Bytes and memory are checked as they change."""
 
 from collections import Counter
-from itertools import combinations
 
 from treefold import _errors as errors
 from treefold._core import ranges
@@ -36,21 +35,16 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
 
 
 def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
-    """A sound item is replaced only if passing faults struck it as often as a bad one is tried.
-
-    A lost node may have mapped such an item before, and its value may be the one that counts.
-    """
+    """A sound item is replaced only if passing faults struck it as often as a bad one is tried."""
     bad, unlucky = {*run.spec.bad_items}, sorted(run.bad_items - {*run.spec.bad_items})
     if not bad <= run.bad_items:
         raise Violation(f"silently short: {run.id} does not list {bad - run.bad_items}")
     for item in unlucky:
         struck = (mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= item < mishap.span[1])
-        if sum(mishap.has_passed for mishap in struck) <= run.spec.retries:
+        if sum(mishap.has_passed for mishap in struck) <= run.spec.retries and (run.id, item) not in world.garbled:
             raise Violation(f"needless replacement: item {item} of {run.id}")
-    sizes = range(len(unlucky), -1, -1)
-    subsets = (subset for size in sizes for subset in combinations(unlucky, size))
-    if not any(outcome == {reference(world.salt(run.id), 0, run.spec.count, {*bad, *each})} for each in subsets):
-        raise Violation(f"wrong bits: {run.id}")
+    if outcome != {reference(world.salt(run.id), 0, run.spec.count, run.bad_items)}:
+        raise Violation(f"wrong bits, or a wrong list of bad items: {run.id}")
 
 
 def check_nothing_is_left(node: Node) -> None:
@@ -124,7 +118,8 @@ def _is_hopeless(world: Cluster, run: Run) -> bool:
     if (item := run.coordinator.attempts.fatal.failure.span[0]) not in failing:
         return False
     its_own = [mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= item < mishap.span[1]]
-    return 4 * len(failing) > 3 * run.spec.count or _has_no_sound_node(world, run, its_own)
+    bad = {*run.spec.bad_items, *(item for job, item in world.garbled if job == run.id)}
+    return 4 * len(bad) > 3 * run.spec.count or _has_no_sound_node(world, run, its_own)
 
 
 def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:

@@ -42,6 +42,8 @@ class Common(ABC):
         self.hosts: dict[str, Host] = {}
         """Every node and driver that there has been."""
         self.mishaps: dict[JobId, list[Mishap]] = defaultdict(list)
+        self.garbled: set[tuple[JobId, int]] = set()
+        """Sound items that have once raised an exception of the kind that `on_error` gets at once."""
         self.hangs: Counter[tuple[JobId, int]] = Counter()
         """By the first item of the task."""
         self.longest_item_s: dict[JobId, float] = {}

@@ -40,6 +40,7 @@ def heal(world: Cluster, machines: list[Machine]) -> None:
         machine.sickness, machine.loses_large_in, machine.loses_large_out = "", False, False
         machine.host.resume()
         machine.host.workers.doomed.clear()
+        machine.host.workers.garbled = 0
         machine.host.workers.release_hung()
         machine.host.release_stalled()
 
@@ -80,6 +81,8 @@ def _strike_node(world: Cluster, kind: str, machine: Machine) -> Mend:
             return _repeat(world, lambda: machine.host and _strike_node(world, "kill", machine), 0.05, 6)
         case "crash_map" | "crash_merge":
             node.workers.doomed += [kind.removeprefix("crash_")] * random.choice([1, 1, 2, 3])
+        case "garble":
+            node.workers.garbled += random.choice([1, 2, 8])
         case "break_control":
             for control in list(node.controls):
                 random.choice([control, control.other]).abort()

@@ -45,6 +45,7 @@ class PlainNode:
             end, began, item = heapq.heappop(self.running)
             self._timings.append((item, item + 1, seconds := end - began))
             self._work.items, self._work.busy_s = self._work.items + 1, self._work.busy_s + seconds
+            self._work.returned += 1
             self._work.longest_task_s = max(self._work.longest_task_s, seconds)
             self._work.partial_bytes = self._job.partial_bytes
             self._item_s += (seconds - self._item_s) * (0.3 if self._item_s else 1)

@@ -122,8 +122,8 @@ class Node(NodeState):
                 self.after(0, self.exit)
             case do.Join(_, value, (left, right)):
                 self.values[value] = op(self.values[left], self.values[right])
-            case do.Publish(job, span, value):
-                self.jobs[job].publish(span, value)
+            case do.Publish(job, span, value, makers):
+                self.jobs[job].publish(span, value, makers)
             case do.SetRound(job, plan):
                 self.jobs[job].set_round(plan)
             case do.EndWorker(worker):

@@ -10,6 +10,7 @@ from treefold._core.form import Form, Joinable
 from treefold._core.messages import DRIVER, Admit, DriverId, JobId, NodeId, Peer, Traffic
 from treefold._core.node.commands import Task, ValueId, WorkerId
 from treefold._core.node.scheduler import Scheduler
+from treefold._core.stand_ins import Makers, StandIns
 from treefold._worker.leaves import LEAST_ARRAY_BYTES
 
 from .clock import Scope, Signal
@@ -36,7 +37,7 @@ class NodeState(Host, ABC):
     def __init__(self, world: Common, machine: Machine, node: NodeId, spec: NodeSpec) -> None:
         super().__init__(world.network, machine)
         self.world, self.id, self.spec = world, node, spec
-        self.scheduler = Scheduler(spec.workers, spec.memory, spec.gpus)
+        self.scheduler = Scheduler(spec.workers, spec.memory, spec.gpus, node)
         self.clients: dict[DriverId, Control | None] = {}
         self.jobs: dict[JobId, NodeJob] = {}
         self.values: dict[ValueId, int] = {}
@@ -67,13 +68,15 @@ class NodeState(Host, ABC):
         self.scheduler.inputs_ready(job, self.clock.now)
         self.decide_soon()
 
-    def fetched(self, job: JobId, value: ValueId, bits: int, nbytes: int, on_disk: bool) -> None:
-        if self.scheduler.fetched(job, value, nbytes):
+    def fetched(self, job: JobId, value: ValueId, bits: int, nbytes: int, on_disk: bool, makers: Makers) -> None:
+        if self.scheduler.fetched(job, value, nbytes, makers):
             self.values[value] = bits
             self.memory.set(value, 0 if on_disk else nbytes)
         self.decide_soon()
 
-    def task_done(self, task: Task, worker: WorkerId | None, bits: int, seconds: float) -> bool:
+    def task_done(
+        self, task: Task, worker: WorkerId | None, bits: int, seconds: float, stand_ins: StandIns | None = None
+    ) -> bool:
         spec = self.world.specs[task.job]
         size = spec.partial_bytes
         form = Form(size) if spec.kind == "whole" else Form(size, b"array", size, spec.kind == "sparse")
@@ -81,7 +84,7 @@ class NodeState(Host, ABC):
             form = msgspec.structs.replace(form, leaf_bytes=size)
         if spec.kind == "gathered":  # but a few merges are for workers
             form = Form(size, joinable=Joinable() if is_joinable(bits) else None)
-        if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now):
+        if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now, stand_ins=stand_ins):
             self.values[task.id] = bits
         self.decide_soon()
         return keep

@@ -10,6 +10,7 @@ from treefold._core.job.reduction import CollectRoot
 from treefold._core.job.standing import Cause
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Round, Status
 from treefold._core.node.ledger import fit_chunks
+from treefold._core.stand_ins import Makers
 from treefold._core.timings import DIAL_S, PATIENCE_S, beat_s
 from treefold._core.tree import Span, children
 from treefold._driver.run import DECIDE_S_PER_NODE
@@ -59,13 +60,17 @@ class Run:
         self._progress: tuple[int, list[Span]] = (0, [])
         self._pieces: dict[Span, int] = {}
         self._flows_left = 0
-        self.bad_items: set[int] = set()
+        self._makers: Makers = ()
         self._due = float("inf")
         driver.runs[job] = self
         for link in driver.links.values():
             self.connected(link)
         self._decide_in(0)
         self._name_blocks()
+
+    @property
+    def bad_items(self) -> set[int]:
+        return {*self.coordinator.attempts.stand_ins.errors_in(self._makers)}
 
     def connected(self, link: Link) -> None:
         node, silent = link.node, link.silent or not link.control
@@ -80,7 +85,6 @@ class Run:
         self._decide_soon()
 
     def heard(self, node: NodeId, status: Status) -> None:
-        self.bad_items.update(map(int, status.notes))
         self.coordinator.heard(node, status, self._clock.now)
         if status.state == "ready":
             self._world.reached("map")
@@ -135,6 +139,7 @@ class Run:
                 case CollectRoot(part):
                     self._world.trace(self.id, "collects", part)
                     self._world.reached("round")
+                    self._makers = command.makers
                     self._collect(part)
                 case Fail(error):
                     self.end(error)
@@ -173,8 +178,9 @@ class Run:
             if part.chunk_bytes:
                 yield from pull_stripes(route, self.id, part, flow, nbytes, deliver)
             else:
-                bits, sender = yield from await_piece(route, self.id, flow.span)
+                bits, sender, makers = yield from await_piece(route, self.id, flow.span)
                 yield from route.carry(nbytes, sender)
+                self._makers = makers if len(part.inbound) == 1 else self._makers
                 self._pieces[flow.span] = bits
                 if len(self._pieces) == len(part.inbound):
                     self._chunks = {(0, nbytes): self._join((0, self.spec.count))}

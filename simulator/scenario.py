@@ -148,6 +148,8 @@ def draw(seed: int) -> Scenario:
     departures = _draw_departures(Random(f"{seed} departures"), size) if seed >= FIRST_WITH_DEPARTURES else []
     if seed >= FIRST_WITH_DEPARTURES:
         jobs = [replace(job, priority=Random(f"{seed} {at}").choice([0, 0, 1, -1])) for at, job in enumerate(jobs)]
+    has_on_error, garbles = any(job.on_error is not None for job in jobs), Random(f"{seed} garbles")
+    garbled = _draw_some(garbles, ["garble"], garbles.choice([0, 1, 3]) * has_on_error, size, 1)
     largest = max(max(sum(job.buffer_sizes), job.partial_bytes, job.item_bytes / 10) for job in jobs)
     return Scenario(
         seed,
@@ -155,7 +157,9 @@ def draw(seed: int) -> Scenario:
         jobs,
         link_rate=largest / _between(random, 0.005, 1.5),
         latency_s=_between(random, 5e-5, 0.02),
-        faults=[] if healthy else _draw_faults(random, size, len(jobs)) + _draw_stalls(later, size) + departures,
+        faults=[]
+        if healthy
+        else _draw_faults(random, size, len(jobs)) + _draw_stalls(later, size) + departures + garbled,
         heal_at=_between(random, 1, 25 if size < 25 else 5),
     )
 

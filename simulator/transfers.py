@@ -4,6 +4,7 @@ from collections.abc import Generator
 
 from treefold._core.messages import DRIVER, Admit, DriverId, Flow, JobId, Peer, Round, Traffic
 from treefold._core.node.commands import FetchPage, FetchPiece, ValueId
+from treefold._core.stand_ins import Makers
 from treefold._core.timings import MOST_PATIENCE_S
 from treefold._core.tree import Span
 
@@ -18,7 +19,7 @@ def await_piece(route: Route, job: JobId, span: Span) -> Generator:
     source = route.source
     while not (theirs := source.jobs.get(job)) or span not in theirs.pieces:
         yield from route.wait(source.pieces_changed)
-    return source.values[theirs.pieces[span]], theirs.traffic
+    return source.values[theirs.pieces[span]], theirs.traffic, theirs.makers[span]
 
 
 class Transfers(NodeJob):
@@ -26,12 +27,13 @@ class Transfers(NodeJob):
         super().__init__(node, driver, admit, traffic)
         self._round_scope, self._copy_scope = Scope(node), Scope(node)
         self.pieces: dict[Span, ValueId] = {}
+        self.makers: dict[Span, Makers] = {}
         self.stripes: Stripes | None = None
         self.joined_round = 0
         self.broadcast = Broadcast(self, lambda: node.post(node.inputs_ready, self.id))
 
-    def publish(self, span: Span, value: ValueId) -> None:
-        self.pieces[span] = value
+    def publish(self, span: Span, value: ValueId, makers: Makers) -> None:
+        self.pieces[span], self.makers[span] = value, makers
         self.node.pieces_changed.notify()
 
     def set_round(self, plan: Round | None) -> None:
@@ -77,11 +79,11 @@ class Transfers(NodeJob):
         yield from pull_stripes(route, self.id, plan, flow, self.spec.partial_bytes, deliver)
 
     def _receive_piece(self, route: Route, command: FetchPiece) -> Steps:
-        bits, sender = yield from await_piece(route, self.id, command.span)
+        bits, sender, makers = yield from await_piece(route, self.id, command.span)
         nbytes = self.spec.partial_bytes
         if not command.round and (job := route.source.scheduler.jobs.get(self.id)):  # a joined piece is larger
             nbytes = job.folding.pieces[command.span].form.nbytes
-        yield from self._fetch(route, command.value, bits, nbytes, sender)
+        yield from self._fetch(route, command.value, bits, nbytes, sender, makers)
 
     def _fetch_page(self, command: FetchPage) -> Steps:
         while True:
@@ -94,7 +96,9 @@ class Transfers(NodeJob):
                 yield 0.1
                 self.broke(Peer(DRIVER), 0, unreachable=True)
 
-    def _fetch(self, route: Route, value: ValueId, bits: int, nbytes: int, sender: Traffic | None = None) -> Steps:
+    def _fetch(
+        self, route: Route, value: ValueId, bits: int, nbytes: int, sender: Traffic | None = None, makers: Makers = ()
+    ) -> Steps:
         node = self.node
         if (on_disk := node.scheduler.place_fetched(self.id, value, nbytes)) is None:
             raise ConnectionResetError
@@ -104,4 +108,4 @@ class Transfers(NodeJob):
             yield from route.carry(nbytes, sender)
         finally:
             node.memory.set(("arriving", value), 0)
-        node.post(node.fetched, self.id, value, bits, nbytes, on_disk)
+        node.post(node.fetched, self.id, value, bits, nbytes, on_disk, makers)

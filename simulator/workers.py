@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 from treefold._core.messages import JobId
 from treefold._core.node.commands import Task, WorkerId
 from treefold._core.node.ledger import WORKER_BYTES
-from treefold._core.tree import cover
+from treefold._core.stand_ins import StandIns
+from treefold._core.tree import cover, first_span
 from treefold._supervision.protocol import INLINE_BYTES
 
 from .common import Mishap
@@ -34,6 +35,8 @@ class Worker:
     result: tuple[JobSpec, int, float] | None = None
     later_bits: list[int] = field(default_factory=list)
     """The further values of a map that was stopped."""
+    replaced: dict[int, str] = field(default_factory=dict)
+    is_used: bool = False
     is_to_stop: bool = False
     mapping: tuple[JobSpec, float, float, int] | None = None
     """A sound map's job, when it began, how slow the processor is, and the item before which it will end."""
@@ -49,6 +52,8 @@ class Workers:
         self.processes: dict[WorkerId, Worker] = {}
         self.doomed: list[str] = []
         """The next task of each of these kinds crashes."""
+        self.garbled = 0
+        """So many of the next maps have an item that raises by chance, if `on_error` is there to replace it."""
         self.hanging: list[str] = []
         self.are_hung_unkillable = False
         self._hung: list[tuple] = []
@@ -73,6 +78,13 @@ class Workers:
         worker.task, worker.item, worker.is_to_stop, spec = task, None, False, node.world.specs[task.job]
         if sum(worker.gpus.values()) != spec.gpus_per_worker or (worker.gpus and worker.loaded.keys() - {task.job}):
             raise Violation(f"{node.id} gave {task} to a worker with GPUs {worker.gpus} and jobs {[*worker.loaded]}")
+        if (
+            worker.is_used
+            and task.kind == "map"
+            and task.span in self._scheduler.jobs[task.job].orders.retry_plan.retried
+        ):
+            raise Violation(f"{node.id} tried {task} again in a used worker")
+        worker.is_used, worker.replaced = True, {}
         node.world.overlaps.began(node, worker, task)
         operands = [node.values[operand] for operand in task.operands]
         if task.job in worker.loaded:
@@ -156,8 +168,9 @@ class Workers:
         failing = (item for item in spec.bad_items if start <= item < stop and not _is_replaced(spec, task, item))
         first_bad = min(failing, default=None) if is_map else None
         bad = spec.bad_items.get(first_bad)
-        if node.machine.sickness or task.kind in self.doomed:
-            if not node.machine.sickness:
+        reads_nothing = is_map and all((spec.on_error or {}).get(item) == "raises" for item in range(start, stop))
+        if (node.machine.sickness and not reads_nothing) or task.kind in self.doomed:
+            if not node.machine.sickness or reads_nothing:
                 self.doomed.remove(task.kind)
             bad = node.machine.sickness or "crashes"
             worker.item = start if is_map and node.world.random.random() < 0.8 else None
@@ -188,9 +201,14 @@ class Workers:
             (spec, _, _, end), task, worker.mapping = mapping, worker.task, None
             salt = self._node.world.salt(task.job)
             items = range(task.span[0], end)
-            replaced = {item for item in items if _is_replaced(spec, task, item)} if spec.on_error is not None else ()
-            for item in replaced:
-                self._scheduler.told(task.job, b"%d" % item)
+            replaced = (
+                {item for item in items if _is_replaced(spec, task, item)} if spec.on_error is not None else set()
+            )
+            if self.garbled and spec.on_error is not None:
+                self.garbled -= 1
+                replaced.add(items[-1])
+                self._node.world.garbled.add((task.job, items[-1]))
+            worker.replaced = dict.fromkeys(replaced, "ValueError")
             bits, *worker.later_bits = (reference(salt, *span, replaced) for span in cover(items[0], end, spec.count))
             if end < task.span[1]:
                 worker.task = self._scheduler.task_stopped(worker.id, end)
@@ -220,7 +238,9 @@ class Workers:
     def _stored(self, worker: Worker, task: Task, bits: int, seconds: float) -> None:
         if not worker.killed:
             worker.task = None
-            self._node.task_done(task, worker.id, bits, seconds)
+            count = worker.result[0].count
+            stand_ins = StandIns.among(first_span(*task.span, count, count), worker.replaced)
+            self._node.task_done(task, worker.id, bits, seconds, stand_ins)
             if worker.later_bits and (remainder := self._scheduler.remainder(worker.id)):
                 worker.task, bits = remainder, worker.later_bits.pop(0)
                 self._node.after(STORE_S / 4, self._computed, worker, worker.result[0], bits, 0.0)

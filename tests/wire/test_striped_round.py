@@ -101,7 +101,9 @@ def run_round(fn, count, nodes, period, buffer_bytes, breaks):
             )
         for work in to_start:
             in_background(*work)
-        collector = Collector("job", network.pool, outcome.put, lambda *why: outcome.put(why), outcome.put)
+        collector = Collector(
+            "job", network.pool, lambda root, _: outcome.put(root), lambda *why: outcome.put(why), outcome.put
+        )
         stack.callback(collector.close)
         collector.collect(CollectRoot(parts[DRIVER], next(iter(forms.values())), {}, []), b"")
         root = outcome.get(timeout=60)

@@ -9,7 +9,7 @@ from treefold._core.tree import Span
 from treefold._errors import ImpureFunction
 from treefold._libraries.table import row_of
 from treefold._pack.contents import Containers
-from treefold._pack.manifest import Finding, Replaced
+from treefold._pack.manifest import Finding
 from treefold._pack.variables import Variables, is_a_generator, quoted
 from treefold._python.references import held_only_through
 
@@ -65,11 +65,6 @@ def settle_changed(notes: Iterable[bytes], captured: Variables) -> bool:
     changed = {name for each in map(pickle.loads, notes) if isinstance(each, Finding) for name in each.names}
     rows = ((row_of(type(value).__module__), value) for name, value in captured if name in changed)
     return sum(row.settle(value) for row, value in rows if row.settle) > 0
-
-
-def bad_items_in(notes: Iterable[bytes]) -> dict[int, str]:
-    told = sorted(each for each in map(pickle.loads, notes) if isinstance(each, Replaced))
-    return dict(sorted({index: each.error for each in told for index in each.items}.items()))
 
 
 def judge_changed_items(

@@ -19,7 +19,6 @@ from treefold._call.copies import Copies, cut_into_blocks
 from treefold._call.findings import (
     Passes,
     Settled,
-    bad_items_in,
     conclude,
     holds_a_generator,
     judge_changed_items,
@@ -94,6 +93,7 @@ class PackedJob:
         self._changed_in_items: dict[Span, dict[int, bool]] = {}
         self.notes: set[bytes] = set()
         """What workers have found as they checked `fn`, and the items that they have replaced."""
+        self._bad_items: dict[int, str] = {}
         self.verdicts = ChainMap[int, Verdict]()
         """Each of the call's jobs adds its own."""
         self.items = items = as_sequence(items, {"fn": fn, "op": op, "on_error": self._on_error}, deadline)
@@ -253,7 +253,13 @@ class PackedJob:
 
     def bad_items(self) -> dict[int, str]:
         """The errors of the items whose values `on_error` gave, by index."""
-        return bad_items_in(list(self.notes))
+        return dict(sorted(self._bad_items.copy().items()))
+
+    def note_bad_items(self, span: Span, errors: dict[int, str]) -> None:
+        """Those in the value of `span` that counts, by their indexes from its start. It may replace an earlier one."""
+        for item in [item for item in self._bad_items.copy() if span[0] <= item < span[1]]:
+            del self._bad_items[item]
+        self._bad_items.update({span[0] + item: error for item, error in errors.items()})
 
     def deliver(self, root: memoryview) -> Any:
         """What the job's future gets. A caller that waits takes the last step itself, under its thread's settings."""

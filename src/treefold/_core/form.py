@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from .stand_ins import Makers
+
 
 class Joinable(Struct, frozen=True, array_like=True):
     """What tells whether merging two partials would save bytes."""
@@ -36,6 +38,7 @@ class Form(Struct, frozen=True, array_like=True):
     """Ranges of the bytes of its dense form that are known to be zero, in order."""
     is_a_number: bool = False
     """A small one, under an op that runs no user code. One task merges many of those."""
+    makers: Makers = ()
 
 
 class Checking(Struct, frozen=True, array_like=True):

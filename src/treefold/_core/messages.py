@@ -10,6 +10,7 @@ from msgspec import Struct, field
 
 from .blocks import UNIT_BYTES
 from .form import Form
+from .stand_ins import StandIns
 from .tree import Span
 
 NodeId = str
@@ -82,6 +83,7 @@ class Admit(Message):
     name: str = ""
     priority: int = 0
     """A node gives a free core, and its memory, to the highest."""
+    has_on_error: bool = False
 
     @property
     def first(self) -> int:
@@ -189,6 +191,8 @@ class Orders(Message):
     """Pieces of nodes that are leaving. It maps none of their items, and merges those that are wanted as its own."""
     may_leave: bool = False
     """The job needs nothing more of it."""
+    stand_ins_heard: tuple[str, int] = ("", 0)
+    """A maker, and its `maps_with_stand_ins` in a status that has arrived."""
 
 
 class End(Message):
@@ -248,7 +252,7 @@ class Work(Struct, array_like=True):
     """The largest partial, with its Windows filled in. The result will be no smaller."""
     merges: int = 0
     last_mapped: int = 0
-    """The highest number of a map task that has succeeded. A node numbers its tasks as they begin."""
+    """The highest number of a map task in which `fn` has returned. A node numbers its tasks as they begin."""
     added_s: float = 0.0
     """The part of `busy_s` that went to the node's own adds, and not to workers."""
     for_memory_s: float = 0.0
@@ -259,6 +263,11 @@ class Work(Struct, array_like=True):
     """The node has run other jobs beside this one."""
     memory_stops: int = 0
     """The tasks that it has stopped because memory ran out."""
+    returned: int = 0
+    """The items for which `fn` has returned. Only those show that the node can map, and no stand-in does."""
+    sound: list[Span] = field(default_factory=list)
+    """Some of them."""
+    maps_with_stand_ins: int = 0
 
 
 class Running(Struct, frozen=True, array_like=True):
@@ -355,6 +364,9 @@ class Status(Message):
     """From now on it begins no item, and takes no other node's piece."""
     dying_s: float = 0.0
     """If all the node's busy workers have been killed and have not exited: for how long."""
+    maker: str = ""
+    stand_ins: list[StandIns] = field(default_factory=list)
+    """Those that the driver has yet to acknowledge."""
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

@@ -76,6 +76,8 @@ NO_PROGRESS_S = 120.0
 
 RETRY_S = 1.0
 """Between tries on failing nodes, while a better one is awaited."""
+OUTAGE_S = 60.0
+"""Where `fn` has succeeded and then fails on every node, so long is it tried."""
 FIRST_TRIAL_S, STALL_TRIAL_S, MOST_TRIAL_S = 0.5, 5.0, 300.0
 """A failing node's pause before it tries one more item: at first, after a stall, and at most."""
 LEAST_OVERDUE_S, BLIND_OVERDUE_S = 2.0, 10.0

@@ -12,6 +12,7 @@ from .._core import ranges
 from .._core.form import Form
 from .._core.job.reduction import CollectRoot
 from .._core.messages import DRIVER, Flow, JobId, NodeId, Round
+from .._core.stand_ins import Makers
 from .._core.tree import Span
 from .._errors import OutOfMemory
 from .._launch.resources import available_memory
@@ -24,7 +25,7 @@ from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Pool, Scope, in_background, in_background_for
 from .._wire.protocol import PullPiece, PullStripes, StripeFrame
-from .._wire.streams import pull_value
+from .._wire.streams import Pulled, pull_value
 from .._wire.stripe_frames import Stream, chunks_in, pull_stripes, read_body, streams_of
 from .pacer import QUEUE_BYTES, Pacer
 
@@ -63,7 +64,7 @@ class Collector:
         self,
         job: JobId,
         pool: Pool,
-        on_root: Callable[[memoryview], None],
+        on_root: Callable[[memoryview, Makers], None],
         on_broken: Callable[[int, NodeId | None], None],
         on_error: Callable[[BaseException], None],
     ) -> None:
@@ -85,7 +86,7 @@ class Collector:
         self._scope = Scope()
         if root:
             self.received_bytes += len(root)
-            self._in_background(self._on_root, memoryview(root))
+            self._in_background(self._on_root, memoryview(root), plan.makers)
         else:
             self._thread = self._in_background(self._collect, plan, self._scope, self._thread)
 
@@ -106,14 +107,18 @@ class Collector:
         part = plan.part
         try:
             scope.check()
-            root = self._collect_striped(plan, scope) if part.chunk_bytes else self._collect_whole(plan, scope)
+            root = (
+                Pulled(self._collect_striped(plan, scope), plan.makers)
+                if part.chunk_bytes
+                else self._collect_whole(plan, scope)
+            )
         except OSError:
             self._on_broken(part.id, None)
             return
         self._is_delivered = True
-        self._on_root(root)
+        self._on_root(*root)
 
-    def _collect_whole(self, plan: CollectRoot, scope: Scope) -> memoryview:
+    def _collect_whole(self, plan: CollectRoot, scope: Scope) -> Pulled:
         self._root = memoryview(b"")
         part = plan.part
         if not plan.sizes:
@@ -127,9 +132,9 @@ class Collector:
             self._pull_piece(part, flow, _into(places[flow.span]), scope)
 
         _share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_STREAMS), scope)
-        return root
+        return Pulled(root, plan.makers)
 
-    def _pull_piece(self, part: Round, flow: Flow, allocate: Callable[[int], memoryview], scope: Scope) -> memoryview:
+    def _pull_piece(self, part: Round, flow: Flow, allocate: Callable[[int], memoryview], scope: Scope) -> Pulled:
         try:
             request = PullPiece(self._job, flow.span, only_sides=bool(part.chunk_bytes))
             piece = pull_value(self._pool, flow.peer, request, part.patience_s, scope, allocate)
@@ -137,7 +142,7 @@ class Collector:
             self._on_broken(part.id, flow.peer.id)
             raise
         with self._lock:
-            self.received_bytes += len(piece)
+            self.received_bytes += len(piece.value)
         return piece
 
     def _collect_striped(self, plan: CollectRoot, scope: Scope) -> memoryview:

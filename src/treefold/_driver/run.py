@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 import queue
 import time
@@ -17,7 +18,9 @@ from .._core.job.likely_peers import DialAhead
 from .._core.job.reduction import CollectRoot
 from .._core.job.standing import Cause
 from .._core.messages import DRIVER, End, Names, NodeId, Status
+from .._core.stand_ins import Makers
 from .._core.timings import ANSWER_S, DIAL_S, PATIENCE_S
+from .._core.tree import shifted
 from .._errors import EnvironmentMismatch
 from .._machine import core_versions, is_same_build
 from .._pack.buffers import Buffer
@@ -225,17 +228,20 @@ class Run:
     def _count_items(self, nbytes: int) -> None:
         self.tally.items_sent += nbytes
 
-    def _finish(self, root: memoryview) -> None:
+    def _finish(self, root: memoryview, makers: Makers) -> None:
         packed, self._packed = self._packed, None  # so that a round that was planned meanwhile finishes nothing
         if packed:
+            admit, errors = self.coordinator.admit, self.coordinator.attempts.stand_ins.errors_in(makers)
+            if not (admit.stage and admit.stage.operands):
+                packed.note_bad_items(shifted((0, admit.count), admit.first), errors)
             self.tally.result_bytes, self.tally.bad_items = len(root), packed.bad_items()
             packed.add_warning(self._kinds_warning)
             self.settle(functools.partial(self._deliver, packed, root))
 
-    def _finish_at_once(self, root: bytes) -> None:
+    def _finish_at_once(self, root: bytes, makers: Makers) -> None:
         """A caller that waits runs the user's code itself. Once it is awake, the loop waits long for the GIL."""
         self._collector.received_bytes += len(root)
-        self._finish(memoryview(root))
+        self._finish(memoryview(root), makers)
         if self.job.done():
             self._free_the_nodes()
 
@@ -293,8 +299,11 @@ class Run:
                     self._kinds_warning = self.coordinator.kinds.warning()
                     holder = self.coordinator.members[part.inbound[0].peer.id].status
                     root = holder.root if holder and not part.chunk_bytes else b""
+                    if holder and root:
+                        makers = dict(holder.pieces)[0, self.coordinator.admit.count].makers
+                        command = dataclasses.replace(command, makers=makers)
                     if root and self._packed and not self._packed.is_submitted:
-                        self._finish_at_once(root)
+                        self._finish_at_once(root, command.makers)
                         return
                     self._collector.collect(command, root)
                 case DialAhead(peers):

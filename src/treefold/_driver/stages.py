@@ -146,7 +146,7 @@ class Stages:
     def _may_be_bad_items(self, stage: _Running, error: BaseException) -> bool:
         """`on_error` replaces a crashing item only on nodes that can map others, which this stage could not show."""
         members = stage.coordinator.members.values() if stage.coordinator else ()
-        is_unproved = stage.sound_item is None and not any(member.work.items for member in members)
+        is_unproved = stage.sound_item is None and not any(member.work.returned for member in members)
         return self._policy.replaces and is_unproved and isinstance(error, WorkerCrashed | OSError | MemoryError)
 
     def _sound_item(self) -> int | None:

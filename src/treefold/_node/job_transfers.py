@@ -16,6 +16,7 @@ from .._core.blocks import block_sizes, digest
 from .._core.joining import padded
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
+from .._core.stand_ins import Makers
 from .._core.timings import DRIVER_PATIENCE_S, KEEPALIVE_S
 from .._core.tree import Span
 from .._partials.sides import stored_sides
@@ -45,7 +46,7 @@ class Events(Protocol):
     def inputs_ready(self, job: JobId) -> None: ...
     def allocate(self, job: JobId, value: ValueId, nbytes: int, storage: Storage) -> Segment | None: ...
     def allocate_answer(self, job: JobId, nbytes: int, storage: Storage) -> Segment | None: ...
-    def fetched(self, job: JobId, value: ValueId, segment: Segment) -> None: ...
+    def fetched(self, job: JobId, value: ValueId, segment: Segment, makers: Makers) -> None: ...
     def transfer_broke(self, job: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None: ...
     def job_failed(self, job: JobId, failure: Failure) -> None: ...
 
@@ -67,6 +68,7 @@ class JobTransfers:
         self._scope, self._round_scope, self._copy_scope = Scope(), Scope(), Scope()
         self._changed = threading.Condition()
         self._pieces: dict[Span, ValueId] = {}
+        self._makers: dict[Span, Makers] = {}
         self._striped: StripedRound | None = None
         self._likely_peers: list[Peer] = []
         self.joined_round = 0
@@ -97,9 +99,9 @@ class JobTransfers:
         inputs = [list(itertools.islice(extents, count)) for count in self._block_counts]
         return LoadJob(self._job, inputs, self.admit.log_levels, self.admit.variables, self.admit.stage), segments
 
-    def publish(self, span: Span, value: ValueId) -> None:
+    def publish(self, span: Span, value: ValueId, makers: Makers) -> None:
         with self._changed:
-            self._pieces[span] = value
+            self._makers[span], self._pieces[span] = makers, value
             self._changed.notify_all()
 
     def tiny_root(self) -> bytes:
@@ -161,10 +163,8 @@ class JobTransfers:
                 except KeyError:  # the job has just ended
                     raise Cancelled from None
                 check_on_disk(parts, _keeping_alive(channel))
-                if request.only_sides:
-                    send_value(channel, [stored_sides(parts[0].view)], request, self._count_sent, piece)
-                else:
-                    send_value(channel, _in_a_row(parts), request, self._count_sent, piece)
+                views = [stored_sides(parts[0].view)] if request.only_sides else _in_a_row(parts)
+                send_value(channel, views, request, self._count_sent, piece, self._makers[request.span])
             else:
                 self._await(lambda: self._round(request.round), channel).serve(channel, request)
 
@@ -193,7 +193,7 @@ class JobTransfers:
         request = PullPage(self._job, command.page, have=digest(kept.view[: kept.page_bytes]) if kept else b"")
         if not self._fetch(command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, self._keep_trying):
             assert kept
-            self._events.fetched(self._job, command.value, kept)
+            self._events.fetched(self._job, command.value, kept, ())
 
     def _fetch_answer(self, request: PullAnswer, answer: Future[Segment]) -> None:
         placed: list[Segment] = []
@@ -236,11 +236,11 @@ class JobTransfers:
             placed[:] = [segment]
             return segment.view[:nbytes]
 
-        nbytes = len(pull_value(self.client.pool, source, request, patience_s, scope, allocate, retry))
+        view, makers = pull_value(self.client.pool, source, request, patience_s, scope, allocate, retry)
         if placed:
             placed[0].seal()
-            self._events.fetched(self._job, value, dataclasses.replace(placed[0], page_bytes=nbytes))
-        return nbytes
+            self._events.fetched(self._job, value, dataclasses.replace(placed[0], page_bytes=len(view)), makers)
+        return len(view)
 
     def _flow_broke(self, round_id: int, peer: Peer, error: OSError) -> None:
         self._damage[peer.id] += isinstance(error, BadFrame)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import threading
 import time
 from collections.abc import Callable
@@ -13,6 +14,7 @@ from .._core.messages import DriverId, Failure, Goodbye, JobId, NodeId, Orders, 
 from .._core.node import commands as do
 from .._core.node.commands import ValueId
 from .._core.node.scheduler import Scheduler
+from .._core.stand_ins import Makers
 from .._gpus import visible_gpus
 from .._libc import return_freed_memory, share_one_heap
 from .._partials.joined import head
@@ -40,7 +42,7 @@ class Runtime:
         share_one_heap()
         reset_float_state()  # The threads that add partials inherit it.
         self.gpus = visible_gpus()
-        self.scheduler = Scheduler(workers, memory, len(self.gpus))
+        self.scheduler = Scheduler(workers, memory, len(self.gpus), secrets.token_hex(8))
         self.scheduler.ledger.most_bytes = most_shared_bytes(memory)
         self.clients: dict[DriverId, Client] = {}
         self.chores = Threads(4, "treefold-chore")
@@ -151,9 +153,9 @@ class Runtime:
     def allocate_answer(self, job: JobId, nbytes: int, storage: Storage) -> Segment | None:
         return self._values.allocate_answer(job, nbytes, storage)
 
-    def fetched(self, job: JobId, value: ValueId, segment: Segment) -> None:
+    def fetched(self, job: JobId, value: ValueId, segment: Segment, makers: Makers) -> None:
         def keep() -> None:
-            if self.scheduler.fetched(job, value, len(segment.view)):
+            if self.scheduler.fetched(job, value, len(segment.view), makers):
                 self._values.segments[value] = segment
 
         self._owners.post(job, keep)
@@ -249,8 +251,8 @@ class Runtime:
                 self._jobs[job_id].stop_copy()
             case do.Join(_, value, joins, left_bytes):
                 self._values.segments[value] = Segment(memoryview(head(left_bytes)), joins=joins)
-            case do.Publish(job_id, span, value):
-                self._jobs[job_id].publish(span, value)
+            case do.Publish(job_id, span, value, makers):
+                self._jobs[job_id].publish(span, value, makers)
             case do.SetRound(job_id, plan):
                 self._jobs[job_id].set_round(plan)
             case do.EndWorker(worker):

@@ -255,7 +255,9 @@ class Tasks:
                 result = process.output
                 self._scheduler.used_its_output(process.id, message.form.nbytes)
             result = result or Segment(memoryview(message.inline or b""))
-            self._values.task_done(task, process.id, result, message.form, message.seconds, message.checking)
+            self._values.task_done(
+                task, process.id, result, message.form, message.seconds, message.checking, message.stand_ins
+            )
             process.task = self._scheduler.remainder(process.id)
             if message.output_is_taken:
                 self._scheduler.retire(process.id)

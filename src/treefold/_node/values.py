@@ -7,6 +7,7 @@ from .._core.form import NOT_CHECKED, Checking, Form
 from .._core.messages import Failure, JobId
 from .._core.node.commands import Spill, Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
+from .._core.stand_ins import StandIns
 from .._libc import prefault
 from .._partials.fused import SLICE_BYTES, FusedValue, stored_flat
 from .._threads import Threads
@@ -58,8 +59,9 @@ class Values:
         form: Form,
         seconds: float,
         checking: Checking = NOT_CHECKED,
+        stand_ins: StandIns | None = None,
     ) -> None:
-        if self._scheduler.task_done(task, worker, form, seconds, time.monotonic(), checking):
+        if self._scheduler.task_done(task, worker, form, seconds, time.monotonic(), checking, stand_ins):
             self.segments[task.id] = result
 
     def add(self, task: Task, storage: Storage) -> None:

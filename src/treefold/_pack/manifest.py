@@ -39,13 +39,6 @@ class Imports(NamedTuple):
     settings: Settings
 
 
-class Replaced(NamedTuple):
-    """A worker tells the caller that `on_error` gave these items' values, before it hands those over."""
-
-    error: str
-    items: list[int]
-
-
 class Finding(NamedTuple):
     """What a worker tells the caller about its check of `fn`."""
 

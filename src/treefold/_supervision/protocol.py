@@ -6,6 +6,7 @@ import msgspec
 
 from .._core.form import NOT_CHECKED, Checking, Form
 from .._core.messages import JobId, Message, Stage
+from .._core.stand_ins import StandIns
 from .._core.tree import Span
 from .._wire.protocol import ClearCache
 
@@ -116,6 +117,7 @@ class Computed(Message):
     output_is_taken: bool = False
     """Whether an array still lives in the task's `output`. The worker must then end before that is used again."""
     checking: Checking = NOT_CHECKED
+    stand_ins: StandIns | None = None
 
 
 class Raised(Message):

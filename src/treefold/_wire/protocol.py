@@ -6,6 +6,7 @@ from msgspec import field
 
 from .._core.blocks import Place
 from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
+from .._core.stand_ins import Makers
 from .._core.tree import Span
 
 VERSION = 5
@@ -215,7 +216,8 @@ class Ready(Message):
 
 
 class Done(Message):
-    pass
+    makers: Makers = ()
+    """Those of a piece."""
 
 
 Request = PullChunks | PullPage | PullAnswer | PullPiece | PullStripes | Relay | Register

@@ -4,12 +4,14 @@ import contextlib
 import operator
 import ssl
 from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from .._core.blocks import digest
 from .._core.messages import Peer
+from .._core.stand_ins import Makers
 from .channel import Channel
 from .frames import BadFrame
 from .pool import Pool, Scope
@@ -21,6 +23,11 @@ MOST_FRUITLESS = 5
 PASSING_ERRORS = (BadFrame, ssl.SSLError, ConnectionResetError, BrokenPipeError)
 """What damaged bytes cause, at this end or the other. A new connection may well work."""
 PullValue = PullPage | PullAnswer | PullPiece
+
+
+class Pulled(NamedTuple):
+    value: memoryview
+    makers: Makers
 
 
 def new_buffer(nbytes: int) -> memoryview:
@@ -35,7 +42,12 @@ def answer_requests(channel: Channel, answer: Callable[[Channel, Request], None]
 
 
 def send_value(
-    channel: Channel, parts: Sequence[memoryview], request: PullValue, sent: Callable[[int], None], serial: int = 0
+    channel: Channel,
+    parts: Sequence[memoryview],
+    request: PullValue,
+    sent: Callable[[int], None],
+    serial: int = 0,
+    makers: Makers = (),
 ) -> None:
     """`serial` differs between two makings of a piece. Any other value starts again if its head has changed."""
     total, position, offset = sum(map(len, parts)), 0, request.offset
@@ -47,7 +59,7 @@ def send_value(
             sent(len(body))
             channel.send(Chunk(position + start, total, serial), body)
         position += len(part)
-    channel.send(Done())
+    channel.send(Done(makers))
 
 
 def _head(parts: Sequence[memoryview], nbytes: int) -> Iterator[memoryview]:
@@ -64,12 +76,13 @@ def pull_value(
     scope: Scope,
     allocate: Callable[[int], memoryview],
     retry: Callable[[Callable[[], None]], None] = operator.call,
-) -> memoryview:
+) -> Pulled:
     """`retry` may call its argument again after an error, and that goes on from where it was.
 
     A page or an answer that has been made anew starts again, and is allocated again if it has another size.
     """
     value, offset, serial = memoryview(b""), 0, 0
+    makers: Makers = ()
     may_restart = not isinstance(request, PullPiece)
 
     def request_for_the_rest() -> PullValue:
@@ -79,7 +92,7 @@ def pull_value(
         return msgspec.structs.replace(request, offset=offset, **head)
 
     def pull(channel: Channel) -> Iterator[None]:
-        nonlocal value, offset, serial
+        nonlocal value, offset, serial, makers
         channel.send(request_for_the_rest())
         while not isinstance(chunk := channel.receive(), Done):
             if isinstance(chunk, Chunk):
@@ -95,9 +108,10 @@ def pull_value(
         if not isinstance(chunk, Done) or offset < len(value):
             offset *= not may_restart
             raise BadFrame("a chunk came out of turn, or is of a value that has been made anew")
+        makers = chunk.makers
 
     retry(lambda: resuming(pool, source, patience_s, scope, pull))
-    return value
+    return Pulled(value, makers)
 
 
 def resuming(

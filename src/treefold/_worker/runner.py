@@ -4,7 +4,6 @@ import functools
 import os
 import pickle
 import reprlib
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -24,7 +23,7 @@ from treefold._ops.gathering import joinable
 from treefold._ops.trial import TRIAL_ITEMS, trial_stop
 from treefold._pack.exceptions import capture, rebuild
 from treefold._pack.identity import Originals
-from treefold._pack.manifest import Manifest, Replaced
+from treefold._pack.manifest import Manifest
 from treefold._pack.packet import copy_memory
 from treefold._pack.settings import missing_folder
 from treefold._partials.encoding import Encoded, encode
@@ -42,7 +41,7 @@ _MOST_CARRIED_BYTES = 64 << 10
 """Larger values for the trial of `op` are tried as soon as there are enough, and so stay off the network."""
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
 _MOST_MESSAGES = 100
-"""A node repeats all that it is told in every status, so of further errors a worker tells only the type."""
+"""Of further errors a worker tells only the type, which keeps a node's status small."""
 _WHY_CHECKED = "the check of fn needed two nodes' partials in one worker; list its work space in scratch="
 
 Operands = dict[Span, Callable[[], list[memoryview]]]
@@ -93,6 +92,8 @@ class Runner:
         self._tell, self._variables = tell, variables
         self._replaced: ranges.Ranges = []
         """The items that the driver has found at fault."""
+        self.bad_items: dict[int, str] = {}
+        """The errors of those that the last task has replaced, by the indexes that it uses."""
         self._messages: set[str] = set()
         self._guard: Guard | None = None
         self._last_form = Form(0)
@@ -112,13 +113,14 @@ class Runner:
     ) -> dict[Span, Encoded]:
         """The spans of the task and of its results count from the stage's first item. All others are the call's."""
         self._root, first = (stage.span, stage.offset(task.span)) if stage else (None, 0)
-        self._replaced = [shifted(each, first) for each in task.replaced]
+        self._replaced, self.bad_items = [shifted(each, first) for each in task.replaced], {}
         if stage and stage.operands:
             return {task.span: self._merge_for_the_driver(stage)}
         span, spans = shifted(task.span, first), [shifted(each, first) for each in task.spans]
         if spans:
             return {task.span: self.merge(dict(zip(spans, operands, strict=True)), span)}
         results = self.fold(span, operands[0]()[0] if operands else None, task.most_held_bytes)
+        self._note_bad_items(self.load().job, first)
         return {shifted(each, -first): results.pop(each) for each in list(results)} if first else results
 
     def _merge_for_the_driver(self, stage: Stage) -> Encoded:
@@ -140,7 +142,6 @@ class Runner:
         guard = self.load()
         leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
         values = guard.fold(span, page, observers, leaves.hold)
-        self._tell_of_bad_items(guard.job)
         if guard.pair and any(map(guard.pair.waits_in, values)):  # Held leaves cannot carry it.
             first = min(values)
             return _ending_task({first: self._encode(values[first], first, guard.job)}, guard.job)
@@ -208,14 +209,12 @@ class Runner:
         vars(error)["item_index"] = index
         return error
 
-    def _tell_of_bad_items(self, job: LoadedJob) -> None:
-        by_error, found = defaultdict(list), job.bad_items.found if job.bad_items else {}
+    def _note_bad_items(self, job: LoadedJob, first: int) -> None:
+        found = job.bad_items.found if job.bad_items else {}
         for index, summary in found.items():
             self._messages.update([summary] * (len(self._messages) < _MOST_MESSAGES))
-            by_error[summary if summary in self._messages else summary.partition(":")[0]].append(index)
+            self.bad_items[index - first] = summary if summary in self._messages else summary.partition(":")[0]
         found.clear()
-        for error, items in by_error.items():
-            self._tell(pickle.dumps(Replaced(error, items)))
 
     def _verify(self, index: int, value: Any) -> None:
         expected, text = self._ask("expected", index)[0]

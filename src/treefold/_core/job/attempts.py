@@ -4,7 +4,8 @@ Work is at fault only if it fails on nodes that go on to map other items. A node
 succeeds elsewhere. Until one or the other is known, the work is tried on the node with the best record.
 
 Under `on_error` an item that is at fault is replaced, and the job goes on. Since no error then shows a mistake, only
-failures count whose node has mapped an item since.
+failures count on whose node `fn` has returned since. And while some node has not tried the item, its stand-in waits
+until all else is mapped: the nodes on which it failed may yet prove to be at fault.
 """
 
 from collections import Counter, defaultdict
@@ -14,7 +15,8 @@ from math import inf
 from .. import ranges
 from ..messages import FailedAttempt, Probe, RetryPlan, Running, Stage, Status, WorkKind
 from ..ranges import Ranges
-from ..timings import ABSENCE_S, BLOCKED_S, RETRY_S
+from ..stand_ins import StandInTable
+from ..timings import ABSENCE_S, BLOCKED_S, OUTAGE_S, RETRY_S
 from ..tree import Span
 from .member import Member
 from .records import SCATTERED_TRIALS, Attempt, NodeRecord, Verdict, WorkRecord
@@ -24,13 +26,15 @@ from .standing import Cause
 
 MOST_JUDGED = 64  # items in one decision, since each costs time for every node
 LARGE_PARTIAL_BYTES = 8 << 20
+MOST_REPEATED = 32  # maps with stand-ins that a node repeats in its status, before orders go just to acknowledge them
+_NEVER_TRIES = {Cause.UNFIT, Cause.FAILED, Cause.GONE, Cause.LEFT}
 
 
 class Attempts:
     def __init__(
         self, count: int, retries: int, roster: Roster, stage: Stage | None = None, *, replaces: bool = False
     ) -> None:
-        self._first, self._replaces = stage.span[0] if stage else 0, replaces
+        self._count, self._first, self._replaces = count, stage.span[0] if stage else 0, replaces
         self._sound_elsewhere = [(-1, 0)] if stage and stage.sound_item is not None else []
         self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster)
         self._items: dict[Span, WorkRecord] = {}
@@ -48,6 +52,11 @@ class Attempts:
         self.verdicts: dict[int, Verdict] = {}
         """Of the items that are replaced, by their indexes in the call. They are final."""
         self._replaced: Ranges = []
+        self._suspects: dict[Span, tuple[WorkRecord, Attempt]] = {}
+        """Items that are to be replaced at the end, each with its typical failure."""
+        self.stand_ins = StandInTable()
+        self._outage = 0, inf
+        """The items for which `fn` had returned when every node began to fail, and when that was."""
 
         # These hold for one decision.
         self._done: Ranges = []
@@ -64,7 +73,7 @@ class Attempts:
     @property
     def items(self) -> Ranges:
         """It places these itself."""
-        return ranges.union(self._items)
+        return ranges.union(self._items, self._suspects)
 
     def has_failed_on(self, member: Member, items: Span) -> bool:
         return member in self._records and any(
@@ -76,7 +85,7 @@ class Attempts:
         if any(ranges.contains(items, span) for span in self._merges):
             members = [member for member in members if member.work.merges] or members
         if any(ranges.contains(items, span) for span in self._items):
-            members = [member for member in members if member.work.items] or members
+            members = [member for member in members if member.work.returned] or members
         return members
 
     def note(self, member: Member) -> str:
@@ -87,6 +96,9 @@ class Attempts:
 
     def heard(self, member: Member, status: Status, now: float) -> None:
         self._clock_offsets[member] = min(now - status.clock, self._clock_offsets.get(member, inf))
+        self.stand_ins.note(status.maker, status.stand_ins)
+        if len(status.stand_ins) > MOST_REPEATED:
+            self._roster.touched.add(member.id)
         for failure in status.failed:
             if failure.serial > self._records[member].acknowledged:
                 self._records[member].acknowledged = failure.serial
@@ -139,7 +151,8 @@ class Attempts:
             return
         members = self._roster.members.values()
         self._done = self._roster.done()
-        self._sound = ranges.subtract(self._done, self._replaced) or self._sound_elsewhere
+        sound = ranges.intersect(ranges.union(*(member.work.sound for member in members)), self._done)
+        self._sound = ranges.subtract(sound, self._replaced) or self._sound_elsewhere
         self._close_sound_items(now)
         self._judge_nodes(now)
         self._present, self._witnesses = [member for member in members if _is_present(member, now)], set()
@@ -149,6 +162,8 @@ class Attempts:
             record.has_stood_in and member.cause is Cause.SILENT and not member.is_failing
             for member, record in self._records.items()
         )
+        self._has_hope = self._has_hope or self._may_be_an_outage(now)
+        self._settle_suspects()
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
         for work in [*islice((w for w in self._items.values() if not ranges.contains(in_hand, w.span)), MOST_JUDGED)]:
             if not self.fatal and self._is_worth_retrying(work, now):
@@ -158,7 +173,16 @@ class Attempts:
                 del self._undecided_merges[work]
         self._plan_retries(ranges.subtract(self._sound, in_hand), now)
         is_open = any(record.recent or record.proof_of_sickness(m) for m, record in self._records.items() if m.live)
-        self._is_due = bool(self._items or self._undecided_merges or is_open)
+        self._is_due = bool(self._items or self._suspects or self._undecided_merges or is_open)
+
+    def _may_be_an_outage(self, now: float) -> bool:
+        """For when no node is available. With none present at all there is no verdict, however long that lasts."""
+        if not (self._present or self._roster.holding or self._roster.set_aside()):
+            return True
+        returned = sum(member.work.returned for member in self._roster.members.values())
+        if returned != self._outage[0] or self._outage[1] == inf:
+            self._outage = returned, now
+        return bool(returned or self._sound) and now < self._outage[1] + OUTAGE_S
 
     def _close_sound_items(self, now: float) -> None:
         for span in [span for span in self._items if ranges.contains(self._done, span)]:
@@ -166,7 +190,8 @@ class Attempts:
             candidates = [work.runner, *self._roster.holding] if work.runner else self._roster.holding
             winner = next(member for member in candidates if ranges.contains(member.done, span))
             self._roster.has_loose_items = True
-            for attempt in work.attempts:
+            is_a_stand_in = winner.status and self.stand_ins.has(winner.status.maker, span)
+            for attempt in () if is_a_stand_in else work.attempts:
                 # If it took as long the next time, the item was merely slow.
                 if attempt.member is not winner and not 0 < attempt.stalled_s < now - attempt.at:
                     attempt.is_sound = self._records[winner].has_stood_in = True
@@ -190,12 +215,15 @@ class Attempts:
     def _is_credible(self, attempt: Attempt, *, has_rival: bool) -> bool:
         """Whether a failure can count against its work. `has_rival`: a node with a clean record has yet to try it."""
         member = attempt.member
-        if member.is_failing or Cause.SICK in member.causes or (has_rival and self._has_a_past(member)):
+        if (
+            attempt.is_void
+            or member.is_failing
+            or Cause.SICK in member.causes
+            or (has_rival and self._has_a_past(member))
+        ):
             return False
         is_blocked = member.status and member.status.quiet_s > BLOCKED_S and not member.mapping
-        return attempt.is_confirmed or (
-            member.live and not is_blocked and bool(self._done or self._sound or not member.is_idle)
-        )
+        return attempt.is_confirmed or (member.live and not is_blocked and bool(self._sound or not member.is_idle))
 
     def _is_worth_retrying(self, work: WorkRecord, now: float) -> bool:
         """Not if it is at fault, nor while the nodes on which it failed have yet to prove themselves."""
@@ -219,9 +247,10 @@ class Attempts:
         has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
         if may_replace and len(confirmed) > self._retries:
-            self._replace(work, _typical(confirmed))
+            self._suspect(work, _typical(confirmed))
             return False
-        if not may_replace and (has_failed_everywhere or len(confirmed) > self._retries):
+        # While there is a sound item to probe with, failures everywhere may be an outage's.
+        if not may_replace and ((has_failed_everywhere and not self._sound) or len(confirmed) > self._retries):
             self.fatal = _typical(credible)
         self._witnesses.update(attempt.member for attempt in credible if not attempt.is_confirmed)
         return False
@@ -250,18 +279,48 @@ class Attempts:
 
     def _needs_a_probe(self, member: Member, record: NodeRecord) -> bool:
         is_doubted = member.live and bool(member.is_failing or (member.retry_plan.probe and record.recent))
-        return self._replaces and is_doubted and self._may_prove_sound(member)
+        return (
+            bool(self._replaces or (self._sound and not self._available))
+            and is_doubted
+            and self._may_prove_sound(member)
+        )
 
-    def _replace(self, work: WorkRecord, typical: Attempt) -> None:
-        """Its failures no longer count against their nodes, and it is handed out as any other item is."""
+    def _suspect(self, work: WorkRecord, typical: Attempt) -> None:
+        """Its failures no longer count against their nodes."""
         del self._items[work.span]
-        self.verdicts[self._first + work.span[0]] = typical.verdict
-        self._replaced = ranges.union(self._replaced, [work.span])
-        self._roster.has_loose_items = True
+        self._suspects[work.span] = work, typical
+        if all(work.tries_on(m) or m.causes.keys() & _NEVER_TRIES for m in self._roster.members.values()):
+            self._replace([work.span])
         for member in {attempt.member for attempt in work.attempts}:
             record = self._records[member]
             record.recent = [attempt for attempt in record.recent if attempt not in work.attempts]
             record.review(member)
+
+    def _settle_suspects(self) -> None:
+        """One that has failed on a node that has since proved at fault is first tried on a node that stood in."""
+        if self._items or ranges.size(self._done) + len(self._suspects) < self._count or not self._suspects:
+            return
+        if ranges.size(ranges.union(self._done, self._suspects)) < self._count:
+            return
+        healers = [member for member, record in self._records.items() if member.live and record.has_stood_in]
+        for span, (work, _) in list(self._suspects.items()):
+            doubted = [attempt for attempt in work.attempts if attempt.is_void or self._has_a_past(attempt.member)]
+            healer = next((member for member in healers if not work.tries_on(member)), None)
+            if ranges.contains(self._done, span):  # a spare copy has succeeded
+                del self._suspects[span]
+            elif doubted and healer and not work.is_reopened:
+                for attempt in doubted:
+                    attempt.is_void = True
+                self._items[span], work.is_reopened, work.runner = self._suspects.pop(span)[0], True, healer
+                self._roster.give(healer, span)
+        if not self._items:
+            self._replace(list(self._suspects))
+
+    def _replace(self, suspects: list[Span]) -> None:
+        """They are handed out as any other items are."""
+        self.verdicts |= {self._first + span[0]: self._suspects.pop(span)[1].verdict for span in suspects}
+        self._replaced = ranges.union(self._replaced, suspects)
+        self._roster.has_loose_items = True
 
     def _give_up(self, failures: list[Attempt], now: float) -> None:
         """But first, nodes that have not been tried lately get a last chance."""
@@ -285,7 +344,7 @@ class Attempts:
             failures = self._records[member].failures if member in self._records else 0
             standing = (member.is_failing, work.tries_on_its_like(member), member.is_flapping, member.state != "ready")
             load = (len(member.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
-            return (*standing, not member.work.items, failures, *load)
+            return (*standing, not member.work.returned, failures, *load)
 
         live, record = [m for m in self._available if m.live], self._records[work.attempts[-1].member]
         if not (record.stand_in in live and not any(rank(record.stand_in)[:6])):

@@ -60,7 +60,7 @@ class Coordinator:
         deadline: float | None = None,
         link_rate: float | None = None,
     ) -> None:
-        self.admit = admit
+        self.admit, admit.has_on_error = admit, policy.replaces
         self.link_rate = link_rate
         """None until a broadcast has been large enough to measure it."""
         self._deadline = deadline

@@ -217,6 +217,7 @@ class Member:
         orders.place, orders.nodes, orders.order = self.place, self.nodes, self.order
         orders.copy, orders.add, orders.likely_peers = self.copy, self.add, self.likely_peers
         orders.inherited, orders.may_leave = self.inherited, Cause.LEFT in self.causes
+        orders.stand_ins_heard = self.status.maker if self.status else "", self.work.maps_with_stand_ins
         self.in_force.append((orders, now))
         return orders
 

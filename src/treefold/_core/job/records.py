@@ -42,10 +42,12 @@ class Attempt:
     """Failures with no success between them share this number."""
     first: int = 0
     """The call's index of the job's item 0."""
+    is_void: bool = False
+    """Its node has been shown to fail at sound items, so it does not count against its work."""
 
     @property
     def is_confirmed(self) -> bool:
-        """Its node has mapped an item since."""
+        """`fn` has returned on its node since."""
         return self.member.work.last_mapped > self.failure.serial
 
     @property
@@ -67,6 +69,7 @@ class WorkRecord:
     span: Span
     attempts: list[Attempt] = field(default_factory=list)
     runner: Member | None = None
+    is_reopened: bool = False
 
     @property
     def failures(self) -> list[Attempt]:
@@ -77,9 +80,9 @@ class WorkRecord:
 
     def tries_on_its_like(self, member: Member) -> int:
         """Each stall doubles the next wait, so one on a node that has mapped nothing counts for all such nodes."""
-        if member.work.items:
+        if member.work.returned:
             return self.tries_on(member)
-        return sum(a.member is member or bool(a.stalled_s and not a.member.work.items) for a in self.attempts)
+        return sum(a.member is member or bool(a.stalled_s and not a.member.work.returned) for a in self.attempts)
 
 
 @dataclass
@@ -106,11 +109,14 @@ class NodeRecord:
     def review(self, member: Member) -> None:
         if member.recalls != self.recalls:
             self.recalls, self.recent, self.against = member.recalls, [], []
+        if any(attempt.is_sound for attempt in self.recent):
+            for attempt in self.recent:
+                attempt.is_void = True
         self.recent = [attempt for attempt in self.recent if not attempt.is_confirmed]
         self.failed_trials *= bool(self.recent)
         self.streak = _waves(attempt for attempt in self.recent if attempt.is_first or attempt.is_sound)
         # One that came late may be given only retries, and must not have to fail them all before it is doubted.
-        has_had_its_turn = not member.work.items and (member.is_idle or _waves(self.recent) >= WAVES)
+        has_had_its_turn = not member.work.returned and (member.is_idle or _waves(self.recent) >= WAVES)
         member.is_failing = self.is_held or (bool(self.recent) and has_had_its_turn)
 
     @property
@@ -119,10 +125,10 @@ class NodeRecord:
         return self.streak >= WAVES or any(attempt.stalled_s for attempt in self.recent)
 
     def proof_of_sickness(self, member: Member) -> Attempt | None:
-        is_beyond_doubt = member.is_failing and (self.streak >= WAVES or not member.work.items)
+        is_beyond_doubt = member.is_failing and (self.streak >= WAVES or not member.work.returned)
         if is_beyond_doubt and (proof := next((attempt for attempt in self.recent if attempt.is_sound), None)):
             return proof
-        is_frequent = len(self.against) >= SICK_SHARE * (len(self.against) + member.work.items)
+        is_frequent = len(self.against) >= SICK_SHARE * (len(self.against) + member.work.returned)
         return self.against[0] if is_frequent and len({each.spell for each in self.against}) >= WAVES else None
 
     def trial(self, member: Member, now: float, *, is_scattered: bool = False) -> Span | None:

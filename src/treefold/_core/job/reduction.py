@@ -9,6 +9,7 @@ from ..form import Form
 from ..joining import join_pieces
 from ..messages import DRIVER, Admit, Flow, NodeId, Peer, Round
 from ..ranges import Ranges
+from ..stand_ins import Makers, in_a_row
 from ..timings import BLIND_OVERDUE_S, MOST_PATIENCE_S, PATIENCE_S, PROOF_OF_CUTS_S, STILL_S
 from ..tree import Span, tile
 from .assignment import OVERDUE_TIMES
@@ -32,6 +33,8 @@ class CollectRoot:
     """Those of the pieces, if the driver is to join them. Otherwise empty."""
     sides: list[tuple[Flow, int]]
     """In a striped round, the pieces whose sides it pulls as well, in order, and their sizes."""
+    makers: Makers = ()
+    """Those of the pieces. A root that nodes merge whole may hold other makings, so it comes with its own."""
 
 
 _Making = tuple[Span, NodeId, float]
@@ -215,7 +218,7 @@ class Reduction:
         with_sides = [span for span, each in pieces.items() if chunk_bytes and each.side_bytes]
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
         sizes = {span: each.nbytes for span, each in pieces.items() if joined}
-        return CollectRoot(parts[DRIVER], form, sizes, sides)
+        return CollectRoot(parts[DRIVER], form, sizes, sides, in_a_row(each.makers for each in made_of.values()))
 
     def _still_right(self, made_of: dict[_Making, Form]) -> Ranges:
         """What the driver has of the root that these pieces would make too.

@@ -20,6 +20,7 @@ class Backlog:
         self.queue: Ranges = []
         """What may start now, in order."""
         self.failed: list[FailedAttempt] = []
+        self.failed_merges: set[Span] = set()
         self.changes = 0
         """How often something has happened that the driver may be waiting to hear."""
         self.is_closed = False
@@ -41,6 +42,7 @@ class Backlog:
             self._interrupted.add(span)
         if failure:
             self.failed.append(failure)
+            self.failed_merges.update([failure.span] * (failure.work == "merge"))
 
     def refill(self, begun: Ranges, probe: Span | None) -> None:
         if self.is_closed:

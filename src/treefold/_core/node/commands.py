@@ -6,6 +6,7 @@ from typing import Literal
 
 from ..blocks import BlockKey
 from ..messages import Admit, DriverId, JobId, Peer, Round, Status, Traffic
+from ..stand_ins import Makers
 from ..tree import Span, shifted
 
 ValueId = int
@@ -158,6 +159,7 @@ class Publish:
     job: JobId
     span: Span
     value: ValueId
+    makers: Makers
 
 
 @dataclass(frozen=True)

@@ -138,7 +138,10 @@ class Dispatch:
             return self._start_add(job, step, silent, now)
         if job.most_workers and len(self._workers.working_for(job)) >= job.most_workers:
             return False
-        warm = self._workers.warm_for(job)
+        if (warm := self._workers.warm_for(job)) and job.folding.is_retry(step):  # a used worker may be the cause
+            if not any(worker.ending and not worker.task for worker in self._workers.all.values()):
+                self._workers.end(warm)  # the new one takes its place
+            warm = None
         if (gpus := warm.gpus if warm else self._gpus.for_new_worker(job)) is None:
             return False
         private = max(job.worker_bytes - (warm.private_bytes if warm else 0), 0)

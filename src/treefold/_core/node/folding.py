@@ -13,14 +13,16 @@ from ..form import Checking, Form
 from ..joining import join_siblings
 from ..messages import Admit, Copy, FailedAttempt, Orders, Round, Work, WorkKind
 from ..ranges import Ranges
+from ..stand_ins import StandIns
 from ..tree import Span, children, first_span, length, parent, tile
 from .backlog import Backlog
 from .commands import Command, FetchPiece, Publish, SetRound, Task, ValueId
 from .copies import Copies
+from .evidence import Evidence
 from .ledger import Ledger, least_bytes
 from .pages import Pages
 from .sizing import Sizing
-from .steps import Partial, Step, are_numbers, combining, merges_of_pieces, side_bytes
+from .steps import Partial, Step, are_numbers, combining, merges_of_pieces, side_bytes, with_makers_of
 
 FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
 EARLY_SHARE = 1 / 8  # of the bytes in flight that would hold up the maps
@@ -29,11 +31,14 @@ SIDE_BYTES, SIDE_SHARE = 1 << 20, 1 / 64  # sides beyond both go to a worker, si
 
 
 class Folding:
-    def __init__(self, admit: Admit, slots: int, usable: int, ledger: Ledger, commands: list[Command]) -> None:
+    def __init__(
+        self, admit: Admit, slots: int, usable: int, ledger: Ledger, commands: list[Command], maker: str
+    ) -> None:
         self._admit, self._count, self.slots = admit, admit.count, slots
         self._ledger, self._commands = ledger, commands
         self._spare_bytes = max(usable - least_bytes(admit), 0) // 4
         self.work = Work()
+        self.evidence = Evidence(maker * admit.has_on_error, self.work)
         self.sizing = Sizing(admit, slots, self._spare_bytes, self.work)
         self.pages = Pages(admit, slots, self._spare_bytes, ledger, commands)
         self.backlog = Backlog(admit.count)
@@ -58,6 +63,7 @@ class Folding:
 
     def obey(self, orders: Orders) -> None:
         self.backlog.obey(orders)
+        self.evidence.obey(orders)
         self._set_copies(orders)
         if orders.round != self.round:
             self._set_round(orders.round)
@@ -84,7 +90,8 @@ class Folding:
             # Its source may have forgotten the job and made another piece, of which the driver has yet to hear.
             if form.nbytes != self._copies.awaited[0].form.nbytes:
                 return False
-            self._take_in(self._copies.arrived(), value)
+            copy = self._copies.arrived()
+            self._take_in(copy, Partial(copy.span, value, msgspec.structs.replace(copy.form, makers=form.makers)))
         elif span := self._fetching.pop(value, None):
             self._fetched[span] = Partial(span, value, form)
         return is_expected
@@ -96,7 +103,9 @@ class Folding:
         self._rethink()
         return replace(task, span=span)
 
-    def finished(self, task: Task, form: Form, seconds: float, now: float, checking: Checking) -> Task | None:
+    def finished(
+        self, task: Task, form: Form, seconds: float, now: float, checking: Checking, stand_ins: StandIns | None
+    ) -> Task | None:
         """Gives its remainder, which has begun in the same worker."""
         step, remainder = self.running.pop(task.id), None
         self.work.busy_s += seconds
@@ -108,20 +117,26 @@ class Folding:
             if not step.is_remainder:
                 self.sizing.measure(step.span, form, seconds, checking)
                 self.timings += [] if step.is_probe else [(*step.span, seconds - checking.seconds)]
-                if ranges.subtract([step.span], list(task.replaced)):  # `on_error` alone shows nothing of the node.
-                    self.work.last_mapped = max(self.work.last_mapped, task.id)
             if self.has_a_remainder(task):
                 step = replace(step, span=self._first_span(task))
                 rest = step.span[1], task.span[1]
                 remainder = Task(self._ledger.reserve(task.job, 0), task.job, "map", rest, (), replaced=task.replaced)
-                self.running[remainder.id] = Step("map", rest, is_remainder=True)
+                self.running[remainder.id] = Step("map", rest, is_remainder=True, first_task=step.first_task)
             self.work.items += ranges.size(ranges.subtract([step.span], list(task.replaced)))
+            form = self.evidence.mapped(step, form, stand_ins)
+        else:
+            form = with_makers_of(step.operands, form)
         self.work.merges += step.kind == "merge"
         if step.kind == "merge" and 4 * form.side_bytes > 3 * side_bytes(step.operands):  # `op` only gathers them
             self._most_side_bytes = max(self._most_side_bytes, 8 * form.side_bytes)
         if step.is_probe:
             self._ledger.discard(task.id)
             self.backlog.changes += 1
+            if stand_ins:
+                text = f"raised {stand_ins.errors[0]}"
+                self.backlog.failed.append(
+                    FailedAttempt(self._ledger.new_id(), task.id, step.span, "probe", "raised", text)
+                )
             self._rethink()
             return None
         if step.for_round:
@@ -135,7 +150,7 @@ class Folding:
             self._ledger.move(task.into, task.id)
         self._ledger.discard(*(operand.value for operand in step.operands))
         self._settle(step.span, (Partial(step.span, task.id, form, now),))
-        if task.replaced and self._probe:  # It is still due if only `on_error` has run.
+        if stand_ins and self._probe:  # It is still due if only `on_error` has run.
             self._rethink()
         return remainder
 
@@ -194,6 +209,12 @@ class Folding:
         is_probe = span == self._probe and not ranges.contains(self.backlog.unstarted, span)
         return Step("map", span, is_probe=is_probe) if self._may_start(span) and not self.awaits_items() else None
 
+    def is_retry(self, step: Step) -> bool:
+        """Whether a failure would count against its work, or its node, beyond an earlier one."""
+        if step.kind == "map":
+            return step.is_probe or step.span in self.backlog.retry_plan.retried
+        return step.span in self.backlog.failed_merges
+
     def is_merging(self) -> bool:
         return any(step.kind != "map" for step in self.running.values())
 
@@ -221,7 +242,7 @@ class Folding:
         elif not step.for_round:
             del self._merges[next(at for at in reversed(range(len(self._merges))) if self._merges[at] is step)]
         value = self._ledger.reserve(self._admit.job, self.output_bytes(step))
-        self.running[value] = replace(step, began_at=now)
+        self.running[value] = replace(step, began_at=now, first_task=value)
         spans = tuple(operand.span for operand in step.operands)
         signature = step.operands[0].form.signature if step.kind == "add" else b""
         into = max(step.targets, key=self._ledger.in_memory, default=None)
@@ -320,6 +341,7 @@ class Folding:
             self._settle(above, left + right)
         elif len(left) == len(right) == 1 and not are_alike and (form := join_siblings(left[0].form, right[0].form)):
             value = self._ledger.join(left[0].value, right[0].value, left[0].form.nbytes)
+            form = with_makers_of(left + right, form)
             self._settle(above, (Partial(above, value, form, max(left[0].made_at, right[0].made_at)),))
         elif len(left) == len(right) == 1:
             self._merges.append(Step("merge", above, left + right))
@@ -337,7 +359,7 @@ class Folding:
             return
         self.pieces[span] = partial
         self._mergeable = ranges.subtract(self._mergeable, [span])
-        self._commands.append(Publish(self._admit.job, span, partial.value))
+        self._commands.append(Publish(self._admit.job, span, partial.value, partial.form.makers))
 
     def _set_round(self, plan: Round | None) -> None:
         self.round = plan
@@ -359,8 +381,7 @@ class Folding:
         copies += [orders.copy] if orders.copy and orders.copy.span not in self.pieces else []
         self._copies.want([] if self.backlog.is_closed else copies)
 
-    def _take_in(self, copy: Copy, value: ValueId) -> None:
-        partial = Partial(copy.span, value, copy.form)
+    def _take_in(self, copy: Copy, partial: Partial) -> None:
         begun = ranges.union(self.done(), (step.span for step in self.running.values()))
         if copy.attempt and not ranges.intersect([copy.span], begun):
             self._settle(copy.span, (partial,))

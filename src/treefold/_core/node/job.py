@@ -205,4 +205,6 @@ class NodeJob:
             most_jobs=most_jobs,
             padding=self.padding,
             is_leaving=backlog.is_closed,
+            maker=folding.evidence.maker,
+            stand_ins=list(folding.evidence.unheard),
         )

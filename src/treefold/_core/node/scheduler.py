@@ -22,6 +22,7 @@ from ..messages import (
     Status,
     ToNode,
 )
+from ..stand_ins import Makers, StandIns
 from ..timings import ABSENCE_S, FORGET_S, RECONNECT_S, WAITING_BEAT_S
 from .admission import Admission
 from .budget import MemoryBudget
@@ -57,8 +58,10 @@ _RECENT_JOBS = 16
 
 
 class Scheduler:
-    def __init__(self, workers: int, memory: int, gpus: int = 0) -> None:
+    def __init__(self, workers: int, memory: int, gpus: int = 0, name: str = "") -> None:
+        """No other node of the cluster has, or has had, this `name`."""
         self.cores, self._gpu_count = workers, gpus
+        self._makers = (f"{name} {number}" for number in count())
         self.usable = usable_bytes(memory)
         self.jobs: dict[JobId, NodeJob] = {}
         self._commands: list[Command] = []
@@ -142,10 +145,10 @@ class Scheduler:
         is_ample = nbytes + keep_free <= self.budget.free_bytes() + unused
         return is_ample and not self._place(self.ledger.reserve(job_id, 0), nbytes)
 
-    def fetched(self, job_id: JobId, value: ValueId, nbytes: int) -> bool:
+    def fetched(self, job_id: JobId, value: ValueId, nbytes: int, makers: Makers = ()) -> bool:
         """A page or a piece has come. False if it is no longer wanted."""
         job = self._admitted(job_id)
-        return job is not None and job.folding.fetched(value, Form(nbytes))
+        return job is not None and job.folding.fetched(value, Form(nbytes, makers=makers))
 
     def transfer_broke(self, job_id: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None:
         if job := self.jobs.get(job_id):
@@ -236,6 +239,7 @@ class Scheduler:
         seconds: float,
         now: float,
         checking: Checking = NOT_CHECKED,
+        stand_ins: StandIns | None = None,
     ) -> bool:
         """False if its result is not to be kept."""
         worker = None if worker_id is None else self.workers.all[worker_id]
@@ -245,7 +249,7 @@ class Scheduler:
         is_kept = job is not None and task.id in job.folding.running
         if job and is_kept:
             job.progress_at = now
-            remainder = job.folding.finished(task, form, seconds, now, checking)
+            remainder = job.folding.finished(task, form, seconds, now, checking, stand_ins)
             if job.folding.work.items >= job.folding.slots and job.need.drop_if_stale():
                 job.worker_bytes = job.need.expected_bytes(job.admit)
         if worker and remainder:
@@ -370,7 +374,7 @@ class Scheduler:
 
     def _enqueue(self, driver: DriverId, admit: Admit, now: float) -> None:
         cores, slots = min(admit.threads, self.cores), slots_of(self.cores, self._gpu_count, admit.threads, admit.gpus)
-        folding = Folding(admit, max(slots, 1), self.usable, self.ledger, self._commands)
+        folding = Folding(admit, max(slots, 1), self.usable, self.ledger, self._commands, next(self._makers))
         if admit.page_items:  # only a repeated call's pages are cached, since each then takes new memory
             series, streamed = (
                 f"{driver} {admit.first} {admit.count} {admit.page_items}",

@@ -4,8 +4,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
 
+from msgspec.structs import replace
+
 from ..form import Form
 from ..ranges import union
+from ..stand_ins import in_a_row
 from ..tree import Span, children, cover, length, tile
 from .commands import ValueId
 
@@ -31,6 +34,8 @@ class Step:
     is_remainder: bool = False
     """A map that was stopped has a value for each span of its items. It gives the first, and then this remainder."""
     began_at: float = 0.0
+    first_task: int = 0
+    """The number of its task, or of the one whose remainder it is."""
 
     @property
     def targets(self) -> list[ValueId]:
@@ -41,6 +46,10 @@ class Step:
 
 def side_bytes(partials: tuple[Partial, ...]) -> int:
     return sum(partial.form.side_bytes for partial in partials)
+
+
+def with_makers_of(operands: tuple[Partial, ...], form: Form) -> Form:
+    return replace(form, makers=in_a_row(each.form.makers for each in operands)) if operands[0].form.makers else form
 
 
 def are_numbers(*partials: Partial) -> bool:

@@ -1,0 +1,61 @@
+"""Who earns a stand-in in the simulator, and what the driver is told of it."""
+
+import msgspec
+import pytest
+
+from simulator.scale import healthy_job
+from simulator.scenario import Fault
+from simulator.workers import Workers
+from tests.core.test_verdicts import play
+from treefold._core.stand_ins import StandIns, StandInTable, in_a_row
+
+
+@pytest.mark.parametrize("retries", [0, 2])
+def test_dead_shots_do_not_vouch_for_sick_nodes(retries):
+    sick = Fault("raise_always", "start", 0.0, None, (1, 2, 3), 0)
+    dead = dict.fromkeys(range(0, 64, 2), "raises")
+    world, _ = play(healthy_job(4, 1, 64, 0.1, "even"), sick, on_error=dead, retries=retries, partial_bytes=8)
+    assert world.ended["job0"].bad_items == {*dead}
+
+
+def test_items_that_only_some_nodes_lack_are_mapped_by_the_node_that_has_them(monkeypatch):
+    """The node that has all the files joins once the others have failed at item 0 often enough."""
+    compute = Workers._compute
+
+    def lack_some_files(workers, worker, spec, operands):
+        node, (start, stop) = workers._node, worker.task.span
+        lacking = [item for item in (0, 190) if start <= item < stop and worker.task.kind == "map"]
+        if lacking and node.machine.address != "host3" and not (worker.task.replaced or worker.killed):
+            worker.item = lacking[0]
+            node.after(0.01, workers._raised, worker, b"an OSError")
+        else:
+            compute(workers, worker, spec, operands)
+
+    monkeypatch.setattr(Workers, "_compute", lack_some_files)
+    away = Fault("pause", "start", 0.0, 20, (3,), 0)
+    world, _ = play(healthy_job(4, 1, 256, 1.0, "even"), away, on_error={}, partial_bytes=8)
+    assert world.ended["job0"].bad_items == set()
+
+
+def test_a_node_repeats_only_the_stand_ins_that_its_driver_has_yet_to_acknowledge():
+    dead = dict.fromkeys(range(400), "raises")
+    world, coordinator = play(healthy_job(1, 1, 400, 3.0, "even"), on_error=dead, partial_bytes=8, heal_at=2000)
+    (member,) = coordinator.members.values()
+    assert world.ended["job0"].bad_items == {*dead}
+    assert member.work.maps_with_stand_ins > 100 > len(member.status.stand_ins)
+
+
+def test_a_million_stand_ins_take_little_room():
+    errors = dict.fromkeys(range(0, 2_000_000, 2), "ValueError")
+    stand_ins = StandIns.among((0, 2_000_000), errors)
+    assert len(msgspec.msgpack.encode(stand_ins)) < 50_000
+    assert stand_ins.errors_by_item() == errors
+
+
+def test_only_the_stand_ins_of_a_values_own_makers_count():
+    table = StandInTable()
+    table.note("a", [StandIns.among((0, 8), {1: "first", 5: "lost"})])
+    table.note("b", [StandIns.among((4, 8), {6: "second"})])
+    makers = in_a_row([((0, 2, "a"),), ((4, 8, "b"),), ((2, 4, "a"),)])
+    assert makers == ((0, 4, "a"), (4, 8, "b"))
+    assert table.errors_in(makers) == {1: "first", 6: "second"}

@@ -1,0 +1,75 @@
+"""A sound item keeps its value through a sick node, a used worker or an outage, and `bad_items` is the result's."""
+
+import operator
+import os
+import signal
+import time
+
+import numpy as np
+import psutil
+import pytest
+
+import treefold
+
+pytestmark = pytest.mark.filterwarnings("ignore:on_error")
+
+
+def test_a_stand_in_does_not_show_that_a_node_can_read(cluster):
+    def fn(item):
+        if item == 0:
+            raise ValueError("a dead shot")
+        raise FileNotFoundError("no mount")
+
+    with pytest.raises(FileNotFoundError):
+        cluster.map_reduce(fn, operator.add, range(8), on_error=lambda *_: 0, timeout=120)
+
+
+@pytest.mark.parametrize("options", [{}, {"on_error": lambda *_: 0}], ids=["plain", "on_error"])
+def test_a_retry_has_a_new_worker(options):
+    def solve(_):
+        if "SOLVER_HAS_RUN" in os.environ:
+            os._exit(1)
+        os.environ["SOLVER_HAS_RUN"] = "1"
+        time.sleep(0.05)
+        return 1
+
+    with treefold.Cluster.local(nodes=2, workers=4) as cluster:
+        assert cluster.map_reduce(solve, operator.add, range(40), timeout=200, **options) == 40
+
+
+@pytest.mark.parametrize("options", [{}, {"on_error": lambda *_: 0}], ids=["plain", "on_error"])
+def test_an_outage_on_every_node_is_waited_out(cluster, tmp_path, options):
+    def fn(item):
+        if item == 10:
+            (tmp_path / "outage").touch()
+        if (tmp_path / "outage").exists() and len(os.listdir(tmp_path)) < 16:
+            (tmp_path / f"failed {os.getpid()}").touch()
+            raise OSError("stale mount")
+        return 1
+
+    assert cluster.map_reduce(fn, operator.add, range(40), timeout=200, **options) == 40
+
+
+@pytest.mark.parametrize(
+    ("wrap", "op"), [(lambda count: np.full(100_000, count), operator.add), (np.array, lambda a, b: a + abs(b))]
+)
+def test_a_stand_in_that_was_lost_with_its_node_is_not_listed(tmp_path, wrap, op):
+    def fn(item):
+        if item == 0 and not (tmp_path / "garbled").exists():
+            (tmp_path / "garbled").write_text(str(os.getppid()))
+            raise ValueError("a garbled read")
+        while item == 3 and not (tmp_path / "killed").exists():
+            time.sleep(0.01)
+        if item == 15:
+            raise ValueError("a dead shot")
+        return wrap(0)
+
+    def kill_its_node(progress):
+        if progress.items_done >= 9 and (tmp_path / "garbled").exists() and not (tmp_path / "killed").exists():
+            psutil.Process(int((tmp_path / "garbled").read_text())).parent().send_signal(signal.SIGKILL)
+            (tmp_path / "killed").touch()
+
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        options = {"on_error": lambda *_: wrap(1), "progress": kill_its_node, "rebalance": False, "timeout": 60}
+        assert (cluster.map_reduce(fn, op, range(16), **options) == 1).all()
+        assert cluster.last_report.bad_items == {15: "ValueError: a dead shot"}
