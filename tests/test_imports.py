@@ -35,7 +35,7 @@ MAY_IMPORT = {
     "_demo": {"_values"},
 }
 PURE = {"bisect", "collections", "dataclasses", "enum", "functools", "heapq", "itertools", "math", "msgspec"}
-PURE |= {"blake3", "numpy", "operator", "re", "statistics", "typing"}
+PURE |= {"blake3", "numpy", "operator", "re", "statistics", "typing", "zlib"}
 
 
 def modules_in(folder):
