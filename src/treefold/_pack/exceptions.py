@@ -1,6 +1,7 @@
 """An exception's way from a worker to the caller. Its text always arrives; the object does if it can."""
 
 import contextlib
+import re
 import traceback
 import types
 from collections.abc import Callable
@@ -12,14 +13,18 @@ from tblib import pickling_support
 
 from treefold._errors import RemoteError
 from treefold._pack.identity import Originals, ResultPickler
-from treefold._pack.pickling import dump
+from treefold._pack.pickling import Call, dump
 from treefold._pack.settings import explain_missing_folder
 from treefold._python.frames import without_our_frames
 from treefold._python.notes import add_note, show_place, take_place
+from treefold._python.reductions import set_attributes
 
 _LARGEST_PICKLE_BYTES = 64 << 10
 _LONGEST_MESSAGE_BYTES = 16 << 10
 _LONGEST_TRACEBACK_BYTES = 48 << 10
+_UNPRINTABLE = "<the exception could not be printed>"
+_ADDRESS = re.compile(r"0x[0-9a-f]+")
+_CHAIN = ("__cause__", "__traceback__", "__context__", "__suppress_context__")
 _ENDS_QUIETLY = (StopIteration, StopAsyncIteration, SystemExit, GeneratorExit)
 """Raised as themselves, these would end the caller's program or loop as if all had gone well."""
 
@@ -39,12 +44,13 @@ class _SentException(msgspec.Struct, array_like=True):
 def _reduce(obj: Any) -> Any:
     """An exception's pickle has its traceback and causes, and holds its own arrays."""
     if isinstance(obj, BaseException):
-        if isinstance(type(obj).__init__, types.FunctionType):
-            return pickling_support.pickle_exception(obj)
-        # tblib skips `__init__`, which is what fills in a built-in exception such as UnicodeDecodeError.
-        kind, arguments, *state = tuple(obj.__reduce__())
-        chain = obj.__cause__, obj.__traceback__, obj.__context__, obj.__suppress_context__
-        return pickling_support.unpickle_exception, (kind, arguments, *chain), *state
+        chain = {name: getattr(obj, name) for name in _CHAIN}
+        if isinstance(type(obj).__reduce__, types.FunctionType):  # It has its own way.
+            make, arguments, *state = tuple(obj.__reduce__())
+            return _with_fields, (Call(make, *arguments), chain), *state
+        arguments = (obj.message, obj.exceptions) if isinstance(obj, BaseExceptionGroup) else ()
+        fields = {"args": obj.args, **_fields_of(obj), **chain}
+        return _with_fields, (Call(_blank, type(obj), *arguments), fields), vars(obj), None, None, set_attributes
     if isinstance(obj, types.TracebackType):
         return pickling_support.pickle_traceback(obj)
     if type(obj) is np.ndarray and not obj.dtype.hasobject:
@@ -54,18 +60,46 @@ def _reduce(obj: Any) -> Any:
     return None
 
 
+def _fields_of(error: BaseException) -> dict[str, Any]:
+    """Its slots, and the fields of a built-in class, in which None stands for one that is not set."""
+    fields = {}
+    for kind in type(error).__mro__:
+        for name, member in vars(kind).items():
+            if type(member) is types.MemberDescriptorType and kind not in (BaseException, BaseExceptionGroup):
+                with contextlib.suppress(AttributeError):
+                    if (value := member.__get__(error)) is not None or kind.__module__ != "builtins":
+                        fields[name] = value
+    if isinstance(error, AttributeError):
+        fields.pop("obj", None)  # It may be anything at all.
+    return fields
+
+
+def _blank(kind: Any, *arguments: Any) -> Any:
+    """With no `__new__` or `__init__` of the user's, which may take other arguments than the exception holds."""
+    base = kind
+    while not isinstance(vars(base).get("__new__"), types.BuiltinFunctionType):
+        base = base.__base__
+    return base.__new__(kind, *arguments)
+
+
+def _with_fields(error: BaseException, fields: dict[str, Any]) -> BaseException:
+    for name, value in fields.items():
+        with contextlib.suppress(AttributeError):  # It is read-only.
+            BaseException.__setattr__(error, name, value)  # The class may be frozen.
+    return error
+
+
 def capture(error: BaseException, originals: Originals) -> bytes:
     place = take_place(without_our_frames(error))
     explain_missing_folder(error)
-    message = text = "<the exception could not be printed>"
-    with contextlib.suppress(BaseException):
-        message = str(error)
+    text = _UNPRINTABLE
     with contextlib.suppress(BaseException):
         text = "".join(traceback.format_exception(error))
-    plain = {name: value for name, value in vars(error).items() if type(value) in (int, float, bool, str)}
+    fields = (_fields_of(error) | vars(error)).items()
+    plain = {name: value for name, value in fields if _is_plain(value)}
     failure = _SentException(
         _shorten(type(error).__qualname__, 200),
-        _shorten(message, _LONGEST_MESSAGE_BYTES),
+        _message_of(error),
         _shorten(text, _LONGEST_TRACEBACK_BYTES),
         place,
         index if type(index := vars(error).get("item_index")) is int else None,
@@ -105,7 +139,7 @@ def call_here(users_code: Callable[..., Any], *arguments: Any) -> Any:
 def _load_whole(failure: _SentException, originals: Originals) -> BaseException | None:
     with contextlib.suppress(Exception):
         error = originals.load(failure.whole, [])
-        if isinstance(error, BaseException):
+        if isinstance(error, BaseException) and _has_message(error, failure.message):
             return error
     return None
 
@@ -113,12 +147,30 @@ def _load_whole(failure: _SentException, originals: Originals) -> BaseException 
 def _load_outline(failure: _SentException, originals: Originals) -> BaseException | None:
     with contextlib.suppress(Exception):
         kind, attributes = originals.load(failure.outline, [])
-        error: BaseException = kind.__new__(kind)
-        vars(error).update(attributes)
-        BaseException.__init__(error, failure.message)
-        str(error)  # Its own __str__ may need an attribute that did not travel.
-        return error
+        error = _with_fields(_blank(kind), {**attributes, "args": (failure.message,)})
+        # Its own __str__ may need an attribute that did not travel.
+        return error if _has_message(error, failure.message) else None
     return None
+
+
+def _is_plain(value: Any) -> bool:
+    return type(value) in (int, float, bool) or (type(value) is str and len(value) < _LONGEST_MESSAGE_BYTES)
+
+
+def _has_message(error: BaseException, message: str) -> bool:
+    """But for what differs between any two processes: addresses, and the order of a set."""
+    kind: Any = type(error)
+    if kind.__str__ in (BaseException.__str__, KeyError.__str__) and kind.__reduce__ is BaseException.__reduce__:
+        return True
+    if (text := _message_of(error)) is _UNPRINTABLE:
+        return False
+    return message in text or sorted(_ADDRESS.sub("", text)) == sorted(_ADDRESS.sub("", message))
+
+
+def _message_of(error: BaseException) -> str:
+    with contextlib.suppress(BaseException):
+        return _shorten(str(error), _LONGEST_MESSAGE_BYTES)
+    return _UNPRINTABLE
 
 
 def _pickle_if_possible(value: Any, originals: Originals) -> bytes:

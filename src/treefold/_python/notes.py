@@ -33,7 +33,7 @@ def take_place(error: BaseException) -> str:
 
 def add_note(error: BaseException, note: str) -> None:
     """Unlike the method, this also works on a frozen dataclass."""
-    vars(error)["__notes__"] = [*getattr(error, "__notes__", ()), note]
+    vars(error)["__notes__"] = [*vars(error).get("__notes__", ()), note]
 
 
 def show_place(error: BaseException) -> None:
