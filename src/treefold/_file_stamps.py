@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import os
+import re
 import stat
 from collections.abc import Iterator
 from pathlib import Path
@@ -26,16 +27,35 @@ def server_of(status: os.stat_result) -> str:
     The path on the server is left out, since several mounts may share a device, and come and go.
     """
     device = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
-    for line in _MOUNTS.read_text(errors="replace").splitlines():
-        mount, _, source = (part.split() for part in line.partition(" - "))
+    for mount, source in _mounts():
         if mount[2] == device and source[0] in _NETWORKED:
             return f"{source[0]} {source[1].partition(':/')[0]}"
     return ""
 
 
-def stamp_of(status: os.stat_result) -> str:
+def mounts_beneath(folder: str) -> list[str]:
+    """What is mounted where. It touches none of them, since one may hang."""
+    escaped = re.sub(r"[ \t\n\\]", lambda match: f"\\{ord(match[0]):03o}", folder.rstrip("/"))
+    return sorted(
+        f"{mount[4]} {mount[3]} {source[1] if source[0] in _NETWORKED else mount[2]}"
+        for mount, source in _mounts()
+        if mount[4].startswith(f"{escaped}/")
+    )
+
+
+def _mounts() -> Iterator[tuple[list[str], list[str]]]:
+    for line in _MOUNTS.read_text(errors="replace").splitlines():
+        mount, _, source = line.partition(" - ")
+        yield mount.split(), source.split()
+
+
+def place_of(status: os.stat_result) -> str:
     disk = server_of(status) or f"{_BOOT_ID.read_text().strip()} {status.st_dev}"
-    return f"{disk} {status.st_ino} {_times_of(status)}"
+    return f"{disk} {status.st_ino}"
+
+
+def stamp_of(status: os.stat_result) -> str:
+    return f"{place_of(status)} {_times_of(status)}"
 
 
 def _times_of(status: os.stat_result) -> str:

@@ -4,6 +4,7 @@ import functools
 import pickle
 import sys
 import threading
+import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -17,6 +18,7 @@ from treefold._pack.pickling import Call, receive
 from treefold._pack.reach import Owner, label
 from treefold._pack.settings import capture_variables
 from treefold._pack.snapshot import freeze
+from treefold._pack.working_folder import find
 from treefold._python.objects import is_immutable, is_larger
 
 _LARGEST_UNNAMED_BYTES = 4 * LARGE_BYTES
@@ -54,6 +56,7 @@ class Answers:
         self._known = len(shipment.reach.modules), len(shipment.reach.strings)
         self._later_parts: list[list[memoryview]] = []
         self._frozen: dict[Owner, dict[str, Any]] = {}
+        self._called_at = time.monotonic()
         self.lock = threading.RLock()
 
     def freeze_namespaces(self) -> None:
@@ -90,11 +93,17 @@ class Answers:
 
     def answer(self, question: bytes) -> list[memoryview]:
         method, *arguments = pickle.loads(question)
+        if method == "find":  # Without the lock, since a digest may take minutes.
+            return to_message(lambda _: find(*arguments[:2]))
         with self.lock:
             if method == "part":
                 return self._later_parts[arguments[0] - self._first_later_part]
             found = getattr(self, method)(*arguments)
         return to_message(lambda _: found)
+
+    def age(self, token: str) -> float:
+        """The seconds since the call."""
+        return time.monotonic() - self._called_at
 
     def file(self, module: str) -> bytes:
         return catalogue.look_again(module)

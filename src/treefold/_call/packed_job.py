@@ -52,6 +52,7 @@ from treefold._pack.packet import Packet, copy_memory, payload_for, to_message
 from treefold._pack.settings import apply_settings, capture_settings, capture_variables, current_folder
 from treefold._pack.snapshot import freeze
 from treefold._pack.variables import leaves
+from treefold._pack.working_folder import standpoint
 from treefold._python.frames import callers
 from treefold._python.notes import show_item
 from treefold._python.objects import is_larger, reachable
@@ -138,6 +139,7 @@ class PackedJob:
             files=payload_for(files, beside),
             search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
             settings=capture_settings(),
+            standpoint=standpoint(),
             parts=[Packet.of(*part, beside) for part in parts],
             inline_items=self._pages.inline,
             page_items=self._pages.page_items,

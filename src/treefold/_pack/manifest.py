@@ -4,6 +4,7 @@ from typing import Literal, NamedTuple
 
 from treefold._pack.packet import Packet, Payload
 from treefold._pack.settings import Settings
+from treefold._pack.working_folder import Standpoint
 
 
 class Manifest(NamedTuple):
@@ -13,6 +14,7 @@ class Manifest(NamedTuple):
     files: Payload
     search_path: list[str]
     settings: Settings
+    standpoint: Standpoint
     parts: list[Packet]
     inline_items: range | bytes | None
     """A range, or the one page of a job with a few tiny items."""

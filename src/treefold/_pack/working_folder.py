@@ -1,0 +1,66 @@
+"""What a process finds in the file system, in terms that the caller and a worker on any machine can compare."""
+
+import contextlib
+import os
+import re
+import stat
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+
+import blake3
+
+from treefold._file_stamps import mounts_beneath, place_of
+from treefold._pack.settings import current_folder
+
+Look = Literal["stat", "lstat", "read", "list", "write", "run", "digest"]
+
+
+class Standpoint(NamedTuple):
+    """Two processes with the same one find the same files in the folder."""
+
+    folder: str
+    place: tuple[str, ...]
+    rights: tuple[str, ...]
+
+
+class Found(NamedTuple):
+    kind: Literal["nothing", "no permission", "a file", "a folder", "something else"]
+    detail: Any = None
+    """A file's size or digest, or a folder's names."""
+    version: tuple[int, ...] = ()
+    """No copy has a file's inode and times, but every machine that mounts its disk shows them."""
+
+
+def standpoint(folder: str | None = None) -> Standpoint:
+    folder, place = folder or current_folder() or "", list[str]()
+    with contextlib.suppress(OSError):
+        place = [place_of(os.stat(folder)), *mounts_beneath(folder)]
+    rights = re.findall(r"^(?:Uid|Gid|Groups|CapEff):.*", Path("/proc/self/status").read_text(), re.MULTILINE)
+    return Standpoint(folder, tuple(place), tuple(rights))
+
+
+def find(path: str, look: Look) -> Found:
+    try:
+        status = os.stat(path, follow_symlinks=look != "lstat")
+        needs = {"read": os.R_OK, "write": os.W_OK, "run": os.X_OK}.get(look)
+        if needs and not os.access(path, needs):
+            return Found("no permission")
+        if stat.S_ISDIR(status.st_mode):
+            return Found("a folder", frozenset(os.listdir(path)) - {"__pycache__"} if look == "list" else None)
+        if not stat.S_ISREG(status.st_mode):
+            return Found("something else")
+        if look == "digest":
+            return Found("a file", _digest(path))
+        return Found("a file", status.st_size, (status.st_ino, status.st_mtime_ns, status.st_ctime_ns))
+    except PermissionError:
+        return Found("no permission")
+    except (OSError, ValueError):
+        return Found("nothing")
+
+
+def _digest(path: str) -> bytes:
+    hasher = blake3.blake3()
+    with open(path, "rb", buffering=0) as file:
+        while chunk := file.read(1 << 20):
+            hasher.update(chunk)
+    return hasher.digest()
