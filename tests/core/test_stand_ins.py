@@ -5,6 +5,7 @@ import pytest
 
 from simulator.scale import healthy_job
 from simulator.scenario import Fault
+from simulator.values import reference
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
 from treefold._core.stand_ins import StandIns, StandInTable, in_a_row
@@ -59,3 +60,39 @@ def test_only_the_stand_ins_of_a_values_own_makers_count():
     makers = in_a_row([((0, 2, "a"),), ((4, 8, "b"),), ((2, 4, "a"),)])
     assert makers == ((0, 4, "a"), (4, 8, "b"))
     assert table.errors_in(makers) == {1: "first", 6: "second"}
+
+
+@pytest.mark.parametrize("on_error", [None, {}], ids=["plain", "on_error"])
+def test_a_verdict_waits_for_a_node_that_has_just_gone_silent(monkeypatch, on_error):
+    compute = Workers._compute
+
+    def lack_a_disk(workers, worker, spec, operands):
+        node, task = workers._node, worker.task
+        lacking = [item for item in range(*task.span) if item % 5 == 4 and task.kind == "map"]
+        if lacking and node.machine.address == "host0" and not (task.replaced or worker.killed):
+            worker.item = lacking[0]
+            node.after(0.01, workers._raised, worker, b"an OSError")
+        else:
+            compute(workers, worker, spec, operands)
+
+    monkeypatch.setattr(Workers, "_compute", lack_a_disk)
+    pause = Fault("pause", "map", 0.1, 8, (1,), 0)
+    world, _ = play(healthy_job(2, 1, 40, 0.1, "even"), pause, on_error=on_error, partial_bytes=8)
+    assert world.ended["job0"].bad_items == set()
+
+
+def test_a_failure_of_setup_earns_no_stand_in(monkeypatch):
+    """The second worker gets no licence, and the first goes on mapping."""
+    load, outcomes = Workers._load, []
+
+    def refuse_one_worker(workers, worker, spec, operands):
+        if worker.id == 2:
+            workers._node.after(0.3, workers._raised, worker, b"an OSError")
+        else:
+            load(workers, worker, spec, operands)
+
+    monkeypatch.setattr(Workers, "_load", refuse_one_worker)
+    monkeypatch.setattr("simulator.world.check_outcome", lambda _, run, outcome: outcomes.append(outcome))
+    world, coordinator = play(healthy_job(1, 2, 12, 2.0, "even"), on_error={}, partial_bytes=8, retries=0)
+    assert not coordinator.attempts.verdicts
+    assert isinstance(outcomes[0], OSError) or outcomes == [{reference(world.salt("job0"), 0, 12)}]

@@ -297,6 +297,8 @@ class FailedAttempt(Struct, frozen=True, array_like=True):
     kind: Literal["crashed", "raised", "stalled"]
     text: str
     exception: bytes = b""
+    is_outside_fn: bool = False
+    """As in `setup` or an import, so it earns no stand-in."""
 
 
 class Broken(Struct, frozen=True, array_like=True):

@@ -66,6 +66,8 @@ class Attempts:
         """Nodes that are live, or should soon be."""
         self._available: list[Member] = []
         """Those of them that are neither failing nor stuck."""
+        self._missed: list[Member] = []
+        """The silent nodes that a verdict waits for."""
         self._has_hope = False
         self._witnesses: set[Member] = set()
         """Nodes that have yet to show that they can map an item."""
@@ -158,11 +160,9 @@ class Attempts:
         self._present, self._witnesses = [member for member in members if _is_present(member, now)], set()
         self._available = [member for member in self._present if not (member.is_failing or member.is_stuck)]
         # A node that has succeeded where others failed is waited for, however long it is silent.
-        self._has_hope = bool(self._available) or any(
-            record.has_stood_in and member.cause is Cause.SILENT and not member.is_failing
-            for member, record in self._records.items()
-        )
-        self._has_hope = self._has_hope or self._may_be_an_outage(now)
+        hoped_for = {*self._available, *(member for member, record in self._records.items() if record.has_stood_in)}
+        self._missed = [member for member in hoped_for if member.cause is Cause.SILENT and not member.is_failing]
+        self._has_hope = bool(self._available or self._missed) or self._may_be_an_outage(now)
         self._settle_suspects()
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
         for work in [*islice((w for w in self._items.values() if not ranges.contains(in_hand, w.span)), MOST_JUDGED)]:
@@ -242,18 +242,40 @@ class Attempts:
         has_rival = any(m.live and not (work.tries_on(m) or self._has_a_past(m)) for m in self._available)
         has_rival &= len(failures) <= 2 * (self._retries + 1)  # or it may be too busy ever to try
         credible = [attempt for attempt in failures if self._is_credible(attempt, has_rival=has_rival)]
-        if len(credible) <= self._retries:
+        if len(credible) <= self._retries or (self._retries and has_rival and len(failed_on) == 1):
             return True
+        if self._awaits_another_node(work):
+            return False
         has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
         if may_replace and len(confirmed) > self._retries:
-            self._suspect(work, _typical(confirmed))
+            in_fn = [attempt for attempt in confirmed if not attempt.failure.is_outside_fn]
+            if len(in_fn) > self._retries:
+                self._suspect(work, _typical(in_fn))
+            elif len(confirmed) - len(in_fn) > self._retries:
+                self.fatal = _typical([attempt for attempt in confirmed if attempt.failure.is_outside_fn])
+            else:
+                return True
             return False
         # While there is a sound item to probe with, failures everywhere may be an outage's.
         if not may_replace and ((has_failed_everywhere and not self._sound) or len(confirmed) > self._retries):
             self.fatal = _typical(credible)
         self._witnesses.update(attempt.member for attempt in credible if not attempt.is_confirmed)
         return False
+
+    def _awaits_another_node(self, work: WorkRecord) -> bool:
+        """One that has not tried it, and has only just gone silent or has succeeded where others failed.
+
+        Or one that other jobs keep busy, if no two nodes with a clean record agree on the item.
+        """
+        if any(not work.tries_on(member) for member in self._missed):
+            return True
+        failed_on = {attempt.member for attempt in work.failures}
+        clean = sum(not self._has_a_past(member) for member in failed_on)
+        is_busy = any(member.cause is Cause.WAITING and member not in failed_on for member in self._available)
+        is_awaited = is_busy and clean < min(self._retries + 1, 2) and len(failed_on) <= self._retries + 1
+        self._roster.needs_more_nodes |= is_awaited
+        return is_awaited
 
     def _awaits_proof(self) -> bool:
         """Whether some node may yet show that `fn` can succeed. A leaving one has only its running items."""
@@ -297,18 +319,24 @@ class Attempts:
             record.review(member)
 
     def _settle_suspects(self) -> None:
-        """One that has failed on a node that has since proved at fault is first tried on a node that stood in."""
+        """One that has failed on a node that has since proved at fault is first tried elsewhere.
+
+        So is any, if a node has been away and so has had no chance to show such a fault.
+        """
         if self._items or ranges.size(self._done) + len(self._suspects) < self._count or not self._suspects:
             return
         if ranges.size(ranges.union(self._done, self._suspects)) < self._count:
             return
-        healers = [member for member, record in self._records.items() if member.live and record.has_stood_in]
+        if any(self._awaits_another_node(work) for work, _ in self._suspects.values()):
+            return
+        healers = sorted((m for m in self._roster.live if not m.is_failing), key=self._has_a_past)
         for span, (work, _) in list(self._suspects.items()):
             doubted = [attempt for attempt in work.attempts if attempt.is_void or self._has_a_past(attempt.member)]
-            healer = next((member for member in healers if not work.tries_on(member)), None)
+            untried = (member for member in healers if not work.tries_on(member))
+            healer = next((m for m in untried if doubted or m.is_newcomer or Cause.SILENT in m.past_causes), None)
             if ranges.contains(self._done, span):  # a spare copy has succeeded
                 del self._suspects[span]
-            elif doubted and healer and not work.is_reopened:
+            elif healer and not work.is_reopened:
                 for attempt in doubted:
                     attempt.is_void = True
                 self._items[span], work.is_reopened, work.runner = self._suspects.pop(span)[0], True, healer

@@ -174,7 +174,8 @@ class Folding:
         if step.is_probe or step.kind != "map":
             work = "probe" if step.is_probe else "merge"
         self.work.crashes += kind == "crashed"
-        self.interrupted(task, FailedAttempt(self._ledger.new_id(), task.id, span, work, kind, text, exception))
+        serial = self._ledger.new_id()
+        self.interrupted(task, FailedAttempt(serial, task.id, span, work, kind, text, exception, item is None))
 
     # What to do next
 
