@@ -33,6 +33,12 @@ def server_of(status: os.stat_result) -> str:
     return ""
 
 
+def is_in_memory(status: os.stat_result) -> bool:
+    """A write through a memory map does not move such a file's times."""
+    device = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
+    return any(mount[2] == device and source[0] in ("tmpfs", "ramfs", "hugetlbfs") for mount, source in _mounts())
+
+
 def mounts_beneath(folder: str) -> list[str]:
     """What is mounted where. It touches none of them, since one may hang."""
     escaped = re.sub(r"[ \t\n\\]", lambda match: f"\\{ord(match[0]):03o}", folder.rstrip("/"))

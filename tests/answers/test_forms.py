@@ -123,3 +123,45 @@ def test_a_copy_shares_no_memory(script, program):
 @table(SUBCLASSES)
 def test_a_subclass_is_rebuilt_without_its_hooks(check, program):
     check.same(program)
+
+
+@table(
+    {
+        "closure's work array under a cache": """
+            def migration():
+                patch = np.zeros((200, 200))
+                def migrate(shot):
+                    patch[:] = shot
+                    return treefold.Window(patch, (0, 0), (300, 300))
+                return functools.cache(migrate)
+            def program(run):
+                run = run if run.__name__ == "loop" else treefold.serial_map_reduce
+                return np.asarray(run(migration(), operator.add, [1, 2] * 3))[0, 0]
+        """,
+        "result as the next job's work space": """
+            def program(run):
+                image = run(lambda i: np.full((10, 50_000), i), operator.add, range(COUNT))
+                return run(lambda row: np.negative(row, out=row)[0], operator.add, image)
+        """,
+    }
+)
+def test_a_value_is_the_callers_own(check, program):
+    check.same(program)
+
+
+@table(
+    {
+        "doubles of JAX": """
+            # needs: jax
+            import jax, jax.experimental
+            wide = lambda: (jax if hasattr(jax, "enable_x64") else jax.experimental).enable_x64(True)
+            with wide():
+                eastings = jax.numpy.array([1e8 + 1.0])
+            def fn(shot):
+                with wide():
+                    return float(eastings[0] - 1e8)
+        """
+    }
+)
+def test_a_librarys_array_keeps_its_type(script, program):
+    script(program)

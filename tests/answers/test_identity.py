@@ -1,5 +1,7 @@
 """An object is itself wherever it has been, and no change to it is lost."""
 
+import operator
+
 import numpy as np
 from program_tables import table
 
@@ -171,3 +173,10 @@ def test_each_record_of_a_generator_is_a_key_of_its_own(clusters, layout, monkey
     records = ((Header(number), np.full(100_000, number)) for number in range(100))
     firsts = clusters(layout).map_reduce(lambda record: {record[0]: record[1][0]}, treefold.add, records)
     assert [(header.number, first) for header, first in firsts.items()] == [*enumerate(range(100))]
+
+
+def test_a_key_that_the_caller_changes_after_submit_is_itself(clusters, layout):
+    headers = [Header([number]) for number in range(4)]
+    job = clusters(layout).submit(lambda header: {header}, operator.or_, headers)
+    headers[0].number.append(1)
+    assert job.result() == {*headers}

@@ -9,6 +9,7 @@ import itertools
 import tempfile
 import threading
 import time
+import types
 import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -18,15 +19,16 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._call.common import NEAR_OBJECTS, SHORT_TUPLE, objects_in, shared_parts
+from treefold._call.restoring import Saved, is_drawn_from, restore
+from treefold._call.surroundings import PICKLING_COST, MappedWhileDrawn, Surroundings
 from treefold._errors import InputChanged, InputTooLarge, JobError, JobTimeout
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
-from treefold._pack.code import Shipment
-from treefold._pack.contents import Containers
+from treefold._pack.pickling import is_library_function
 from treefold._pack.snapshot import Snapshot, digest_of
-from treefold._pack.variables import changes, leaves, take_marks
+from treefold._pack.variables import is_a_generator
 from treefold._python.collector import no_collections
-from treefold._python.iterators import STORED, assigned_by, runs_no_code
-from treefold._python.objects import ATOMS, is_immutable, is_larger
+from treefold._python.iterators import STORED, assigned_by, names_in, runs_no_code
+from treefold._python.objects import ATOMS, CONSTANTS, is_immutable, is_larger, referents, walk
 from treefold._python.references import other_references
 from treefold._values.arrays import Array, bases_of
 from treefold._values.forms import ArrayForm
@@ -35,13 +37,10 @@ from treefold._values.ownership import holds_only_private_parts
 _SPOOLED_IN_MEMORY_BYTES = 32 << 20
 MOST_REREAD_BYTES = 8 << 30
 """How much may be read, without a change, of a large object that many items hold. That takes a few seconds."""
-_PICKLING_COST = 32
-"""Pickling takes about so many times as long as hashing does."""
-_CHECKS_BYTES, _CHECKS_BYTES_AN_ITEM, _LEAST_CHECK_BYTES = 256 << 20, 1 << 10, 1 << 20
-"""How much of what `fn` captures is read while items are drawn. It is always read after the last one."""
-_CHECKS_GROWTH = 4
 _MOST_HELD_BYTES, _LEAST_SPOOLED_BYTES = 256 << 20, 4096
 """Once the caller holds so much in records, which are items of at least this size, further ones move to the file."""
+_CODE = (type, types.FunctionType, types.ModuleType)
+_SEEDING = frozenset({"seed", "manual_seed", "set_state", "setstate", "state"})
 _LAG, _SMALL_ITEMS_STEP = 2, 64
 """A generator's variables still hold its last items. Between records, only one item in so many is weighed."""
 
@@ -110,11 +109,14 @@ class _Spool:
         self._file = tempfile.SpooledTemporaryFile(_SPOOLED_IN_MEMORY_BYTES)  # noqa: SIM115
         weakref.finalize(self, self._file.close)
         self._lock = threading.Lock()
+        self.maps = MappedWhileDrawn()
         self._versions: dict[object, _Version] = {}
         self._final: dict[object, tuple[Callable[[], Array | None], bytes]] = {}
 
     def digest(self, array: Array) -> bytes:
-        if array.nbytes < LARGE_BYTES or large_read_only_map(array):
+        if whole := large_read_only_map(array):
+            self.maps.note(whole)
+        if array.nbytes < LARGE_BYTES or whole:
             return digest_of(array)
         last, digest = self._version_of(array), digest_of(array)
         if last is None or last.digest != digest:
@@ -191,12 +193,32 @@ def _weight(snapshot: Snapshot) -> int:
     return snapshot.stream_bytes + sum(each.nbytes for each in snapshot.plain_arrays() if each.nbytes < LARGE_BYTES)
 
 
+def _has_state(code: Any) -> bool:
+    """Whether it is a function whose closure or defaults the iterator may change."""
+    if type(code) is not types.FunctionType or is_library_function(code):
+        return False
+    return bool(code.__closure__ or code.__kwdefaults__ or vars(code) or not is_immutable(code.__defaults__))
+
+
+def _refuse_sources(iterator: Iterator[Any], changed: list[Any]) -> None:
+    """`fn` would draw from a copy, and a loop's later items would have begun where it had stopped."""
+    is_seeded = not _SEEDING.isdisjoint(names_in(iterator))
+    generators = (each for each in changed if is_a_generator(type(each)) and not is_seeded)
+    if (source := next(generators, None) or is_drawn_from(changed)) is not None:
+        raise InputChanged(
+            f"an item holds a `{type(source).__name__}` from which the iterator has drawn since. Items are all drawn "
+            "before fn runs, so give each its own: a list in the place of a lazy chunk, or `rng.spawn(1)[0]`."
+        )
+
+
 class _Drawing:
     def __init__(self, spool: _Spool) -> None:
         self._spool = spool
-        self._saved: dict[int, tuple[Sequence[Any], bytes, Callable[[], Any]]] = {}
+        self._saved: dict[int, Saved] = {}
         self._held_bytes, self._weigh_at = 0, _LAG
         self._long_constants: dict[int, Any] = {}
+        self._searched: set[int] = set()
+        """The ids of those whose code has been noted."""
         self._trusted: tuple[Any, ...] = ()
         """Immutable objects with long pickles that have recurred. They are left out of each item."""
         self._last_objects: dict[int, Any] = {}
@@ -206,112 +228,85 @@ class _Drawing:
         assigned, items = assigned_by(iterator), list(itertools.islice(iterator, 1))
         if not items:
             return items
-        self._save(items)
-        frames, layout = (shipment := Shipment()).add(code)
-        pickled_bytes = sum(map(len, frames)) + shipment.table_bytes
-        check_bytes = _LEAST_CHECK_BYTES + sum(layout.sizes) + _PICKLING_COST * pickled_bytes
-        checks = check_at = 0
-        marks = take_marks([*code.items(), *shipment.reach.variables()])
-
-        def check() -> None:
-            for name in changes(marks, take_marks([*code.items(), *shipment.reach.variables()])):
-                if name.rpartition(".")[2] not in shipment.reach.drawing_names - shipment.reach.mapping_names:
-                    raise InputChanged(
-                        f"the iterator changed `{name}`, which fn uses. Items are all drawn before fn runs, so put "
-                        "the value in the item, as in `yield frequency, shot`."
-                    )
-
-        def suspects() -> list[tuple[str, Any]]:
-            """A mark for each variable that the iterator's code may set. These are looked at for every item."""
-            variables = (*code.items(), *shipment.reach.variables())
-            found = ((name.rpartition(".")[2], part) for each in variables for name, part in leaves(*each, ()))
-            return [
-                (name, take_marks([(name, part)]) if f"{name}[" in assigned or type(part) in ATOMS else id(part))
-                for name, part in found
-                if name in assigned or f"{name}[" in assigned
-            ]
-
-        assigned &= {each + end for each in shipment.reach.mapping_names for end in ("", "[")}
-        suspected = suspects() if assigned else []
+        surroundings = Surroundings(code, assigned)
+        surroundings.note_code(self._save(items))
         for item in iterator:
             items.append(item)
             is_flat = (kind := type(item)) in ATOMS or (kind in (tuple, list) and ATOMS.issuperset(map(type, item)))
             del item
-            if (not is_flat or kind is list) and self._can_change(items, is_flat):
-                self._save(items)
+            if not is_flat or (kind is list and other_references(items, -1)):
+                surroundings.note_code(self._save_if_it_can_change(items))
             if len(items) > self._weigh_at:
                 self._weigh_at += 1 if self._let_go(items, len(items) - 1 - _LAG) else _SMALL_ITEMS_STEP
-            if suspected and suspected != (suspected := suspects()):
-                check()
-            if len(items) >= check_at:
-                check()
-                checks += 1
-                affordable_at = (checks * check_bytes - _CHECKS_BYTES) // _CHECKS_BYTES_AN_ITEM
-                check_at = min(affordable_at, _CHECKS_GROWTH * len(items))
-        check()
-        self._restore(items)
+            surroundings.after_item(len(items))
+        surroundings.check()
+        self._spool.maps.check()
+        digests = ((index, each, self._final_digest(items[index], each.trusted)) for index, each in self._saved.items())
+        if changed := [index for index, each, digest in digests if digest != each.digest]:
+            restore(items, self._saved, changed, functools.partial(_refuse_sources, iterator))
         return _Drawn(items) if self._held_bytes > _MOST_HELD_BYTES else items
 
-    def _can_change(self, items: list[Any], is_flat: bool) -> bool:
-        """Whether anything else can reach a part of the last item that is not constant."""
-        if other_references(items, -1):
-            return not self._is_constant(items[-1])
-        return not (is_flat or self._is_constant(items[-1]) or holds_only_private_parts(items[-1]))
+    def _save_if_it_can_change(self, items: list[Any]) -> list[Any]:
+        """It can if anything else can reach a part of it that is not constant. This gives the last item's code."""
+        is_held = other_references(items, -1)
+        if not (self._is_constant(items[-1]) or (not is_held and holds_only_private_parts(items[-1]))):
+            return self._save(items)
+        code = [each for each in walk([items[-1]], self._parts_of, ends=()) if issubclass(type(each), _CODE)]
+        return self._save(items) if any(map(_has_state, code)) else code
+
+    def _parts_of(self, part: Any) -> list[Any]:
+        if type(part) is tuple and len(part) > SHORT_TUPLE and id(part) in self._long_constants:
+            if id(part) in self._searched:
+                return []
+            self._searched.add(id(part))
+        return [] if issubclass(type(part), CONSTANTS) else referents(part)
 
     def _let_go(self, items: list[Any], index: int) -> bool:
         """Count a record that only the list holds, or move it to the file. False for any other item."""
-        if other_references(items, index) or not is_larger([items[index]], _LEAST_SPOOLED_BYTES):
+        is_held = other_references(items, index) > (index in self._saved)
+        if is_held or not is_larger([items[index]], _LEAST_SPOOLED_BYTES):
             return False
         pickled = shared_parts(items[index], objects_in(items[index + 1 : index + 2], NEAR_OBJECTS), ())
         if pickled.common:
             return False
         nbytes = pickled.snapshot.stream_bytes + sum(map(self._spool.forget, pickled.snapshot.plain_arrays()))
         del pickled
-        if not (is_immutable(items[index]) or holds_only_private_parts(items[index])):
+
+        def is_private() -> bool:
+            if other_references(items, index):
+                return False
+            return is_immutable(items[index]) or holds_only_private_parts(items[index])
+
+        if not (self._saved[index].let_go_if(items, index, is_private) if index in self._saved else is_private()):
             return False
         self._held_bytes += nbytes
         if self._held_bytes > _MOST_HELD_BYTES:
             saved = self._saved.pop(index, None)
-            items[index] = _Stored(saved[-1] if saved else Snapshot(items[index]).save(self._spool.store))
+            items[index] = _Stored(saved.rebuild if saved else Snapshot(items[index]).save(self._spool.store))
         return True
-
-    def _restore(self, items: list[Any]) -> None:
-        """The items that have changed since they were drawn, and the others that hold a refilled container."""
-        changed, unchanged = dict[int, Any](), list[int]()
-        for index, (trusted, digest, rebuild) in self._saved.items():
-            if self._final_digest(items[index], trusted) != digest:
-                changed[index], items[index] = items[index], rebuild()
-            else:
-                unchanged.append(index)
-        # Two fillings may be equal. Those items would share one container, and the second would see `fn`'s change.
-        if not changed or not (held := Containers(items[index] for index in unchanged)).has_repeats:
-            return
-        refilled = set[int]()
-        for index, live in changed.items():
-            for now, drawn in zip(Containers([live]), Containers([items[index]]), strict=False):
-                if id(now) in held.ids and self._final_digest(now) != Snapshot(drawn).digest():
-                    held.ids.remove(id(now))
-                    refilled.add(id(now))
-        for index in unchanged if refilled else ():
-            if not refilled.isdisjoint(Containers([items[index]]).ids):
-                items[index] = self._saved[index][-1]()
 
     def _final_digest(self, value: Any, trusted: Sequence[Any] = ()) -> bytes:
         return Snapshot(value, trusted).digest(self._spool.final_digest)
 
-    def _save(self, items: list[Any]) -> None:
+    def _save(self, items: list[Any]) -> list[Any]:
+        """It gives the last item's code."""
         index, item = len(items) - 1, items[-1]
         snapshot = Snapshot(item, self._trusted)
-        self._saved[index] = self._trusted, snapshot.digest(self._spool.digest), snapshot.save(self._spool.store)
-        if _weight(snapshot) >= LARGE_BYTES:
+        digest, is_heavy = snapshot.digest(self._spool.digest), _weight(snapshot) >= LARGE_BYTES
+        self._saved[index] = Saved(item, snapshot, self._trusted, digest, self._spool.store)
+        code = [each for _, each in snapshot.memo.copy().values() if issubclass(type(each), _CODE)]
+        del snapshot
+        self._saved[index].drop_temporaries()
+        if is_heavy:
             trusted = {*map(id, self._trusted)}
             for key, each in shared_parts(item, self._last_objects, trusted).common.items():
                 if key not in trusted and (weight := _weight(Snapshot(each))) >= LARGE_BYTES:
                     if self._is_constant(each):
                         self._trusted += (each,)
                     else:
-                        self._reread_bytes = _within_limit(self._reread_bytes + _PICKLING_COST * weight)
+                        self._reread_bytes = _within_limit(self._reread_bytes + PICKLING_COST * weight)
             self._last_objects = objects_in([item], NEAR_OBJECTS)
+        return code
 
     def _is_constant(self, value: Any) -> bool:
         """`is_immutable`, which reads a long tuple only once."""

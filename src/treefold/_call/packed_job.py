@@ -317,6 +317,9 @@ class PackedJob:
     def _originals(self) -> Originals:
         originals, reach = Originals(), self._shipment.reach
         originals.objects, originals.local, originals.spaces = reach.originals, self._pages.originals, reach.spaces
+        originals.keys_may_differ = functools.cache(
+            lambda: not self._manifest.check_fn or self._pages.have_changed_here()
+        )
         return originals
 
 

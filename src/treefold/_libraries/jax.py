@@ -1,6 +1,7 @@
 """JAX's arrays and compiled functions."""
 
 import functools
+import importlib
 import itertools
 import sys
 import weakref
@@ -20,7 +21,10 @@ def reduce_jax_array(array: Any) -> Any:
 
 
 def _jax_array(device_put: Any, values: np.ndarray, is_weak: bool) -> Any:
-    array = device_put(values)
+    jax = sys.modules["jax"]
+    enable_x64 = (jax if hasattr(jax, "enable_x64") else importlib.import_module("jax.experimental")).enable_x64
+    with enable_x64(True):  # Otherwise an array that was made in that mode would be cut to 32 bits.
+        array = device_put(values)
     if is_weak:
         array.aval = array.aval.update(weak_type=True)
     return array

@@ -22,8 +22,9 @@ def add_block(kernel: Callable[[Any, Any], object], shape: Any, dtype: Any, bloc
     image = zeros(shape, dtype)
     for index, item in enumerate(block[1], block[0]):
         try:
-            if _is_new_image(kernel(item, image), image):
+            if _is_new_image(returned := kernel(item, image), image) or _holds_a_lost_part(returned, image):
                 raise TypeError("the kernel returned a new image, which would be lost. Add in place: `image += ...`.")
+            del returned
         except BaseException as error:
             add_note(error, f"The kernel was on item {index}. Elsewhere, each block of items is counted as one item.")
             vars(error)[_KERNELS_ITEM] = index
@@ -66,6 +67,24 @@ def blocks(items: Sequence[Any], length: int | None) -> list[ItemBlock]:
     if operator.index(length) < 1:
         raise ValueError(f"block must be at least 1, not {length}")
     return [(start, items[start : start + length]) for start in range(0, len(items), length)]
+
+
+def _holds_a_lost_part(returned: Any, image: Any) -> bool:
+    """Whether it holds, in any place, what looks like a sum onto a part of the image to which nothing was added."""
+    if returned is None or returned is image:
+        return False
+    arrays, parts = ([each for each in _leaves(value) if isinstance(each, np.ndarray)] for value in (returned, image))
+    for array in arrays:
+        alike = [part for part in parts if part.shape == array.shape]
+        is_new = alike and array.ndim and not any(np.may_share_memory(array, part) for part in parts)
+        if is_new and not any(part.any() for part in alike) and array.any():
+            return True
+    return False
+
+
+def _leaves(value: Any) -> list[Any]:
+    parts = children_of(value)
+    return [leaf for _, part in parts for leaf in _leaves(part)] if container_kind(value.__class__) else [value]
 
 
 def _is_new_image(returned: Any, image: Any) -> bool:

@@ -6,8 +6,11 @@ an aligned address, so zeros come before an array that is not aligned here.
 
 import itertools
 import mmap
+import re
+import weakref
 from collections.abc import Callable, Sequence
 from operator import attrgetter
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -28,6 +31,8 @@ MOST_KEPT_BYTES = 8 << 20
 _NEIGHBOURS = 64
 _MOST_WORK: Any = 10_000
 _C_CONTIGUOUS, _OWNS_DATA, _WRITABLE = 0x1, 0x4, 0x400
+_SHARED_WITH_A_FILE = re.compile(rb"^(\w+)-(\w+) rw.s \w+ \S+ \d+ +(?!/dev/zero )/", re.MULTILINE)
+_have_files = weakref.WeakKeyDictionary[mmap.mmap, bool]()
 _ROW = np.dtype(
     [(name, np.int64) for name in ("low", "high", "number", "offset", "home", "home_offset", "home_bytes", "cost")]
     + [("is_writable", bool)]
@@ -40,9 +45,14 @@ Location = tuple[int, int, Index | int]
 
 
 def is_a_files_memory(array: Array) -> bool:
-    """Whether writing to it changes a file, as far as one can tell from the array."""
+    """Whether writing to it changes a file. A large result, for one, lies in a map that has none."""
     *_, whole = (each for each in bases_of(array) if isinstance(each, np.ndarray))
-    return isinstance(owner_of(whole), mmap.mmap) and whole.flags.writeable and getattr(whole, "mode", "") != "c"
+    if not (isinstance(owner := owner_of(whole), mmap.mmap) and whole.flags.writeable):
+        return False
+    if owner not in _have_files:
+        address, lines = extent_of(whole)[0], _SHARED_WITH_A_FILE.findall(Path("/proc/self/maps").read_bytes())
+        _have_files[owner] = any(int(start, 16) <= address < int(stop, 16) for start, stop in lines)
+    return _have_files[owner]
 
 
 def large_read_only_map(array: Array) -> mmap.mmap | None:

@@ -11,9 +11,10 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+from blake3 import blake3
 
 from treefold._errors import InputChanged
-from treefold._file_stamps import opened, server_of, stamp_at, stamp_of
+from treefold._file_stamps import is_in_memory, opened, stamp_at, stamp_of
 from treefold._pack.arrays import extent_of, large_read_only_map
 from treefold._pack.pickling import Call, receive
 from treefold._values.arrays import Array
@@ -43,6 +44,7 @@ class MappedFiles:
         self._stamps: dict[bytes, str] = {}
         self._unshared_devices: set[bytes] = set()
         self._by_address: dict[int, tuple[mmap.mmap, bytes]] = {}
+        self._watches: dict[int, Callable[[], bool]] = {}
         self._most_sent_bytes = memory // 4  # The node holds it once, and each worker has a copy.
 
     def locate(self, array: Array) -> tuple[Call, int] | None:
@@ -61,6 +63,10 @@ class MappedFiles:
         for path, stamp in self._stamps.items():
             if stamp_at(path) != stamp:
                 raise InputChanged(f"{os.fsdecode(path)}, which the job has as a memory map, changed while it ran")
+        for address, is_written in self._watches.items():
+            if is_written():
+                path = self._by_address[address][1]
+                raise InputChanged(f"{os.fsdecode(path)}, which the job has as a memory map, was written to as it ran")
 
     def must_send(self, address: int) -> bool:
         """Whether the nodes that had a map's file are all gone, and the others have room for its content."""
@@ -79,8 +85,7 @@ class MappedFiles:
         with opened(line.path) as descriptor, mmap.mmap(descriptor, 1, access=mmap.ACCESS_READ) as again:
             if _line_of(again)[1:3] != line[1:3]:  # Another file has taken its place.
                 return None
-            if server_of(os.fstat(descriptor)):
-                os.fsync(descriptor)
+            is_written = watch_writes(descriptor, whole)
             stamp = stamp_of(status := os.fstat(descriptor))
         tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds.
         time.sleep(min(max(status.st_ctime + tick_s - time.time(), 0), tick_s))
@@ -89,7 +94,25 @@ class MappedFiles:
             return None
         self._stamps.setdefault(line.path, stamp)
         self._by_address[address := _address(whole)] = whole, line.path
+        self._watches[address] = is_written
         return Call(map_again, line.path, stamp, line.offset, len(whole), address), address
+
+
+def watch_writes(descriptor: int, whole: mmap.mmap) -> Callable[[], bool]:
+    """From now on a write through any map of the file moves its times, or else makes the function give True.
+
+    Linux moves them only at the first write to a clean page.
+    """
+    if not is_in_memory(os.fstat(descriptor)):
+        with contextlib.suppress(OSError):  # A read-only file system may have nothing to sync with.
+            os.fsync(descriptor)
+        return lambda: False
+
+    def digest() -> bytes:
+        return blake3(np.frombuffer(whole, np.uint8).data, max_threads=blake3.AUTO).digest()
+
+    before = digest()
+    return lambda: digest() != before
 
 
 def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -> Any:

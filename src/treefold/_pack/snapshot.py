@@ -13,6 +13,7 @@ from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.caches import recipe_of
 from treefold._pack.identity import module_space
 from treefold._pack.packages import SCRIPT
+from treefold._pack.pickling import _NAN as NAN
 from treefold._pack.pickling import NEXT_BUFFER, Loader, Pickler, copy_of_globals, is_library_function
 from treefold._python.collector import no_collections
 from treefold._python.objects import CONSTANTS
@@ -78,13 +79,16 @@ class Snapshot(Pickler):
     def held_arrays(self) -> list[Array]:
         return [each for each, order in self.arrays if order is not _ITSELF]
 
-    def save(self, store: Callable[[Any], Callable[[], Any]]) -> Callable[[], Any]:
+    def may_hold_a_nan(self) -> bool:
+        return any(map(NAN.search, self.frames))
+
+    def save(self, store: Callable[[Any], Callable[[], Any]], nans: dict[int, float] | None = None) -> Any:
         """A function that rebuilds the value. `store` keeps an array, and gives the function that fetches it."""
         stream = b"".join(self.frames)
         is_long = len(stream) > _LONG_STREAM_BYTES
         fetch_stream = store(np.frombuffer(stream, np.uint8)) if is_long else functools.partial(_same, stream)
         beside = [functools.partial(_same, each) if order is _ITSELF else store(each) for each, order in self.arrays]
-        return functools.partial(_rebuild, fetch_stream, beside, self._primed)
+        return functools.partial(_rebuild, fetch_stream, beside, nans or None, primed=self._primed)
 
     def reducer_override(self, obj: Any) -> Any:
         kind: Any = type(obj)
@@ -143,8 +147,19 @@ def _same(value: Any, *_: Any) -> Any:
     return value
 
 
-def _rebuild(stream: Callable[[], Any], beside: list[Callable[[], Any]], primed: Sequence[Any]) -> Any:
-    return Loader([stream()], [fetch() for fetch in beside], primed=primed).load()
+def _rebuild(
+    stream: Callable[[], Any],
+    beside: list[Callable[[], Any]],
+    nans: dict[int, float] | None,
+    memo: dict[int, Any] | None = None,
+    *,
+    primed: Sequence[Any],
+) -> Any:
+    """`memo` gets the value's parts, by their places in the pickle."""
+    value = (loader := Loader([stream()], [fetch() for fetch in beside], nans=nans, primed=primed)).load()
+    if memo is not None:
+        memo.update(loader.memo.copy())
+    return value
 
 
 def keep_in_memory(array: Array) -> Callable[[], Array]:

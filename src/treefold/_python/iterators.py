@@ -47,6 +47,11 @@ def runs_no_code(iterator: Any) -> bool:
     return type(iterator) in _READERS
 
 
+def names_in(iterator: Any) -> tuple[str, ...]:
+    """The globals and attributes that a generator's own code names."""
+    return iterator.gi_code.co_names if type(iterator) is types.GeneratorType else ()
+
+
 def assigned_by(iterator: Any) -> set[str]:
     """The names that its code, or a function that this names, assigns, and `name[` where it sets an entry."""
     assigned, seen, pending = set[str](), dict[int, Any](), [iterator]

@@ -29,7 +29,11 @@ def is_last_use(data: Any, references: int) -> bool:
     if not (caller.f_back and caller.f_back.f_code in FOLDS):
         return False
     unnamed, named = _most_references(caller.f_code, caller.f_lasti)
-    return references <= unnamed or (references <= named and any(each is data for each in caller.f_locals.values()))
+    if references <= unnamed or references > named:
+        return references <= unnamed
+    # A closure's variable outlives the call.
+    own = {*caller.f_code.co_varnames} - {*caller.f_code.co_cellvars}
+    return any(each is data for name, each in caller.f_locals.items() if name in own)
 
 
 @lru_cache(maxsize=64)

@@ -81,7 +81,11 @@ def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
 def _parts_of_containers(a: Any, b: Any) -> _Pairs | None:
     if len(a) != len(b):
         return None
-    return zip([*a, *a.values()], [*b, *b.values()], strict=True) if type(a) is dict else zip(a, b, strict=True)
+    a, b = ([*a, *a.values()], [*b, *b.values()]) if type(a) is dict else (a, b)
+    kinds = [*map(type, a)]
+    if _PLAIN_ATOMS.issuperset(kinds):
+        return () if kinds == [*map(type, b)] and a == b else None
+    return zip(a, b, strict=True)
 
 
 def _parts_of_arrays(a: Any, b: Any) -> _Pairs | None:

@@ -1,0 +1,171 @@
+"""Notices if drawing the items changes anything else that the job reads. No copy of an item could mend that."""
+
+import contextlib
+import decimal
+import functools
+import mmap
+import os
+import pickle
+import sys
+import types
+import weakref
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from treefold._errors import InputChanged
+from treefold._file_stamps import opened, times_at
+from treefold._pack.code import Shipment
+from treefold._pack.mapped_files import place_in_its_file, watch_writes
+from treefold._pack.packages import is_library_module
+from treefold._pack.settings import capture_settings, capture_variables
+from treefold._pack.variables import Variables, changes, leaves, take_marks
+from treefold._python.mentions import mentions
+from treefold._python.objects import ATOMS, HEAP_TYPE
+
+PICKLING_COST = 32
+"""Pickling takes about so many times as long as hashing does."""
+_CHECKS_BYTES, _CHECKS_BYTES_AN_ITEM, _LEAST_CHECK_BYTES = 256 << 20, 1 << 10, 1 << 20
+"""How much of what `fn` captures is read while items are drawn. It is always read after the last one."""
+_CHECKS_GROWTH = 4
+_FIRST_CHECKS = 32
+"""The settings are slow to read, so after so many checks they are read only at those that are far apart."""
+_BUILDING_METHODS = ("__init__", "__new__", "__post_init__")
+_ADVICE = "Items are all drawn before fn runs, so put the value in the item, as in `yield frequency, shot`."
+
+
+class Surroundings:
+    """Make it once the first item has been drawn."""
+
+    def __init__(self, code: dict[str, Any], assigned: set[str]) -> None:
+        """`code` is `fn` and `op`, by name. See `assigned_by`."""
+        self._code, self._assigned, self._shipment = code, assigned, Shipment()
+        self._check_bytes, self._checks, self._check_at = _LEAST_CHECK_BYTES, 0, 0
+        self._known_code: set[Any] = set()
+        self._add(code)
+        self._marks = take_marks(self._variables())
+        self._fns_own = {*self._marks}, {*self._shipment.reach.names}
+        """The variables that the code reaches without the items, and the names that it mentions."""
+        self._suspected = self._suspects()
+        self._settings, self._environment = _settings(), capture_variables(())
+        self._modules = len(sys.modules)
+
+    def note_code(self, found: Iterable[Any]) -> None:
+        """The classes, functions and modules in the item that was drawn last. Their globals are read too."""
+        new = {getattr(each, "__code__", each): each for each in found}
+        if new := {key: each for key, each in new.items() if key not in self._known_code}:
+            self._known_code |= new.keys()
+            if own := [*filter(_is_the_users, new.values())]:
+                self._add({"items": own}, lenient=True)
+                self._marks |= take_marks(self._variables(), known=self._marks)
+                self._suspected = self._suspects()
+
+    def after_item(self, count: int) -> None:
+        if self._suspected and self._suspected != (now := self._suspects()):
+            self._suspected = now
+            self._check_variables()
+        if count >= self._check_at:
+            self.check(with_settings=self._checks < _FIRST_CHECKS or count > _CHECKS_GROWTH * self._checks)
+            self._checks += 1
+            affordable_at = (self._checks * self._check_bytes - _CHECKS_BYTES) // _CHECKS_BYTES_AN_ITEM
+            self._check_at = min(affordable_at, _CHECKS_GROWTH * count)
+
+    def check(self, *, with_settings: bool = True) -> None:
+        self._check_variables()
+        strings, before, now = self._shipment.reach.strings, self._environment, capture_variables(())
+        if len(sys.modules) != self._modules:  # An import may set variables of its own.
+            self._modules = len(sys.modules)
+            before |= {name: now[name] for name in now.keys() - before.keys() - strings}
+        for name in sorted(name for name, _ in before.items() ^ now.items()):
+            raise InputChanged(f"the iterator changed the environment variable {name}, which fn would see. {_ADVICE}")
+        for name, value in _settings().items() if with_settings else ():
+            if self._settings.setdefault(name, value) != value:
+                what = "the working folder" if name == "os" else f"a setting of {name}"
+                raise InputChanged(f"the iterator changed {what}, under which fn runs. {_ADVICE}")
+
+    def _add(self, roots: dict[str, Any], *, lenient: bool = False) -> None:
+        table_bytes = self._shipment.table_bytes
+        frames, layout = self._shipment.add(roots, lenient=lenient)
+        pickled_bytes = sum(map(len, frames)) + self._shipment.table_bytes - table_bytes
+        self._check_bytes += sum(layout.sizes) + PICKLING_COST * pickled_bytes
+
+    def _variables(self) -> Variables:
+        return [*self._code.items(), *self._shipment.reach.variables()]
+
+    def _check_variables(self) -> None:
+        reach = self._shipment.reach
+        for name in changes(self._marks, take_marks(self._variables())):
+            is_read = name in self._fns_own[0] or self._items_may_read(name)
+            if is_read and name.rpartition(".")[2] not in reach.drawing_names - reach.mapping_names:
+                raise InputChanged(f"the iterator changed `{name}`, which fn uses. {_ADVICE}")
+
+    def _items_may_read(self, variable: str) -> bool:
+        """False if only methods that nothing calls name it, such as those that read an item from its file."""
+        reach, named = self._shipment.reach, {*self._fns_own[1]}
+        if type(next(iter(self._code.values()))) not in (types.FunctionType, types.MethodType, functools.partial):
+            return True
+        members = (
+            (name, getattr(each, "__func__", each)) for kind in reach.classes for name, each in vars(kind).items()
+        )
+        waiting = {each: name for name, each in members if type(each) is types.FunctionType}
+        called = [each for each in reach.originals.values() if type(each) is types.FunctionType and each not in waiting]
+        while called:
+            for code in (each.__code__ for each in called):
+                named.update(mentions(code).names, mentions(code).strings, code.co_freevars, code.co_varnames)
+            called = [each for each, name in waiting.items() if name in named or _is_special(name)]
+            waiting = {each: name for each, name in waiting.items() if each not in called}
+        return not named.isdisjoint([*variable.split("."), "getattr", "methodcaller"])
+
+    def _suspects(self) -> list[tuple[str, Any]]:
+        """A mark for each variable that the iterator's code may set. These are looked at for every item."""
+        mapping_names = self._shipment.reach.mapping_names
+        assigned = {each for each in self._assigned if each.removesuffix("[") in mapping_names}
+        parts = (leaf for each in self._variables() for leaf in leaves(*each, ())) if assigned else ()
+        return [
+            (name, take_marks([(name, part)]) if f"{name}[" in assigned or type(part) in ATOMS else id(part))
+            for name, part in ((name.rpartition(".")[2], part) for name, part in parts)
+            if name in assigned or f"{name}[" in assigned
+        ]
+
+
+class MappedWhileDrawn:
+    """The files of the items' large read-only maps, which are not read. So their times must not change."""
+
+    def __init__(self) -> None:
+        self._seen = weakref.WeakSet[mmap.mmap]()
+        self._files: dict[tuple[bytes, int], tuple[str, Callable[[], bool]]] = {}
+
+    def note(self, whole: mmap.mmap) -> None:
+        if whole not in self._seen:
+            self._seen.add(whole)
+            # It may have no file, or no longer a name.
+            with contextlib.suppress(OSError, ValueError), opened(path := place_in_its_file(whole)[0]) as descriptor:
+                if (file := (path, os.fstat(descriptor).st_ino)) not in self._files:
+                    is_written = watch_writes(descriptor, whole)
+                    self._files[file] = times_at(path), is_written
+
+    def check(self) -> None:
+        for (path, inode), (times, is_written) in self._files.items():
+            with contextlib.suppress(FileNotFoundError):  # A file that has been replaced is still mapped as it was.
+                if os.stat(path).st_ino == inode and (times_at(path) != times or is_written()):
+                    raise InputChanged(
+                        f"{os.fsdecode(path)} changed while the items were drawn, and an earlier item is a memory map "
+                        "of it. Yield a copy, as in `np.array(gather)`, or write each item to a file of its own."
+                    )
+
+
+def _is_special(name: str) -> bool:
+    return name.startswith("__") and name.endswith("__") and name not in _BUILDING_METHODS
+
+
+def _is_the_users(code: Any) -> bool:
+    if isinstance(code, type) and not code.__flags__ & HEAP_TYPE:
+        return False
+    return not is_library_module(code.__name__ if isinstance(code, types.ModuleType) else code.__module__)
+
+
+def _settings() -> dict[str, Any]:
+    """Without what changes by itself, and changes no value."""
+    settings: dict[str, Any] = capture_settings()
+    (context := decimal.getcontext().copy()).clear_flags()
+    filters = [each for each in pickle.loads(settings["warnings"]) if each[0] == "error"]
+    return settings | {"decimal": repr(context), "warnings": filters}

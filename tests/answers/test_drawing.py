@@ -1,0 +1,158 @@
+"""An item is what it was when it was drawn, and drawing may change nothing else that the job reads."""
+
+from program_tables import table
+
+import treefold
+
+STATIONS = """
+class Station:
+    def __init__(self):
+        self.picks = []
+stations = [Station(), Station()]
+gains = dict.fromkeys([*stations, np.nan], 2)
+"""
+
+RESTORED = {
+    "object beside a refilled buffer": STATIONS
+    + """
+def read():
+    buffer = np.empty(SIZE)
+    for i in range(COUNT):
+        buffer[:] = i
+        yield stations[i % 2], np.nan, buffer
+fn, items = lambda item: [gains[item[0]] * gains[item[1]] * item[2][0]], read()
+""",
+    "object in a refilled dict": STATIONS
+    + """
+def read():
+    header = {}
+    for i in range(COUNT):
+        header.update(station=stations[i % 2], line=i // 4)
+        yield header
+fn, items = lambda header: [gains[header["station"]] * header.pop("line")], read()
+""",
+    "closures of the loop's variable": """
+        def wavelets():
+            for frequency in range(COUNT):
+                yield lambda t: frequency * t
+        fn, items = lambda wavelet: [wavelet(1)], wavelets()
+    """,
+    "closures inside items": """
+        def program(run):
+            items = ({"work": (lambda: x * x,)} for x in range(COUNT))
+            return run(lambda item: [item["work"][0]()], operator.add, items)
+    """,
+    "generator that is seeded for each item": """
+        def read():
+            rng = random.Random()
+            for i in range(COUNT):
+                rng.seed(i)
+                yield rng
+        fn, items = lambda rng: [rng.random()], read()
+    """,
+    "global that only the reading of an item changes": """
+        READ = []
+        class Shot:
+            count = 0
+            def __init__(self):
+                Shot.count += 1
+            @classmethod
+            def read(cls, number):
+                READ.append(number)
+                return cls()
+            def fold(self):
+                return 1
+        fn, items = lambda shot: shot.fold(), map(Shot.read, range(COUNT))
+    """,
+    "decimal arithmetic, and a folder that is left before each item": """
+        import contextlib, decimal
+        def read():
+            for i in range(COUNT):
+                with contextlib.chdir("/"):
+                    third = decimal.Decimal(i) / 3
+                yield third
+        fn, items = lambda third: [third], read()
+    """,
+    "maps of a file that is replaced": """
+        def read():
+            for i in range(3):
+                np.save("new.npy", np.full(2_200_000, float(i)))
+                os.replace("new.npy", "gather.npy")
+                yield np.load("gather.npy", mmap_mode="r")
+        fn, items = lambda gather: [float(gather[-1])], read()
+    """,
+}
+
+REFUSED = {
+    "lazy chunks": """
+        def chunks(rest):
+            for first in rest:
+                yield first, rest
+        fn, items = lambda chunk: chunk[0] + next(chunk[1]), chunks(iter(range(2 * COUNT)))
+    """,
+    "random generator that both draw from": """
+        rng = np.random.default_rng(0)
+        fn, items = lambda item: [item[0].random() + item[1]], ((rng, rng.random()) for _ in range(COUNT))
+    """,
+    "global that an item's method reads": """
+        SETTINGS = {}
+        class Shot:
+            def migrate(self):
+                return self.frequency()
+            def frequency(self):
+                return [SETTINGS["frequency"]]
+        fn, items = lambda shot: shot.migrate(), (Shot() for SETTINGS["frequency"] in range(COUNT))
+    """,
+    "global that a yielded function reads": """
+        def wavelets():
+            global frequency
+            for frequency in range(COUNT):
+                yield lambda: frequency
+        fn, items = lambda wavelet: [wavelet()], wavelets()
+    """,
+    "attribute of a yielded class": """
+        class Shot:
+            pass
+        def sweep():
+            for Shot.gain in range(COUNT):
+                yield Shot
+        fn, items = lambda shot: [shot.gain], sweep()
+    """,
+    "working folder": """
+        def surveys(home=os.getcwd()):
+            for i in range(COUNT):
+                os.makedirs(f"{home}/{i}")
+                os.chdir(f"{home}/{i}")
+                yield i
+        fn, items = lambda i: [os.path.basename(os.getcwd())], surveys()
+    """,
+    "environment variable": """
+        fn, items = lambda i: [os.environ["SURVEY"]], (0 for os.environ["SURVEY"] in "abc")
+    """,
+    "decimal context": """
+        import decimal
+        def read():
+            for i in range(COUNT):
+                with decimal.localcontext(prec=3):
+                    yield i
+        fn, items = lambda i: [decimal.Decimal(i) / 7], read()
+    """,
+    "maps of a file that is written again": """
+        def read():
+            for i in range(3):
+                np.save("gather.npy", np.full(2_200_000, float(i)))
+                os.utime("gather.npy", (i, i))  # as the clock would, however coarse it is
+                yield np.load("gather.npy", mmap_mode="r")
+        fn, items = lambda gather: [float(gather[-1])], read()
+    """,
+}
+
+
+@table(RESTORED)
+def test_only_what_has_changed_is_restored(check, program):
+    check.same(program)
+
+
+@table(REFUSED)
+def test_what_no_copy_can_restore_is_refused(check, program):
+    check.refused(program, treefold.InputChanged)
