@@ -1,6 +1,8 @@
 """The `treefold` command. Each subcommand imports what it needs when it runs, so that a node starts quickly."""
 
 import argparse
+import atexit
+import io
 import json
 import logging
 import os
@@ -163,7 +165,10 @@ def _node(args: argparse.Namespace) -> int:
     if not usable_bytes(memory):
         raise ValueError(f"{format_size(memory)} of memory leaves none for jobs: give a node more, such as 8GB")
     if not args.supervised:  # A supervisor shows whatever its nodes print as warnings.
-        logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+        # Exit would wait for the handler's lock and a buffer's, which a write to a stalled reader holds.
+        unbuffered = io.TextIOWrapper(io.FileIO(2, "w", closefd=False), errors="backslashreplace", write_through=True)
+        logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", stream=unbuffered)
+        atexit.unregister(logging.shutdown)
     run_node(
         key=key,
         listen=args.listen,

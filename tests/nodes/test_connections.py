@@ -135,7 +135,7 @@ def test_a_connected_caller_needs_no_name_server(monkeypatch):
         monkeypatch.setattr(socket, "getaddrinfo", only_numbers)
         add_images(cluster)
         for link in cluster._session.links.connected():
-            cluster._loop.call_soon_threadsafe(link.control.abort)
+            cluster._loop.post(link.control.abort)
         add_images(cluster)
 
 
@@ -147,7 +147,7 @@ def test_a_listed_node_that_does_not_answer_is_named_once(caplog, is_listed_firs
             node.cluster.close()
         list_as_member(node, address)
         with node.connect() if is_listed_first else node.cluster as cluster:
-            wait_until(lambda: any("error" in row for row in cluster.status()))
+            wait_until(lambda: any(row.get("error", links.SILENCE) != links.SILENCE for row in cluster.status()))
             add_images(cluster)
         assert sum(address in record.getMessage() for record in caplog.records) == 1
 

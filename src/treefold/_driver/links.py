@@ -29,6 +29,7 @@ from .._wire.protocol import AskMembers, Busy, Members, NodeSays, Welcome
 from .dialling import dial_as_driver
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
+SILENCE = "it does not answer"
 Result = TypeVar("Result")
 
 
@@ -59,6 +60,7 @@ class LinkObserver(Protocol):
     def disconnected(self, link: Link, *, gone: bool) -> None: ...
     def heard(self, link: Link, message: NodeSays) -> None: ...
     def warn(self, text: str) -> None: ...
+    def awaits(self, node: NodeId) -> bool: ...
 
 
 async def _in_thread(function: Callable[[], Result]) -> Result:
@@ -80,6 +82,8 @@ class Links:
     def __init__(self, seeds: list[str], keys: Credentials, listener: LinkObserver) -> None:
         self.driver = secrets.token_hex(8)
         self.by_node: dict[NodeId, Link] = {}
+        self._left_out: dict[NodeId, Link] = {}
+        """Those that new jobs go without. To running ones they are silent, and may yet come back."""
         self._seeds, self._keys, self._listener = seeds, keys, listener
         self._owner = f"{_user()}@{socket.gethostname()}, pid {os.getpid()}".encode(errors="replace").decode()
         note_caller()
@@ -100,6 +104,13 @@ class Links:
 
     def connected(self) -> list[Link]:
         return [link for link in self.by_node.values() if link.control]
+
+    def unanswered(self) -> dict[str, str]:
+        """The addresses that are being dialled and lead to no node, each with the cause."""
+        untried = dict.fromkeys(self._tasks.keys() - self._tried, SILENCE)
+        causes = untried | {address: str(error) for address, error in self.errors.items()}
+        names = {name for link in self.by_node.values() for name in (link.dialled, link.facts.address)}
+        return {address: cause for address, cause in causes.items() if address not in names}
 
     async def wait_for_nodes(self, least: int, timeout_s: float, refused_s: float) -> None:
         began, enough_at = self._loop.time(), None
@@ -166,7 +177,8 @@ class Links:
             dialled_at = self._loop.time()
             try:
                 # The name is tried in turn with the numbers, since it may have come to mean another machine.
-                connection, facts, reached = await self._dial(link.reached if link and failures % 2 == 0 else address)
+                numbers = link and link.dialled == address and failures % 2 == 0 and link.reached
+                connection, facts, reached = await self._dial(numbers or address)
             except Exception as error:  # such as a lack of threads, which must not end the dialling for good
                 if not self._dial_failed(address, error, lost_at):
                     return
@@ -180,8 +192,11 @@ class Links:
             self.errors.pop(address, None)
             self._forget_nodes_at(address, but=facts.node)
             link = self.by_node.setdefault(facts.node, Link(address, facts))
-            if link.dialled == address:
-                link.reached = reached
+            self._left_out.pop(facts.node, None)
+            has_moved = link.wants_redial.is_set() and link.dialled != facts.address
+            if link.dialled == address or has_moved:
+                link.dialled, link.reached = address, reached
+                link.facts = msgspec.structs.replace(link.facts, address=facts.address)
                 await self._adopt(link, connection)
             else:  # two names for one node
                 connection.socket.close()
@@ -216,8 +231,10 @@ class Links:
         if lost_at > oldest or not any(link.control and link.heard_at > lost_at + 1 for link in self.by_node.values()):
             return True
         for node in [node for node, link in self.by_node.items() if link.dialled == address]:
-            self._drop(node)  # running jobs are not told, since to them it is silent and may yet come back
-        if address in self._seeds or self._listed_at.get(address, oldest) > oldest:
+            self._left_out[node] = self._drop(node)
+        self._left_out = {node: link for node, link in self._left_out.items() if self._listener.awaits(node)}
+        is_awaited = any(link.dialled == address for link in self._left_out.values())
+        if is_awaited or address in self._seeds or self._listed_at.get(address, oldest) > oldest:
             return True
         del self._tasks[address], self.errors[address]
         self._listed_at.pop(address, None)
@@ -280,6 +297,8 @@ class Links:
     def _forget_nodes_at(self, address: str, but: NodeId | None) -> None:
         for node in [node for node, link in self.by_node.items() if link.dialled == address and node != but]:
             self._listener.disconnected(self._drop(node), gone=True)
+        for node in [node for node, link in self._left_out.items() if link.dialled == address and node != but]:
+            self._listener.disconnected(self._left_out.pop(node), gone=True)
 
     def _drop(self, node: NodeId) -> Link:
         link = self.by_node.pop(node)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import queue
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
@@ -41,7 +42,7 @@ from .collector import check_room_for
 from .dialling import dial_as_driver
 from .job import Job, fail
 from .job_queue import JobQueue, most_at_once
-from .links import Link, Links
+from .links import SILENCE, Link, Links
 from .news import NodeNews
 from .printing import Printing
 from .run import Run
@@ -190,11 +191,12 @@ class Session:
                 if not answer.done():  # after heavy loss, a new connection works long before TCP retries on the old one
                     link.wants_redial.set()
             await asyncio.wait(answers, timeout=QUESTION_S)
-        rows = {address: {"error": str(error)} for address, error in self.links.errors.items()}
+        rows = [{"address": address, "error": cause} for address, cause in self.links.unanswered().items()]
+        claims = Counter(link.facts.address for link in links)  # Containers on several machines may have the same.
         for link, answer in zip(links, answers, strict=True):
-            rows.pop(link.dialled, None)
-            rows[link.facts.address] = answer.result().facts if answer.done() else {"error": "it does not answer"}
-        return [{"address": address, **facts} for address, facts in sorted(rows.items())]
+            address = link.facts.address if claims[link.facts.address] == 1 else link.dialled
+            rows.append({"address": address} | (answer.result().facts if answer.done() else {"error": SILENCE}))
+        return sorted(rows, key=lambda row: row["address"])
 
     async def stamps(self, links: list[Link], path: bytes) -> set[str]:
         """Those of a file on the nodes that answer. The others are dropped from `links`, so they delay a job once."""
@@ -221,6 +223,9 @@ class Session:
         for run in self.runs.values():
             with _failing(run):
                 run.disconnected(link, gone=gone)
+
+    def awaits(self, node: NodeId) -> bool:
+        return bool(self.staged_calls) or any(node in run.coordinator.members for run in self.runs.values())
 
     def heard(self, link: Link, message: NodeSays) -> None:
         node, address = link.facts.node, link.facts.address

@@ -19,7 +19,15 @@ from .._file_stamps import stamp_at
 from .._machine import installed_versions, processor, raise_descriptor_limit
 from .._signals import BATCH_WARNINGS
 from .._threads import Threads
-from .._wire.addresses import join_address, listen_at, own_address_towards, split_address
+from .._wire.addresses import (
+    DEFAULT_PORT,
+    is_loopback,
+    is_own,
+    join_address,
+    listen_at,
+    own_address_towards,
+    split_address,
+)
 from .._wire.channel import Channel
 from .._wire.control import Control
 from .._wire.frames import BadFrame
@@ -86,7 +94,16 @@ def run_node(
             raise bugs[0]
 
     with listen_at(listen) as listener:
+        if not advertise and is_loopback(listener.getsockname()[0]) and (far := [*filter(_is_elsewhere, seeds)]):
+            raise ValueError(f"it listens only on this machine, but joins {far[0]}: add --listen :{DEFAULT_PORT}")
         asyncio.run(serve(listener))
+
+
+def _is_elsewhere(address: str) -> bool:
+    with contextlib.suppress(OSError, UnicodeError):
+        found = socket.getaddrinfo(split_address(address)[0], None)
+        return not any(is_own(str(each[4][0])) for each in found)
+    return False
 
 
 def _watch_for_the_end(stop_fd: int | None) -> tuple[asyncio.Event, list[BaseException]]:
@@ -125,6 +142,7 @@ class _Node:
         self._peers = Pool(self._dial, self._lag)
         self._stampers = Threads(MOST_STAMPERS, "treefold-stamp")
         self._membership = Membership(Pool(self._dial), self._locate)
+        self._finds_its_address = False
         self._port: int = listener.getsockname()[1]
         installed_versions()  # so that the first driver need not wait for the scan
 
@@ -134,8 +152,8 @@ class _Node:
             self._membership.address = join_address(*split_address(advertise, self._port))
         elif not ipaddress.ip_address(host).is_unspecified:
             self._membership.address = join_address(host, self._port)
-        if not self._membership.address:
-            self._locate(*seeds)
+        self._finds_its_address = not self._membership.address
+        self._locate(*seeds)
         for seed in seeds:
             self._membership.join(seed)
         Listener(
@@ -161,6 +179,7 @@ class _Node:
         """Drivers are refused first, so that they give this node's work to others at once."""
         self._listener.close()
         for client in self._runtime.clients.values():
+            client.send(self._membership.everyone(0))  # It may know no other node.
             client.close()
         self._membership.close()
         self._peers.close()
@@ -169,6 +188,10 @@ class _Node:
 
     def _locate(self, *seeds: str) -> None:
         """Goes by its address on the way to a seed, or by its name if they are all here. None may resolve yet."""
+        if self._membership.address:
+            if not self._finds_its_address or is_own(split_address(self._membership.address)[0]):
+                return
+            self._membership.address = ""
         family = socket.AF_INET if self._listener.family == socket.AF_INET else socket.AF_UNSPEC
         for host in (hosts := [*filter(None, (own_address_towards(split_address(seed)[0], family) for seed in seeds))]):
             self._reached_at(host)

@@ -65,6 +65,17 @@ def own_address_towards(host: str, family: int = socket.AF_UNSPEC) -> str | None
     return None
 
 
+def is_own(host: str) -> bool:
+    """False for an address in numbers that this machine does not have."""
+    try:
+        if number := _as_number(host):
+            with socket.socket(socket.AF_INET if number.version == 4 else socket.AF_INET6, socket.SOCK_DGRAM) as probe:
+                probe.bind((host, 0))
+    except OSError as error:
+        return error.errno not in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
+    return True
+
+
 def is_loopback(host: str) -> bool:
     number = _as_number(host)
     return number.is_loopback if number else host.lower().partition(".")[0] in ("localhost", "ip6-localhost")

@@ -7,6 +7,7 @@ import signal
 import socket
 import sys
 import traceback
+from collections import deque
 from pathlib import Path
 from typing import NoReturn
 
@@ -33,6 +34,7 @@ class Zygote:
         self._pids: dict[int, int] = {}
         self._codes: dict[int, int] = {}
         """Of workers that have exited, until all that they started has too."""
+        self._unsent: deque[Forked | NotForked | Exited] = deque()
         self._woken, self._waker = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
     def run(self) -> None:
@@ -56,9 +58,14 @@ class Zygote:
             sweep_all(self._folder)
 
     def _step(self) -> bool:
-        if self._woken in select.select([self._node.fileno(), self._woken], [], [])[0]:
+        poll = select.poll()
+        poll.register(self._woken, select.POLLIN)
+        poll.register(self._node, select.POLLIN | select.POLLOUT * bool(self._send()))
+        if self._woken in (events := dict(poll.poll())):
             os.read(self._woken, 4096)
             self._reap()
+            return True
+        if events[self._node.fileno()] == select.POLLOUT:
             return True
         data, fds, _, _ = socket.recv_fds(self._node, 1 << 14, 5 + 4 * MOST_FILES)
         if not data:
@@ -70,13 +77,21 @@ class Zygote:
             self._kill(message.worker)
         return True
 
+    def _send(self) -> int:
+        """Gives how many are left. It never waits, since the node may be waiting to send too."""
+        with contextlib.suppress(BlockingIOError):
+            while self._unsent:
+                self._node.send(msgspec.msgpack.encode(self._unsent[0]), socket.MSG_DONTWAIT)
+                self._unsent.popleft()
+        return len(self._unsent)
+
     def _fork(self, worker: int, gpus: list[str], fds: list[int]) -> None:
         parent = os.getpid()
         try:
             if not (pid := os.fork()):
                 self._become(worker, gpus, fds, parent)
         except OSError as error:
-            self._node.send(msgspec.msgpack.encode(NotForked(worker, error.errno or 0)))
+            self._unsent.append(NotForked(worker, error.errno or 0))
             return
         finally:
             for fd in fds:
@@ -84,7 +99,7 @@ class Zygote:
         with contextlib.suppress(OSError):
             os.setpgid(pid, pid)  # It does so too; whichever is first, `_kill` finds the group.
         self._pids[worker] = pid
-        self._node.send(msgspec.msgpack.encode(Forked(worker, pid)))
+        self._unsent.append(Forked(worker, pid))
 
     def _become(self, worker: int, gpus: list[str], fds: list[int], parent: int) -> NoReturn:
         try:
@@ -124,7 +139,7 @@ class Zygote:
                 code = os.waitstatus_to_exitcode(os.waitpid(self._pids.pop(worker), 0)[1])
                 self._codes[worker] = code
         for worker in self._codes.keys() - end_orphans(self._codes, self._pids.values()):
-            self._node.send(msgspec.msgpack.encode(Exited(worker, self._codes.pop(worker))))
+            self._unsent.append(Exited(worker, self._codes.pop(worker)))
 
 
 if __name__ == "__main__":
