@@ -131,5 +131,5 @@ def test_a_dropped_login_is_tried_again_whatever_ssh_says(bed, tmp_path):
 
 
 def test_a_host_whose_name_cannot_be_looked_up_costs_only_itself(bed, tmp_path):
-    messages = bed.popen(0, [*over_ssh("run", tmp_path, "host1 1\ncn7..lab 1"), "true"], **PIPES).communicate()[1]
+    messages = bed.popen(0, [*over_ssh("run", tmp_path, "localhost 1\ncn7..lab 1"), "true"], **PIPES).communicate()[1]
     assert "started 1 of 2 nodes" in messages and "cn7..lab did not start" in messages
