@@ -17,6 +17,7 @@ from treefold._errors import ImpureFunction
 from treefold._libraries.row import Reducer
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._pack.pickling import NEXT_BUFFER, Call, Loader, Pickler, complete_classes, copy_of_globals, dump, receive
+from treefold._python.finalizers import has_users_finalizer, never_finalize
 from treefold._python.objects import needs_a_token
 from treefold._python.reductions import Reduction, fill
 from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over
@@ -222,6 +223,8 @@ class ResultPickler(Pickler):
     def reducer_override(self, obj: Any) -> Any:
         if self._reduce_first and (reduction := self._reduce_first(obj)):
             return reduction
+        if self._originals.ownership and has_users_finalizer(type(obj)):  # It lives on where it goes.
+            never_finalize(obj)
         if not needs_a_token(obj) or type(obj) is Call:
             return super().reducer_override(obj)
         originals, ownership = self._originals, self._originals.ownership

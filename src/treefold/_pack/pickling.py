@@ -7,7 +7,6 @@ import ctypes
 import enum
 import functools
 import importlib
-import inspect
 import io
 import itertools
 import marshal
@@ -26,15 +25,15 @@ from typing import Any, TypeVar
 
 import cloudpickle
 import numpy as np
-from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID, _dynamic_class_reduce, _make_skeleton_class
 
 from treefold._libraries import table as libraries
 from treefold._libraries.c_libraries import recipe_of_c_type
 from treefold._pack import hints
 from treefold._pack.arrays import LARGE_BYTES
+from treefold._pack.classes import take_apart
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
 from treefold._python.collector import no_collections
-from treefold._python.mentions import mentions, own_names
+from treefold._python.mentions import mentions
 from treefold._python.objects import HEAP_TYPE, compares_by_identity
 from treefold._python.reductions import reducer_of_subclass, set_attributes
 from treefold._values.arrays import Array, Index
@@ -48,8 +47,6 @@ NAMED_NANS = {-1: np.nan, -2: math.nan}
 _NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")
 _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
 _GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it.
-_C_LAYOUT = ("_fields_", "_pack_", "_align_", "_layout_", "_anonymous_")
-_HOOK = "__init_subclass__"
 
 complete_classes: weakref.WeakSet[type] = weakref.WeakSet()
 """cloudpickle finds a class again when it comes back by value. These are not to be filled in once more."""
@@ -148,15 +145,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reduce_class_by_value(self, kind: type) -> Any:
         complete_classes.add(kind)
-        make, arguments, (members, _), *_ = _dynamic_class_reduce(kind)
-        if make is _make_skeleton_class:
-            if members.get("__slots__"):  # Slots would have no effect if they were set later.
-                arguments[3]["__slots__"] = members["__slots__"]
-            if issubclass(kind, ctypes.Structure | ctypes.Union):  # Its layout makes its fields, and is then final.
-                arguments = type, *arguments[1:]
-                arguments[3].update({name: members.pop(name) for name in _C_LAYOUT if name in members})
-                members = {name: each for name, each in members.items() if type(each).__name__ != "CField"}
-            make, arguments = _empty_class, ([*filter(_has_a_spent_hook, kind.__mro__[1:])], *arguments)
+        make, arguments, members = take_apart(kind)
         return make, arguments, hints.with_evaluated_hints(kind, members), None, None, _set_members
 
     def reduce_object(self, obj: Any) -> Any:
@@ -277,28 +266,6 @@ def _set_fields(function: Any, state: tuple[dict[str, Any], Any]) -> None:
         setattr(function, name, value)
 
 
-def _has_a_spent_hook(base: type) -> bool:
-    """What a user's `__init_subclass__` did travels, unless it told a library. A class's keywords are lost."""
-    if not inspect.isfunction(hook := getattr(vars(base).get(_HOOK), "__func__", None)):
-        return False
-    _, *parameters = inspect.signature(hook).parameters.values()
-    needs_a_keyword = any(each.default is each.empty and str(each)[0] != "*" for each in parameters)
-    return needs_a_keyword or not (
-        is_library_module(base.__module__) or any("register_" in name for name in own_names(hook))
-    )
-
-
-def _empty_class(spent: list[type], *arguments: Any) -> Any:
-    hooks = {base: vars(base)[_HOOK] for base in spent if _HOOK in vars(base)}
-    try:
-        for base in hooks:
-            type.__delattr__(base, _HOOK)
-        return _DYNAMIC_CLASS_TRACKER_BY_ID.get(arguments[4]) or _make_skeleton_class(*arguments)
-    finally:
-        for base, hook in hooks.items():
-            type.__setattr__(base, _HOOK, hook)
-
-
 def _set_members(kind: Any, members: dict[str, Any]) -> None:
     for subclass in members.pop("_abc_impl", ()):
         kind.register(subclass)
@@ -384,8 +351,15 @@ def _bare_markers(modules_loaded: int) -> dict[int, tuple[str, str]]:
     }
 
 
-def _reduce_weak_mapping(mapping: Any) -> Any:
-    return type(mapping), (), None, None, iter(list(mapping.items()))
+def _reduce_weak(container: Any) -> Any:
+    entries = list(container if type(container) is weakref.WeakSet else container.items())
+    return type(container), (), entries or None, None, None, _fill_weak
+
+
+def _fill_weak(container: Any, entries: list[Any]) -> None:
+    """What kept the entries alive may not have travelled."""
+    container.update(entries)
+    container._arrived_with = entries
 
 
 _REDUCERS: dict[type, Callable[[Any], Any]] = {
@@ -397,6 +371,7 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = {
     # Python 3.14 cannot pickle one.
     itertools.count: lambda count: (itertools.count, ast.literal_eval(f"{repr(count)[6:-1]},")),
     threading.local: lambda local: (threading.local, (), vars(local), None, None, set_attributes),
-    weakref.WeakKeyDictionary: _reduce_weak_mapping,
-    weakref.WeakValueDictionary: _reduce_weak_mapping,
+    weakref.WeakSet: _reduce_weak,
+    weakref.WeakKeyDictionary: _reduce_weak,
+    weakref.WeakValueDictionary: _reduce_weak,
 }

@@ -14,12 +14,13 @@ import numpy as np
 
 from treefold._libraries import table as libraries
 from treefold._python.containers import attributes
+from treefold._python.finalizers import has_users_finalizer, is_users_function, never_finalize
 from treefold._python.objects import HEAP_TYPE
 
 _ARRAY_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 _PICKLING_HOOKS = (*_ARRAY_HOOKS, "__getstate__", "__getnewargs_ex__")
 _BUILDING_HOOKS = ("__new__", "__init__", "__setitem__", "append", "extend", "__iter__", "items")
-_PLAIN_VALUES: dict[type, Callable[[Any], Any]] = {
+PLAIN_VALUES: dict[type, Callable[[Any], Any]] = {
     float: float.__float__,
     int: int.__int__,
     complex: complex.__complex__,
@@ -70,14 +71,35 @@ def reduction_of(obj: Any) -> Reduction | None:
     kind: Any = type(obj)
     reduce = libraries.reducer_for(kind) or reducer_of_subclass(kind)
     if (parts := reduce(obj) if reduce else NotImplemented) is NotImplemented:
-        parts = copyreg.dispatch_table[kind](obj) if kind in copyreg.dispatch_table else obj.__reduce_ex__(4)
+        parts = _pickles_own(obj)
     return None if isinstance(parts, str) else Reduction.of(parts)
 
 
 def reducer_of_subclass(kind: type) -> Callable[[Any], Any] | None:
-    """For a subclass of an array, an exception or a built-in value, unless it has its own way to be pickled."""
-    if not kind.__flags__ & HEAP_TYPE or kind in copyreg.dispatch_table:
+    """For a class whose objects pickle would get wrong."""
+    if not kind.__flags__ & HEAP_TYPE:
         return None
+    reduce = None if kind in copyreg.dispatch_table else _reducer_by_base(kind)
+    return functools.partial(_reduce_unfinalized, reduce) if has_users_finalizer(kind) else reduce
+
+
+def _reduce_unfinalized(reduce: Callable[[Any], Any] | None, obj: Any) -> Any:
+    if (parts := reduce(obj) if reduce else NotImplemented) is NotImplemented:
+        parts = _pickles_own(obj)
+    return parts if isinstance(parts, str) else (_unfinalized, parts[:2], *parts[2:])
+
+
+def _unfinalized(make: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+    never_finalize(obj := make(*arguments))
+    return obj
+
+
+def _pickles_own(obj: Any) -> Any:
+    return copyreg.dispatch_table[type(obj)](obj) if type(obj) in copyreg.dispatch_table else obj.__reduce_ex__(4)
+
+
+def _reducer_by_base(kind: Any) -> Callable[[Any], Any] | None:
+    """For a subclass of an array, an exception or a built-in value, unless it has its own way to be pickled."""
     if issubclass(kind, np.ndarray):
         return _reduce_array
     base: type
@@ -85,17 +107,29 @@ def reducer_of_subclass(kind: type) -> Callable[[Any], Any] | None:
     if issubclass(kind, BaseException):
         base = next(each for each in kind.__mro__ if issubclass(each, BaseException) and _is_built_in(each))
         reduce = _reduce_exception
-    elif issubclass(kind, (*_FILLED, *_PLAIN_VALUES)):
-        base = next(each for each in (*_FILLED, *_PLAIN_VALUES) if issubclass(kind, each))
+    elif issubclass(kind, (*_FILLED, *PLAIN_VALUES)):
+        base = next(each for each in (*_FILLED, *PLAIN_VALUES) if issubclass(kind, each))
         reduce = _reduce_container if base in _FILLED else _reduce_value
     else:
-        return None
+        return _reduce_delegate if _delegates(kind) else None
     has_own_arguments = _overrides(kind, base, ["__getnewargs__"]) and not hasattr(kind, "_fields")
     if has_own_arguments or _overrides(kind, base, _PICKLING_HOOKS):
         return None
     is_named_tuple = kind.__bases__ == (tuple,) and hasattr(kind, "_fields")
     own = (getattr(kind, name) for name in _BUILDING_HOOKS if _overrides(kind, base, [name]))
     return functools.partial(reduce, base) if not is_named_tuple and types.FunctionType in map(type, own) else None
+
+
+def _delegates(kind: Any) -> bool:
+    """pickle would ask the empty object for `__setstate__`, and its `__getattr__` would recurse."""
+    members = (vars(base) for base in kind.__mro__)
+    hooks = ("__new__", "__getnewargs__", *_PICKLING_HOOKS)
+    is_plain = is_users_function(getattr(kind, "__getattr__", None)) and not _overrides(kind, object, hooks)
+    return is_plain and not any("__call__" in each for each in members)
+
+
+def _reduce_delegate(obj: Any) -> Any:
+    return object.__new__, (type(obj),), attributes(obj) or None, None, None, set_attributes
 
 
 def _is_built_in(kind: type) -> bool:
@@ -143,7 +177,7 @@ def _new_exception(base: Any, kind: type, arguments: tuple[Any, ...]) -> Any:
 
 
 def _reduce_value(base: type, value: Any) -> Any:
-    return _new, (base, type(value), _PLAIN_VALUES[base](value)), attributes(value) or None, None, None, set_attributes
+    return _new, (base, type(value), PLAIN_VALUES[base](value)), attributes(value) or None, None, None, set_attributes
 
 
 def _new(base: Any, kind: type, *value: Any) -> Any:
@@ -153,9 +187,16 @@ def _new(base: Any, kind: type, *value: Any) -> Any:
 def _reduce_container(base: Any, container: Any) -> Any:
     base = dict if base is collections.Counter else base
     content = [*base.items(container)] if issubclass(base, dict) else [*base.__iter__(container)]
+    if getattr(container, "__dict__", None) is container:  # Its keys are its attributes.
+        return _new_attribute_dict, (base, type(container)), (base, content, {}), None, None, _fill_container
     held = attributes(container)
     held |= {"default_factory": container.default_factory} if base is collections.defaultdict else {}
     return _new, (base, type(container)), (base, content, held), None, None, _fill_container
+
+
+def _new_attribute_dict(base: Any, kind: type) -> Any:
+    object.__setattr__(container := base.__new__(kind), "__dict__", container)
+    return container
 
 
 def _fill_container(container: Any, state: tuple[Any, list[Any], dict[str, Any]]) -> None:

@@ -24,8 +24,12 @@ def is_plain(dtype: np.dtype[Any]) -> bool:
 
 def bases_of(array: Any) -> list[Any]:
     """The array, what it is a view of, and so on. The last owns the memory."""
-    base = array.obj if type(array) is memoryview else getattr(array, "base", None)
-    return [array] if base is None else [array, *bases_of(base)]
+    bases = [array]
+    while (array := array.obj if type(array) is memoryview else getattr(array, "base", None)) is not None:
+        if any(array is each for each in bases):  # Cython's array and its view name each other.
+            break
+        bases.append(array)
+    return bases
 
 
 def owner_of(array: Any) -> Any:

@@ -1,0 +1,38 @@
+"""A user's `__del__` gives up what the original object owns, such as a folder. A copy must not."""
+
+import ctypes
+import sysconfig
+import threading
+import types
+from typing import Any
+
+_STANDARD_LIBRARY = (sysconfig.get_path("stdlib"), "<frozen ")
+_lock = threading.RLock()
+_call_finalizer = ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyObject_CallFinalizer", ctypes.pythonapi))
+
+
+def is_users_function(function: Any) -> bool:
+    if type(function) is not types.FunctionType:
+        return False
+    file = function.__code__.co_filename
+    return not (file.startswith(_STANDARD_LIBRARY) or "site-packages" in file or "dist-packages" in file)
+
+
+def has_users_finalizer(kind: type) -> bool:
+    """A library's frees memory that each copy has for itself."""
+    return is_users_function(getattr(kind, "__del__", None))
+
+
+def never_finalize(obj: Any) -> None:
+    """Python finalizes an object only once (PEP 442), so this has it done now, with nothing to do."""
+    kind, address = type(obj), id(obj)
+    with _lock:
+        own, finalize = vars(kind).get("__del__"), getattr(kind, "__del__", lambda _: None)
+        type.__setattr__(kind, "__del__", lambda each: None if id(each) == address else finalize(each))
+        try:
+            _call_finalizer(obj)
+        finally:
+            if own:
+                type.__setattr__(kind, "__del__", own)
+            else:
+                type.__delattr__(kind, "__del__")
