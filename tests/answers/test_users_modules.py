@@ -285,16 +285,42 @@ def fn(name):
 items = [{!r}] * 3
 """
 
-REMADE_BY_THE_IMPORT = {
+WITHOUT_STATE = {
     "lock": "thing = threading.Lock()\ndef use(i):\n    with thing:\n        return i",
     "logger": "import logging\nthing = logging.getLogger('survey')\nuse = lambda i: thing.debug('shot') or i",
     "thread-local": "thing = threading.local()\nuse = lambda i: getattr(thing, 'gain', 2)",
-    "connection": "import sqlite3\nthing = sqlite3.connect('')\nuse = lambda i: thing.execute('select 2').fetchone()",
-    "open file": "thing = open(__file__, 'rb')\nuse = lambda i: os.pread(thing.fileno(), 6, 0)",
+    "semaphore": "thing = threading.BoundedSemaphore(2)\ndef use(i):\n    with thing:\n        return i",
+    "event": "thing = threading.Event()\nuse = lambda i: thing.is_set() + i",
+    "pool": "import concurrent.futures as futures\nthing = futures.ThreadPoolExecutor(2)\n"
+    "use = lambda i: sum(thing.map(abs, range(i)))",
+    "struct": "import struct\nthing = struct.Struct('>h')\nuse = lambda i: thing.pack(i)",
+    "ufunc": "thing = np.frompyfunc(lambda x: x * COUNT, 1, 1)\nuse = lambda i: thing(i)",
     "lock in a class": "class Store:\n    lock = threading.Lock()\nuse = lambda i: Store.lock.locked() + i",
 }
 
 SURVEY = "# file: survey.py\n{}\n# main\nimport survey\n{}\nfn = survey.use"
+
+SOLVER = """
+import scipy.sparse.linalg
+factorise = lambda speed: scipy.sparse.linalg.splu(scipy.sparse.csc_array(speed * np.eye(2)))
+thing = factorise(1.0)
+use = lambda i: float(thing.solve(np.ones(2))[0])
+"""
+
+WITH_STATE = {
+    "connection": SURVEY.format(
+        "import sqlite3\nthing = sqlite3.connect('')\nthing.execute('create table picks (shot)')\n"
+        "use = lambda i: thing.execute('select count(*) from picks').fetchone()[0]",
+        "survey.thing.execute('insert into picks values (1)')",
+    ),
+    "position": SURVEY.format("thing = open(__file__, 'rb')\nuse = lambda i: thing.read(6)", ""),
+    "factors": SURVEY.format(f"# needs: scipy{SOLVER}", "survey.thing = survey.factorise(2.0)"),
+    "factors made on first use": SURVEY.format(
+        f"# needs: scipy{SOLVER}thing = None\ndef use(i, speed=1.0):\n    global thing\n"
+        "    thing = thing or factorise(speed)\n    return float(thing.solve(np.ones(2))[0])",
+        "survey.use(0, 2.0)",
+    ),
+}
 
 NOT_REMADE = {
     "another file": SURVEY.format(
@@ -542,9 +568,14 @@ def test_a_global_that_no_code_mentions_has_the_callers_value_or_is_too_large(ch
     check.same(program, unless=treefold.NotSerializable if program.size == SIZES["large"] else ())
 
 
-@table({name: SURVEY.format(text, "") for name, text in REMADE_BY_THE_IMPORT.items()})
-def test_what_cannot_be_pickled_comes_from_the_workers_import(check, program):
+@table({name: SURVEY.format(text, "") for name, text in WITHOUT_STATE.items()})
+def test_what_cannot_be_pickled_and_has_no_state_is_made_again(check, program):
     check.same(program)
+
+
+@table(WITH_STATE)
+def test_what_cannot_be_pickled_never_comes_from_the_workers_import(check, program):
+    check.refused(program, treefold.NotSerializable, "`survey.thing`")
 
 
 @table(NOT_REMADE)

@@ -31,7 +31,7 @@ assert np.asarray(got).tobytes() == np.asarray(expected).tobytes(), (got, expect
 print(json.dumps([report.items_resumed, report.items]))
 """
 EARTH = "SPEED = 1.5\ndef slowness(x):\n    return x / 3\nclass Rock:\n    density = 2.5\n"
-EARTH += "import threading\nFILE, LOCK = open(__file__), threading.Lock()\n"
+EARTH += "import threading\nFILE, LOCK = open('earth.log', 'a'), threading.Lock()\n"
 
 
 def row(name, body, before, after, said=None, needs=None):
@@ -139,7 +139,7 @@ CHANGES = [
     row("same late global", "earth.W9 = np.ones(@@)\nfn = lambda i: getattr(earth, f'W{i * 0 + 9}')", "7", "7"),
     row("same globals()", "del started\nw9 = 7\nfn = lambda i: globals()[f'w{i * 0 + 9}']", "", ""),
     row("same routine", "from scipy.linalg.blas import dnrm2\nfn = lambda i: dnrm2([i, 1.0])", "", ""),
-    row("open file and lock", "fn = lambda i: len(earth.FILE.name) + earth.LOCK.locked()", "", ""),
+    row("open file and lock", "fn = lambda i: len(earth.FILE.mode) + earth.LOCK.locked()", "", ""),
     row("same jax", JAX, "7", "7", None, "jax"),
     row("sets", "names = {*'abcdefgh'}\nfn = lambda i: len(names) + (str(i) in {'1', '2', '3', '4'})", "", ""),
     row("records", SHOT + "fn, items = lambda s: s.x, [Shot(i / 7) for i in range(40)]", "", ""),

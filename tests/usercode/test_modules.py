@@ -14,6 +14,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import treefold
 from treefold._machine import build_of
 
 
@@ -206,19 +207,16 @@ RESOURCES = """
 """
 
 
-def test_what_cannot_travel_comes_from_the_import_and_the_rest_from_the_caller(cluster, write_module):
+def test_a_modules_locks_and_libraries_work_and_a_file_that_the_caller_opened_is_refused(cluster, write_module):
     write_module("resources.py", RESOURCES)
     import resources
 
     assert each(cluster, resources.first_letter) == "m"
-    assert resources.first_letter() == "m"
-    with resources.HANDLE:
-        assert each(cluster, resources.first_letter) == "m"
-        resources.READER.gain = 2
-        assert each(cluster, resources.first_letter) == resources.first_letter() == "mm"
-        resources.READER.gain = 1
-        resources.UNITS.set("ft")
-        assert each(cluster, resources.first_letter) == resources.first_letter() == "ft"
+    resources.READER.gain = 2
+    resources.UNITS.set("ft")
+    assert each(cluster, resources.first_letter) == resources.first_letter() == "ftft"
+    with resources.HANDLE, pytest.raises(treefold.NotSerializable, match="open it inside fn"):
+        each(cluster, resources.first_letter)
 
 
 CACHED = """

@@ -343,7 +343,7 @@ class ItemPages:
         while len(items) > 1:
             half = len(items) // 2
             items, start = (items[:half], start) if failure(items[:half]) else (items[half:], start + half)
-        suspect = Culprit(f"items[{start}]", items[0], str(error), None, [])
+        suspect = Culprit(f"items[{start}]", items[0], str(error), is_a_modules=False)
         culprit = next(culprits(suspect, failure, set()), suspect)
         return refusal(f"item {start} holds {culprit.describe()}", culprit.value)
 

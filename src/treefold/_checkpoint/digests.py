@@ -26,7 +26,7 @@ from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.caches import recipe_of
 from treefold._pack.code import Shipment
 from treefold._pack.identity import globals_of, module_space
-from treefold._pack.left_behind import reopener_for, resemblance
+from treefold._pack.left_behind import reopener_for
 from treefold._pack.mapped_files import place_in_its_file
 from treefold._pack.packages import is_importable, is_library_module
 from treefold._pack.pickling import Pickler, is_library_function
@@ -199,11 +199,11 @@ class Digester:
                 reduce: Callable[[Any], Any] | None = self._pickler.dispatch_table.get(type(obj))
                 reduction = reduce(obj) if reduce else obj.__reduce_ex__(5)
         except Exception:
-            if (culprit := self._shipment.left_behind.get(id(obj))) and is_library_module(culprit.module):
-                return "named", (culprit.module, culprit.trail[0][0])
+            if (culprit := self._shipment.left_behind.get(id(obj))) and culprit.place:
+                return "named", culprit.place
             if not (culprit or self._shipment.failure(obj)):
                 raise
-            return "left behind", (resemblance(obj),)  # A worker has its own import's, or nothing.
+            return "left behind", (type(obj).__qualname__,)  # It has no state, or a worker cannot use it.
         if isinstance(reduction, str):
             module = getattr(obj, "__module__", None)
             return "named", (module, reduction, None if is_library_module(module) else getattr(obj, "__dict__", None))

@@ -61,20 +61,6 @@ def reopen_function(function: Any, _: InstancesOf) -> Any:
     return type(library).__getitem__, (library, name), held | vars(function), None, None, _set_attributes
 
 
-def declarations_in(obj: Any) -> dict[str, tuple[Any, Any]]:
-    """The `argtypes` and `restype` of a library's functions by name, or those of a function under no name."""
-    held = vars(obj) if isinstance(obj, ctypes.CDLL) else {"": obj}
-    functions = {name: each for name, each in held.items() if isinstance(each, vars(ctypes)["_CFuncPtr"])}
-    return {name: (each.argtypes, each.restype) for name, each in functions.items()}
-
-
-def declare(obj: Any, declarations: dict[str, tuple[Any, Any]]) -> None:
-    """For one that a worker's import has made, since the caller may have declared more after its own import."""
-    for name, types in declarations.items() if type(obj).__module__ == "ctypes" else ():
-        function = getattr(obj, name) if name else obj
-        function.argtypes, function.restype = types
-
-
 def recipe_of_c_type(kind: Any) -> Recipe | None:
     """For the types that ctypes and numpy make on demand. They give the same one again."""
     base, name = kind.__base__, kind.__name__

@@ -18,6 +18,16 @@ class WorkerFacts(NamedTuple):
     """Whether the file at a path has the text that the caller runs. It may raise `OSError`."""
 
 
+class FileGuard(NamedTuple):
+    """It keeps a worker's import of a user's module from damaging files. At other times it does nothing."""
+
+    before_emptying: Callable[[Any], None]
+    must_only_read: Callable[[Any], bool]
+    """These two take a path. The second is for a file that is to be opened for updating."""
+    is_importing: Callable[[], bool]
+    after_the_import: Callable[[Callable[[], None]], object]
+
+
 class GlobalGenerator(NamedTuple):
     modules: list[Any]
     """Those that offer the function that seeds it."""
@@ -26,7 +36,7 @@ class GlobalGenerator(NamedTuple):
 
 
 class OpenFile(NamedTuple):
-    """In a job's pickle, it loads as `open(path, *arguments)` where the file has that stamp."""
+    """In a job's pickle, it loads as `open(path, *arguments)` where the file has that stamp. A log has none."""
 
     path: str
     stamp: str
@@ -54,10 +64,10 @@ class Library(NamedTuple):
     """It makes the library let go of a job's files and memory."""
     readers: Collection[str] = ()
     """Its generators that change nothing and never refill what they have yielded, so their items need no copies."""
-    file_of: Callable[[Any], str] | None = None
-    """The file behind one of its objects that cannot be pickled, where no attribute gives that."""
     on_import: Callable[[Any, WorkerFacts], None] | None = None
     """It adapts the module to a worker."""
+    guard_files: Callable[[Any, FileGuard], None] | None = None
+    """For one that opens files in compiled code: it makes the module ask first."""
     global_generator: Callable[[Any], GlobalGenerator] | None = None
     has_own_pool: bool = False
     """Whether it has a thread pool that threadpoolctl cannot see, with `get_num_threads` and `set_num_threads`."""

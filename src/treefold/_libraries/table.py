@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.c_libraries import reopen_function, reopen_library
+from treefold._libraries.compiled_files import guard_h5py, guard_netcdf, guard_polars, guard_segyio, guard_sqlite
 from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array
 from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series
 from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
@@ -192,13 +193,17 @@ TABLE = {
         recipe_of=recipe_of_numba_kernel,
         only_peeks_at_modules=True,
     ),
-    "h5py": Library(handles=dict.fromkeys(("File", "Group", "Dataset"), reopen_hdf5), on_import=adapt_h5py),
-    "segyio": Library(on_import=adapt_segyio),
+    "h5py": Library(
+        handles=dict.fromkeys(("File", "Group", "Dataset"), reopen_hdf5), on_import=adapt_h5py, guard_files=guard_h5py
+    ),
+    "segyio": Library(on_import=adapt_segyio, guard_files=guard_segyio),
     "_segyio": Library(handles={"segyfd": reopen_segy}),
     "ctypes": Library(handles={"CDLL": reopen_library, "PyDLL": reopen_library, "_FuncPtr": reopen_function}),
     "logging": Library(fixed_classes=("Logger",)),
-    "polars": Library(reducers={"DataFrame": reduce_polars_frame, "Series": reduce_polars_series}),
-    "sqlite3": Library(file_of=lambda connection: connection.execute("PRAGMA database_list").fetchone()[2]),
-    "netCDF4": Library(file_of=lambda dataset: dataset.filepath()),
+    "polars": Library(
+        reducers={"DataFrame": reduce_polars_frame, "Series": reduce_polars_series}, guard_files=guard_polars
+    ),
+    "sqlite3": Library(guard_files=guard_sqlite),
+    "netCDF4": Library(guard_files=guard_netcdf),
 }
 _KERNEL_FINDERS = [row.recipe_of for row in TABLE.values() if row.recipe_of]

@@ -32,6 +32,7 @@ from .._supervision.protocol import (
     Need,
     Prepared,
     Raised,
+    Spent,
     Stopped,
     Tell,
     Unloaded,
@@ -232,6 +233,8 @@ class WorkerProcess:
         if self.preparing or isinstance(message, Prepared):
             is_asking = isinstance(message, Ask) and message.job == self.preparing
             return bool(self.preparing) and (is_asking or isinstance(message, Prepared))
+        if isinstance(message, Spent):
+            return True
         if isinstance(message, Unloaded):
             return message.job in self.unloading
         if isinstance(message, Ask | Tell):

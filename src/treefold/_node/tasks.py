@@ -20,6 +20,7 @@ from .._supervision.protocol import (
     Prepare,
     Prepared,
     Raised,
+    Spent,
     Stopped,
     Store,
     Tell,
@@ -203,6 +204,8 @@ class Tasks:
             process.preparing = None
             if not message.succeeded:
                 self._scheduler.retire(process.id)
+        elif isinstance(message, Spent):
+            self._scheduler.retire(process.id)
         elif isinstance(message, Ask):
             self._owners.work_for(message.job, self._pass_on, process, message)
         elif isinstance(message, Unloaded):

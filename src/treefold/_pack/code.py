@@ -3,7 +3,6 @@
 import array
 import ctypes
 import functools
-import threading
 import types
 import weakref
 from collections.abc import Sequence
@@ -13,7 +12,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._libraries import table as libraries
-from treefold._libraries.c_libraries import OpenLibrary, declarations_in, declare
+from treefold._libraries.c_libraries import OpenLibrary
 from treefold._libraries.numba import may_hold_an_address, numba_overloads
 from treefold._libraries.row import OpenFile
 from treefold._pack import caches
@@ -21,7 +20,7 @@ from treefold._pack.arrays import MOST_KEPT_BYTES, ArrayLayout, SentMemory, arra
 from treefold._pack.buffers import memory_of
 from treefold._pack.bundles import LEAST_ARRAYS, Bundles
 from treefold._pack.identity import globals_of, module_space
-from treefold._pack.left_behind import Culprit, culprits, refusal, reopener_for, resemblance
+from treefold._pack.left_behind import Culprit, culprits, refusal, reopener_for
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, requirements
 from treefold._pack.pickling import (
@@ -37,6 +36,7 @@ from treefold._pack.pickling import (
 )
 from treefold._pack.reach import Reach, Setting, label
 from treefold._pack.settings import capture_variables, current_folder
+from treefold._pack.stateless import recipe_for, stateless_parts
 from treefold._pack.tables import KINDS, TableFinder
 from treefold._pack.variables import is_plain_user_class, nearest_objects
 from treefold._python.collector import no_collections
@@ -47,13 +47,11 @@ from treefold._python.objects import (
     compares_by_identity,
     needs_a_token,
     reachable,
-    referents,
     shows_all_its_state,
 )
 from treefold._python.reductions import reducer_of_subclass, set_attributes
 from treefold._values.arrays import Array, owner_of
 
-_LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 _MOST_CAPTURED = 256
 """Items may refer to so many of the objects that `fn` captures. Each adds to the cost of every page."""
 
@@ -205,18 +203,10 @@ class InputPickler(Pickler):
         if culprit.is_reopened and (reopen := reopener_for(type(obj))):
             self.reach.add_module(type(obj).__module__.lstrip("_"))
             return reopen(obj)
-        if type(obj) in _LOCKS:
-            return _LOCKS[type(obj)], ()
-        self.reach.add_module(culprit.module or "")
-        if is_library_module(culprit.module):
-            return by_name, (culprit.module, culprit.trail[0][0])
-        for function in _functions_inside(obj):  # The import's object runs the import's functions.
-            self.reach.pending += self.reach.add_code(function)[1]
-        trail = [(step, holder if _can_be_unset(holder) else None) for step, holder in culprit.trail]
-        reduction = receive, ("imported", culprit.module, trail, resemblance(obj), culprit.describe())
-        if self._shipment and (declared := declarations_in(obj)) and not self._shipment.failure(declared):
-            return *reduction, declared, None, None, declare
-        return reduction
+        if culprit.place and obj is culprit.value:
+            self.reach.add_module(culprit.place[0])
+            return by_name, culprit.place
+        return recipe_for(obj) or (receive, ("unavailable", culprit.refusal()))
 
 
 def _refer(tables: TableFinder, bundles: Bundles | None, pickler: Any, obj: Any) -> Any:
@@ -278,7 +268,7 @@ class Shipment:
                         pickler.dump(batch)
                     captured = _add_captured(pickler, roots) if "captured" in roots else []
                     if not self.is_stamp:
-                        pickler.dump((pickler.noted.copy(), sorted(pickler.reach.filled) if self.left_behind else []))
+                        pickler.dump(pickler.noted.copy())
             except Exception as error:
                 self._leave_behind(batch, error, lenient, reopens)
                 continue
@@ -324,30 +314,30 @@ class Shipment:
 
     def _leave_behind(self, batch: list[Setting], error: Exception, lenient: bool, reopens: bool) -> None:
         """Find what made a batch fail. Raise, unless a worker can do without the caller's."""
-        known = len(self.left_behind)
+        known = dict(self.left_behind)
         for owner, name, value in batch if not isinstance(error.__cause__, RecursionError) else ():
             if reason := self.failure(value):
                 module = owner.__module__ if isinstance(owner, type) else owner
-                trail = [(owner.__qualname__, None), (f".{name}", owner)] if isinstance(owner, type) else [(name, None)]
-                suspect = Culprit(
-                    label(owner, name), value, reason, str(module) if is_user_module(module) else None, trail
-                )
+                suspect = Culprit(label(owner, name), value, reason, is_user_module(module))
                 for culprit in culprits(suspect, self.failure, set()):
-                    if culprit.module or _is_a_decorator(culprit.value):
-                        # A new lock is as good as the import's, and lets what it guards travel.
-                        self.left_behind |= {id(each): culprit for each in _locks_in(culprit.value)}
+                    if culprit.place:
+                        self.left_behind[id(culprit.value)] = culprit
+                        continue
+                    if culprit.is_a_modules or _is_a_decorator(culprit.value):
+                        parts = stateless_parts(culprit.value, may_wait=_is_a_decorator(culprit.value))
+                        self.left_behind |= dict.fromkeys(map(id, parts), culprit)
                         if not self.failure(culprit.value):
                             continue
-                    if reopens and not culprit.module and (handles := _handles_near(culprit)):
+                    if reopens and (handles := _handles_near(culprit)):
                         for each in handles:
                             self.left_behind.setdefault(id(each), culprit._replace(is_reopened=True))
                         if not (culprit := culprit._replace(reason=self.failure(culprit.value))).reason:
                             break
-                    if not (culprit.module or lenient):
+                    if not (culprit.is_a_modules or lenient):
                         user = name if owner is None and name in ("op", "setup", "scratch", "items") else "fn"
                         raise refusal(f"{user} uses {culprit.describe()}", culprit.value) from error
                     self.left_behind[id(culprit.value)] = culprit
-        if len(self.left_behind) == known:
+        if all(known.get(key) and known[key].is_reopened == each.is_reopened for key, each in self.left_behind.items()):
             raise refusal(f"fn or op cannot be pickled: {error}") from error
 
 
@@ -391,27 +381,8 @@ def _would_not_load(obj: Any) -> bool:
     return is_plain and not any(hasattr(kind, hook) for hook in ("__setstate__", "__getnewargs__", "__slots__"))
 
 
-def _locks_in(obj: Any) -> list[Any]:
-    """Those that only guard it. A queue or an event may be waited on by a thread that the import has started."""
-    parts = list(reachable(obj))
-    is_waited_on = any(type(each) is threading.Condition for each in parts) and not _is_a_decorator(obj)
-    return [] if is_waited_on else [each for each in parts if type(each) in _LOCKS]
-
-
 def _handles_near(culprit: Culprit) -> list[Any]:
     """Its own, and others of their types in what holds it, since the search for each culprit is slow."""
     kinds = {kind for kind in map(type, reachable(culprit.value)) if reopener_for(kind)}
-    holders = [culprit.value, *(holder for _, holder in culprit.trail)]
+    holders = [culprit.value, *culprit.holders]
     return [each for each in reachable(holders) if type(each) in kinds] if kinds else []
-
-
-def _can_be_unset(holder: Any) -> bool:
-    return not isinstance(holder, tuple | list | set | frozenset | types.FunctionType | types.MethodType | property)
-
-
-def _functions_inside(obj: Any) -> list[types.FunctionType]:
-    near = [obj, *referents(obj)]
-    near += referents(*(each for each in near if type(each) is dict))
-    return [
-        each for each in near if type(each) is types.FunctionType and is_user_module(each.__globals__.get("__name__"))
-    ]

@@ -1,18 +1,15 @@
-"""Finds what cannot be pickled. In a user's module, a worker takes it from its own import."""
+"""Finds what cannot be pickled. If a module of the user's holds it, the job is refused only when it is used."""
 
-import contextlib
 import io
-import os
-import secrets
 import sys
 import types
 from collections.abc import Callable, Iterator, Mapping
+from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any, NamedTuple
 
 from treefold._errors import NotSerializable
 from treefold._libraries.row import Reducer
 from treefold._libraries.table import row_of
-from treefold._libraries.torch import is_tensor
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
 from treefold._pack.variables import extend_name, named_parts
@@ -21,21 +18,25 @@ from treefold._python.mentions import mentions
 from treefold._python.objects import ATOMS
 
 _ONCE = "inside fn (once a worker, if the function that does so has `@functools.cache`)."
-_NAMING_ATTRIBUTES = ("name", "_name", "filename", "_filename", "path", "file", "fid", "zip")
 
 
 class Culprit(NamedTuple):
     name: str
     value: Any
     reason: str
-    module: str | None
-    """The importable module that holds it, if one does."""
-    trail: list[tuple[str, Any]]
-    """Each step from that module to it, with the object that the step is taken in."""
+    is_a_modules: bool
+    """Whether an importable module of the user's holds it."""
+    holders: tuple[Any, ...] = ()
+    """The objects on the way to it."""
+    place: tuple[str, str] | None = None
+    """The library or compiled module that offers it, and its name there."""
     is_reopened: bool = False
 
     def describe(self) -> str:
         return f"`{self.name}` (of type {type(self.value).__qualname__}), which cannot be pickled: {self.reason}"
+
+    def refusal(self) -> str:
+        return str(refusal(f"fn or op used {self.describe()}", self.value))
 
 
 def refusal(text: str, value: Any = None) -> NotSerializable:
@@ -80,20 +81,33 @@ def steps_in(value: Any) -> list[tuple[str, Any]]:
 def culprits(suspect: Culprit, failure: Callable[[Any], str], seen: set[int]) -> Iterator[Culprit]:
     """The smallest parts of `suspect.value` for which `failure` gives a reason. `suspect` itself has one."""
     seen.add(id(suspect.value))
-    if suspect.module is None and (place := _global_holding(suspect.value, is_user_module)):
-        suspect = suspect._replace(module=place[0], trail=[(place[1], None)])
+    if not suspect.is_a_modules and _global_holding(suspect.value, is_user_module):
+        suspect = suspect._replace(is_a_modules=True)
     tried = ((step, part, failure(part)) for step, part in steps_in(suspect.value) if type(part) not in ATOMS)
     if not (failing := [each for each in tried if each[2]]):
-        place = _global_holding(suspect.value, is_library_module)
-        if is_tensor(suspect.value):  # The import's tensor would have other values, or lead to other parameters.
-            suspect = suspect._replace(module=None)
-        yield suspect._replace(module=place[0], trail=[(place[1], None)]) if place else suspect
+        yield suspect._replace(
+            place=_global_holding(suspect.value, is_library_module) or _compiled_place(suspect.value)
+        )
     for step, part, reason in failing:
         if id(part) not in seen:
-            trail = [*suspect.trail, (step, suspect.value)]
-            yield from culprits(
-                Culprit(extend_name(suspect.name, step), part, reason, suspect.module, trail), failure, seen
-            )
+            name, holders = extend_name(suspect.name, step), (*suspect.holders, suspect.value)
+            yield from culprits(Culprit(name, part, reason, suspect.is_a_modules, holders), failure, seen)
+
+
+def _compiled_place(value: Any) -> tuple[str, str] | None:
+    """f2py puts the routines of a Fortran module one level down."""
+    for module in filter(_is_compiled, list(sys.modules)):
+        for name, each in list(globals_of(sys.modules[module]).items()):
+            inner = vars(each).items() if type(each).__name__ == "fortran" else ()
+            for place, found in ((name, each), *((f"{name}.{key}", part) for key, part in inner)):
+                if found is value and (callable(value) or type(value).__module__ in ("builtins", "_cffi_backend")):
+                    return module, place
+    return None
+
+
+def _is_compiled(module: str) -> bool:
+    path = globals_of(sys.modules[module]).get("__file__") if is_user_module(module) else None
+    return str(path).endswith(tuple(EXTENSION_SUFFIXES))
 
 
 def _global_holding(value: Any, is_wanted: Callable[[str], bool]) -> tuple[str, str] | None:
@@ -102,23 +116,6 @@ def _global_holding(value: Any, is_wanted: Callable[[str], bool]) -> tuple[str, 
         if id(value) in map(id, held.values()):
             return module, next(name for name, each in list(held.items()) if each is value)
     return None
-
-
-def resemblance(value: Any) -> object:
-    """What must be the same in the caller's object and the import's: its type, its file and its plain settings."""
-    if isinstance(value, Iterator) and not isinstance(value, io.IOBase):
-        return secrets.token_hex(8)  # Nothing shows how far it has got.
-    names = [getattr(value, name, None) for name in _NAMING_ATTRIBUTES]
-    # An HDF5 dataset's `file` is an object that has the name.
-    names = [getattr(name, "filename", name) for name in names]
-    if file_of := row_of(type(value).__module__).file_of:
-        with contextlib.suppress(Exception):  # It may be closed.
-            names.append(file_of(value))
-    public = {key: each for key, each in getattr(value, "__dict__", {}).items() if not key.startswith("_")}
-    settings = {
-        key: repr(each) for key, each in public.items() if type(each) in (str, float, bool)
-    }  # An int may be a count.
-    return type(value).__qualname__, [str(name) for name in names if isinstance(name, str | os.PathLike)], settings
 
 
 class Unavailable:

@@ -91,8 +91,14 @@ class _Catalogue:
             return self._bundles[key]
 
     def look_again(self, name: str) -> bytes:
-        """The bundle of a module that a worker is importing, whose file may be newer than the last search for it."""
+        """The bundle of a module that a worker is importing, whose file may be newer than the last search for it.
+
+        For a library that this process has, it holds None.
+        """
         with self._lock:
+            with contextlib.suppress(ImportError, ValueError):
+                if (spec := _find_spec(name)) and not is_user_spec(spec):
+                    return pickle.dumps({name: None})
             self._bundles.pop((frozenset([name]), tuple(sys.path)), None)
             return self.bundle([name])
 

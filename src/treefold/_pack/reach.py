@@ -45,7 +45,6 @@ class Reach:
         self.names: set[str] = set()
         """Any of these may be read from a module that is used as an object."""
         self.strings: set[str] = set()
-        self.filled: set[str] = set()
         self.drawing_names: set[str] = set()
         self.mapping_names: set[str] = set()
         """These two are the names in code that builds objects or draws items, and those in all other code."""
@@ -103,7 +102,6 @@ class Reach:
         self.strings |= facts.strings
         if "getattr" in facts.names:
             self.names |= _likely_names(function)
-        self.filled |= facts.filled
         is_drawing = inspect.isgeneratorfunction(function) or code.co_name in _DRAWING_METHODS
         (self.drawing_names if is_drawing else self.mapping_names).update(facts.names, facts.strings, code.co_freevars)
         for name in facts.absolute_imports(function.__globals__.get("__package__")):

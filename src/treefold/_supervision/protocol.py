@@ -94,6 +94,10 @@ class Prepared(Message):
     succeeded: bool
 
 
+class Spent(Message):
+    """Another job has changed it, so it will not begin its task, and waits to be ended."""
+
+
 class Stopped(Message):
     """It has mapped only the items before this one. A result follows for each of the spans that cover those."""
 
@@ -134,7 +138,7 @@ class Unloaded(Message):
 
 
 ToWorker = Prepare | LoadJob | Compute | Store | Unload | Answer | ClearCache
-FromWorker = Prepared | Ask | Tell | Stopped | Need | Written | Computed | Raised | Unloaded
+FromWorker = Prepared | Spent | Ask | Tell | Stopped | Need | Written | Computed | Raised | Unloaded
 
 
 class Fork(Message):

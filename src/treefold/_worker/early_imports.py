@@ -1,7 +1,6 @@
 """A new worker imports the libraries that its job will load, while the job's inputs are still on their way."""
 
 import importlib
-import sys
 import warnings
 
 from treefold._pack.manifest import Imports
@@ -14,7 +13,7 @@ def import_libraries(ask: Ask) -> None:
     """They see the same variables, settings and modules of the user's as if the job were loading them."""
     job: Imports = ask("imports")[0]
     size_thread_pools(job.threads)
-    sys.path += [entry for entry in job.search_path if entry not in sys.path]
+    finder.callers_folders.add_to_search_path(job.search_path)
     finder.add(job.files)
     finder.settings, finder.variables = job.settings, job.variables
     finder.fetch = lambda name: finder.add(bundle) if (bundle := ask("file", name)[0]) else None

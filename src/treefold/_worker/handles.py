@@ -5,7 +5,7 @@ import os
 import weakref
 from typing import Any, ClassVar
 
-from treefold._errors import InputChanged, NotSerializable
+from treefold._errors import InputChanged, JobError
 from treefold._file_stamps import stamp_at
 from treefold._libraries.c_libraries import OpenLibrary, load
 from treefold._libraries.row import OpenFile
@@ -14,7 +14,8 @@ from treefold._libraries.row import OpenFile
 class Handles:
     _of_all_jobs: ClassVar[weakref.WeakSet["Handles"]] = weakref.WeakSet()
 
-    def __init__(self) -> None:
+    def __init__(self, lack_of_state: type[JobError]) -> None:
+        self._lack_of_state = lack_of_state
         self._opened: dict[OpenFile, tuple[Any, os.stat_result]] = {}
         self._lacking_state: set[str] = set()
         self._of_all_jobs.add(self)
@@ -24,7 +25,7 @@ class Handles:
         if file not in self._opened:
             # HDF5 would serve this job from what it has cached for an earlier one. A new worker has nothing cached.
             is_cached = any(file.path in other._changed() for other in self._of_all_jobs if other is not self)
-            if is_cached or stamp_at(os.fsencode(file.path)) != file.stamp:
+            if file.stamp and (is_cached or stamp_at(os.fsencode(file.path)) != file.stamp):
                 raise OSError(
                     f"{file.path} is missing on this node, has changed, or is not known to be the very file that the "
                     "caller has open. To read each node's own copy, open it inside fn."
@@ -40,7 +41,7 @@ class Handles:
     def check(self, *, has_setup: bool) -> None:
         """Call it before and after each map."""
         if self._lacking_state and not has_setup:
-            raise NotSerializable(
+            raise self._lack_of_state(
                 f"the caller has changed variables inside {min(self._lacking_state)}, and they do not travel. "
                 "Repeat those calls in setup=. If it is only work space, pass a setup that does nothing."
             )
@@ -58,6 +59,6 @@ class Handles:
         changed = []
         for file, (_, then) in self._opened.items():
             with contextlib.suppress(OSError):
-                if os.path.samestat(now := os.stat(file.path), then):
+                if file.stamp and os.path.samestat(now := os.stat(file.path), then):
                     changed += [file.path] * ((now.st_size, now.st_mtime_ns) != (then.st_size, then.st_mtime_ns))
         return changed

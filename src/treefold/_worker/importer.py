@@ -8,7 +8,7 @@ import pickle
 import sys
 import tempfile
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoader
 from pathlib import Path
 from typing import Any
@@ -17,10 +17,11 @@ from treefold._libraries.row import Library, WorkerFacts
 from treefold._libraries.table import TABLE
 from treefold._pack.modules import ModuleFile
 from treefold._pack.packages import is_user_spec
-from treefold._pack.settings import LIBRARIES, Settings, apply_settings, swap_variables
+from treefold._pack.settings import LIBRARIES, Settings, apply_settings
 from treefold._python.import_hooks import call_after_import, find_elsewhere
 from treefold._python.mentions import mentions
-from treefold._worker import files, generators, namespaces
+from treefold._worker import files, generators, import_guard, leftovers, namespaces
+from treefold._worker.callers_folders import CallersFolders
 
 
 class _SentTextLoader(importlib.abc.SourceLoader):
@@ -40,19 +41,32 @@ class _SentTextLoader(importlib.abc.SourceLoader):
         return ExtensionFileLoader(spec.name, self._path).create_module(spec) if self._file.is_compiled else None
 
     def exec_module(self, module: types.ModuleType) -> None:
-        emptying = namespaces.importing(module) if self._file.is_loaded else contextlib.nullcontext()
         # The caller runs what it read before an edit, and that is what the job brings.
-        with emptying, files.protected(), contextlib.suppress(*[Exception] * self._file.is_edited):
+        with _contained(module, self._file.is_loaded), contextlib.suppress(*[Exception] * self._file.is_edited):
             if self._file.is_compiled:
                 ExtensionFileLoader(module.__name__, self._path).exec_module(module)
             else:
                 super().exec_module(module)
-        if self._file.is_loaded:  # The caller may have changed these again since its own import.
-            swap_variables(finder.variables)
-            apply_settings(finder.settings, ["os"])
-        elif not self._file.is_compiled:
+        if not (self._file.is_loaded or self._file.is_compiled):
             code = self.source_to_code(self._file.content, self._path)
             namespaces.note_workers_own(module, mentions(code, False).absolute_imports(module.__package__))
+
+
+@contextlib.contextmanager
+def _contained(module: types.ModuleType, is_callers: bool) -> Iterator[None]:
+    """An import that another leads to may set things up for that one, so only the outermost is undone."""
+    outer = import_guard.of_this_thread()
+    with contextlib.ExitStack() as stack:
+        if not (outer and outer.is_callers):
+            stack.enter_context(
+                (leftovers.undoing_changes if is_callers else leftovers.noting_changes)(finder.settings)
+            )
+        if not outer:
+            stack.enter_context(leftovers.noting_handles())
+        if is_callers:
+            stack.enter_context(namespaces.importing(module))
+        with import_guard.protected(module.__name__, finder.nodes_temp_folder, files.flush_all, is_callers=is_callers):
+            yield
 
 
 class _Finder(importlib.abc.MetaPathFinder):
@@ -63,20 +77,32 @@ class _Finder(importlib.abc.MetaPathFinder):
         self.before_fork: Callable[[], None] = lambda: None
         """These four are the current job's."""
         self._files: dict[str, ModuleFile] = {}
+        self._callers_libraries: set[str] = set()
+        self.callers_folders = CallersFolders(self._caller_has)
         self._last_bundle = b""
         self.nodes_temp_folder = ""
 
     def add(self, bundle: bytes) -> None:
         if bundle != self._last_bundle:
-            self._files.update(pickle.loads(bundle))
+            for name, file in pickle.loads(bundle).items():
+                if file:
+                    self._files[name] = file
+                    self.callers_folders.add(file.folders or ())
+                else:
+                    self._callers_libraries.add(name)
             self._last_bundle = bundle
 
     def has(self, name: str) -> bool:
         return name in self._files
 
+    def _caller_has(self, name: str) -> bool:
+        if name not in self._files and name not in self._callers_libraries:
+            self.fetch(name)
+        return name in self._files or name in self._callers_libraries
+
     def find_spec(self, name: str, path: Any = None, target: object = None) -> ModuleSpec | None:
         parent = name.rpartition(".")[0]
-        if name in sys.stdlib_module_names and name not in self._files:
+        if name in sys.stdlib_module_names and name not in self._files and name not in _SET_UP:
             return None
         if name not in self._files and (not parent or parent in self._files or name in LIBRARIES):
             spec = find_elsewhere(name, path, self)
@@ -105,13 +131,18 @@ class _Finder(importlib.abc.MetaPathFinder):
             generators.add(name, row.global_generator(sys.modules[name]))
         if row.on_import:
             row.on_import(sys.modules[name], WorkerFacts(self.nodes_temp_folder, self._is_as_sent))
+        if row.guard_files:
+            row.guard_files(sys.modules[name], import_guard.FOR_LIBRARIES)
 
     def _is_as_sent(self, path: str) -> bool:
         sent = [file for file in self._files.values() if file.path == path]
-        return all(not file.is_edited and file.content == Path(path).read_bytes() for file in sent)
+        return all(not file.is_edited and _holds(path, file.content) for file in sent)
 
 
-_SET_UP = {*LIBRARIES, *(name for name, row in TABLE.items() if row.on_import or row.global_generator)}
+_SET_UP = {
+    *LIBRARIES,
+    *(name for name, row in TABLE.items() if row.on_import or row.guard_files or row.global_generator),
+}
 finder = _Finder()
 
 
@@ -122,12 +153,19 @@ def install(nodes_temp_folder: str) -> None:
     os.register_at_fork(before=lambda: finder.before_fork())
 
 
+def _holds(path: str, content: bytes) -> bool:
+    try:
+        return Path(path).read_bytes() == content
+    except OSError:  # The node's account may be another than the caller's.
+        return False
+
+
 def _on_disk(path: str, file: ModuleFile) -> str:
     """A compiled module finds its own libraries relative to its file, so the original is better than a copy."""
     folder = os.path.dirname(file.path or "")
     sent = {os.path.dirname(path) + each.removeprefix(folder): content for each, content in file.libraries}
     sent[path] = file.content
-    if all(os.path.isfile(each) and Path(each).read_bytes() == content for each, content in sent.items()):
+    if all(_holds(each, content) for each, content in sent.items()):
         return path
     root = tempfile.mkdtemp()
     for each, content in sent.items():

@@ -16,7 +16,7 @@ from threadpoolctl import ThreadpoolController
 
 from treefold._core import ranges
 from treefold._core.tree import Span
-from treefold._errors import NotSerializable
+from treefold._errors import EnvironmentMismatch, NotSerializable
 from treefold._libraries.row import OpenFile
 from treefold._machine import THREAD_VARIABLES
 from treefold._ops.bad_items import MAY_BE_THE_NODES, BadItems
@@ -26,7 +26,7 @@ from treefold._pack.arrays import buffers_at
 from treefold._pack.contents import Containers, Contents
 from treefold._pack.identity import Originals, Space, globals_of
 from treefold._pack.keys import KeyCheck
-from treefold._pack.left_behind import Unavailable, resemblance, steps_in
+from treefold._pack.left_behind import Unavailable
 from treefold._pack.manifest import Manifest
 from treefold._pack.packet import Packet, Page, Payload, copy_memory, from_message
 from treefold._pack.pickling import Loader, complete_classes
@@ -36,13 +36,12 @@ from treefold._pack.tables import KeptTables
 from treefold._pack.variables import Variables, leaves
 from treefold._python.notes import note_place
 from treefold._values.arrays import Array
-from treefold._worker import namespaces
 from treefold._worker.caches import KeptCaches, State
 from treefold._worker.handles import Handles
 from treefold._worker.importer import finder
 from treefold._worker.inputs import FileRange, Inputs
 from treefold._worker.missing_folder import guard_looks
-from treefold._worker.namespaces import ABSENT, Namespaces
+from treefold._worker.namespaces import Namespaces
 from treefold._worker.page_writes import PageWrites
 
 Ask = Callable[..., tuple[Any, list[memoryview]]]
@@ -75,14 +74,13 @@ class LoadedJob(Originals):
         self.refusals: list[str] = []
         self.tables: list[tuple[bytes, Contents]] = []
         self.environment: dict[str, str | None] = pickle.loads(variables) if variables else {}
-        self._handles = Handles()
+        self._handles = Handles(EnvironmentMismatch if manifest.verified else NotSerializable)
         self._regions: list[memoryview] = []
         self._state = State(regions=self._regions)
         self._parts, self.roots = 0, dict[str, Any]()
         self._own_ids = 0, set[int]()
         self._asked: set[object] = set()
         self._pid, self._names = os.getpid(), dict[Space, list[str]]()
-        self._unset: list[tuple[str, Any, str, str, Any]] = []
         self._page: Sequence[Any] = ()
         self._page_writes: PageWrites | None = None
         self._page_originals: dict[int, Any] = {}
@@ -93,7 +91,7 @@ class LoadedJob(Originals):
         manifest = self.manifest
         try:
             size_thread_pools(manifest.threads)
-            sys.path += [entry for entry in manifest.search_path if entry not in sys.path]
+            finder.callers_folders.add_to_search_path(manifest.search_path)
             finder.add(bytes(self._payload(manifest.files, self.inputs.read)))
             with self.namespaces.loading():
                 self.enter(with_warnings=False)
@@ -234,11 +232,10 @@ class LoadedJob(Originals):
             roots = loader.load()
             while type(entry := loader.load()) is list:
                 settings += entry
-            self.objects |= entry[0]
+            self.objects |= entry
             self._regions += regions
             self._parts += 1
             self.assign(settings)
-        self._undo_the_callers_lazy_opens(entry[1])
         self.files += _arrays_at(packet.files, regions)
         return roots
 
@@ -345,37 +342,6 @@ class LoadedJob(Originals):
 
     def unavailable(self, message: str) -> Unavailable:
         return Unavailable(message, self.refusals)
-
-    def imported(self, module: str | None, trail: list[tuple[str, Any]], wanted: object, description: str) -> Any:
-        """What the worker's import has in the place of something that cannot be pickled."""
-        held: dict[str, Any] = {}
-        if module:
-            self.module(module)
-            held = namespaces.imported.get(module, {})
-        value, last_name = ABSENT, ""
-        for step, holder in trail:
-            if (value := held.get(step, ABSENT)) is None or value is ABSENT:
-                self._unset.append(
-                    (module or "", holder, step, f"{last_name}[" if step[0] == "[" else step.lstrip("."), value)
-                )
-                break
-            held, last_name = dict(steps_in(value)), step.lstrip(".")
-        if value is not ABSENT and resemblance(value) == wanted:
-            return value
-        return self.unavailable(
-            f"fn or op used {description}. A worker's import does not give the same one, so open it inside fn."
-        )
-
-    def _undo_the_callers_lazy_opens(self, filled: list[str]) -> None:
-        """If the job's own code opens something on first use, the worker opens its own."""
-        for module, holder, step, name, value in (each for each in self._unset if each[3] in filled):
-            if step[0] == "[" and isinstance(holder, dict):
-                for key in [key for key in holder if f"[{key!r}]" == step]:
-                    holder.pop(key) if value is ABSENT else holder.update({key: None})
-            elif target := holder if step[0] == "." else self.module(module):
-                with contextlib.suppress(AttributeError):
-                    delattr(target, name) if value is ABSENT else setattr(target, name, None)
-        self._unset.clear()
 
 
 def _arrays_at(places: list[Any], regions: list[memoryview]) -> list[Array]:

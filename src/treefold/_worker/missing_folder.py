@@ -10,7 +10,7 @@ from treefold._errors import EnvironmentMismatch
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import NOWHERE, missing_folder
 from treefold._python.frames import callers
-from treefold._worker import files
+from treefold._worker import import_guard
 
 _LOOKS = ("access", "listdir", "lstat", "scandir", "stat")
 _PATH_MODULES = {"contextlib", "genericpath", "glob", "os", "pathlib", "posixpath", "shutil"}
@@ -50,4 +50,4 @@ def _is_in_the_folder(path: str) -> bool:
 def _is_the_users_look() -> bool:
     """Libraries look for settings and sources of their own, and what an import finds is replaced by the caller's."""
     outside = (name for name, _ in callers() if name != __name__ and top_of(name) not in _PATH_MODULES)
-    return not (files.is_protected() or is_library_module(next(outside, "")))
+    return not (import_guard.is_protected() or is_library_module(next(outside, "")))

@@ -1,0 +1,46 @@
+"""A node's copy of a folder that the caller imports from may be stale, or another account's."""
+
+import sys
+from collections.abc import Callable, Iterable
+from importlib import machinery
+from types import ModuleType
+
+_LOADERS = (
+    (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
+    (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES),
+    (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
+)
+
+
+class CallersFolders:
+    """Python finds a module in them only if the caller has it."""
+
+    def __init__(self, caller_has: Callable[[str], bool]) -> None:
+        self._caller_has, self._folders = caller_has, set[str]()
+
+    def add_to_search_path(self, folders: Iterable[str]) -> None:
+        """Those that it has already are the node's own."""
+        self.add(new := [each for each in dict.fromkeys(folders) if each not in sys.path])
+        sys.path += new
+
+    def add(self, folders: Iterable[str]) -> None:
+        if self._finder_for not in sys.path_hooks:
+            sys.path_hooks.insert(0, self._finder_for)
+        for folder in set(folders) - self._folders:
+            self._folders.add(folder)
+            sys.path_importer_cache.pop(folder, None)
+
+    def _finder_for(self, folder: str) -> machinery.FileFinder:
+        if folder not in self._folders:
+            raise ImportError
+        return _Finder(folder, self._caller_has)
+
+
+class _Finder(machinery.FileFinder):
+    def __init__(self, folder: str, caller_has: Callable[[str], bool]) -> None:
+        super().__init__(folder, *_LOADERS)
+        self._caller_has = caller_has
+
+    def find_spec(self, name: str, target: ModuleType | None = None) -> machinery.ModuleSpec | None:
+        spec = super().find_spec(name, target)
+        return spec if spec and self._caller_has(name) else None

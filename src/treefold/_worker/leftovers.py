@@ -1,0 +1,104 @@
+"""What the user's imports leave in a worker. One that holds their handles or threads ends with its job."""
+
+import contextlib
+import fcntl
+import os
+import pickle
+import signal
+import stat
+import sys
+import threading
+from collections.abc import Iterator
+
+from treefold._libraries.open_files import mappings
+from treefold._pack.settings import Settings, apply_settings, capture_settings, swap_variables
+from treefold._worker import import_guard
+
+_handles: dict[int, os.stat_result] = {}
+has_changed_settings = False
+"""Whether a module that the caller lacks has. Its changes stand for the job that imported it, and no other."""
+
+
+def outlive_a_job() -> bool:
+    now = _descriptors() if _handles else {}
+    has_a_handle = any(fd in now and os.path.samestat(now[fd], then) for fd, then in _handles.items())
+    return has_changed_settings or has_a_handle or any(each.is_alive() for each in import_guard.started)
+
+
+def _descriptors() -> dict[int, os.stat_result]:
+    found = {}
+    for fd in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):  # The listing's own is closed by now.
+            found[fd] = os.fstat(fd)
+    return found
+
+
+@contextlib.contextmanager
+def noting_handles() -> Iterator[None]:
+    """A reader's lock is dropped. It would last a moment longer than the call, and keep the caller from writing."""
+    before = _descriptors()
+    try:
+        yield
+    finally:
+        new = {
+            fd: now for fd, now in _descriptors().items() if not (fd in before and os.path.samestat(before[fd], now))
+        }
+        mapped = {path for _, _, path in mappings()} if new else ()
+        for fd, status in new.items():
+            with contextlib.suppress(OSError):
+                flags, path = fcntl.fcntl(fd, fcntl.F_GETFL), os.readlink(f"/proc/self/fd/{fd}")
+                is_a_file = stat.S_ISREG(status.st_mode) and status.st_nlink and not path.startswith(_NOT_DATA)
+                if is_a_file and flags & os.O_ACCMODE == os.O_RDONLY:
+                    fcntl.flock(fd, fcntl.LOCK_UN)
+                # A log and a memory map keep no other process from anything, and cannot go stale.
+                if stat.S_ISSOCK(status.st_mode) or (is_a_file and not flags & os.O_APPEND and path not in mapped):
+                    _handles[fd] = status
+
+
+_NOT_DATA = ("/proc/", "/sys/", "/dev/", f"{sys.prefix}/lib/")
+
+
+class _ProcessState:
+    def __init__(self, jobs: Settings) -> None:
+        """A library that has yet to be imported will start with the job's settings."""
+        self._settings, self._variables = jobs | capture_settings(), dict(os.environ)
+
+    def changed_settings(self) -> list[str]:
+        now = capture_settings()
+        return [name for name in now if name in self._settings and _differ(now[name], self._settings[name])]
+
+    def changed_variables(self) -> dict[str, str | None]:
+        return {name: self._variables.get(name) for name, _ in os.environ.items() ^ self._variables.items()}
+
+    def restore(self) -> None:
+        swap_variables(self.changed_variables())
+        apply_settings(self._settings, self.changed_settings())
+
+
+def _differ(one: bytes, other: bytes) -> bool:
+    """Equal values may have different pickles."""
+    return one != other and repr(pickle.loads(one)) != repr(pickle.loads(other))
+
+
+@contextlib.contextmanager
+def undoing_changes(jobs: Settings) -> Iterator[None]:
+    """For a module that the caller has imported. What still holds of its changes there has come with the job."""
+    before, handlers = _ProcessState(jobs), {each: signal.getsignal(each) for each in signal.valid_signals()}
+    try:
+        yield
+    finally:
+        before.restore()
+        for number, handler in handlers.items() if threading.current_thread() is threading.main_thread() else ():
+            if handler is not None and signal.getsignal(number) is not handler:
+                signal.signal(number, handler)
+
+
+@contextlib.contextmanager
+def noting_changes(jobs: Settings) -> Iterator[None]:
+    """For a module that only workers import."""
+    global has_changed_settings
+    before = _ProcessState(jobs)
+    try:
+        yield
+    finally:
+        has_changed_settings |= bool(before.changed_settings() or before.changed_variables())

@@ -1,0 +1,246 @@
+"""A worker's import of a user's module damages no file, and leaves nothing behind for later jobs."""
+
+import importlib
+import operator
+import os
+import sqlite3
+import sys
+import threading
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import treefold
+from treefold._worker import landlock
+
+PRELUDE = "import bz2, io, logging.handlers, os, pathlib, shutil, sqlite3, subprocess, threading\nimport numpy as np\n"
+
+
+@pytest.fixture
+def module(write_module, tmp_path, monkeypatch, request):
+    """`module(text)` writes and imports one, under a name that no other test has."""
+    monkeypatch.chdir(tmp_path)
+
+    def load(text, is_imported=True):
+        name = f"module_{abs(hash((request.node.name, text)))}"
+        write_module(f"{name}.py", f"{PRELUDE}{text}\ndef shoot(shot): return shot\n")
+        return importlib.import_module(name) if is_imported else name
+
+    return load
+
+
+def contents():
+    return {path: path.read_bytes() for path in Path().rglob("*") if path.is_file() and path.suffix != ".py"}
+
+
+SKIPPED = {
+    "replace": "os.replace('a', 'b'); open('a', 'w').close()",
+    "rename into place": "pathlib.Path(f'{os.getpid()}').write_text('new'); os.rename(f'{os.getpid()}', 'a')",
+    "move": "shutil.move('a', 'b'); open('a', 'w').close()",
+    "roll over": "log = logging.handlers.RotatingFileHandler('a', backupCount=2); log.doRollover(); log.close()",
+    "fill a map": "image = np.lib.format.open_memmap('c.npy', 'w+', float, (9,)); image[:] = 0",
+    "map for updating": "image = np.memmap('a', mode='r+')",
+    "open for updating": "with open('a', 'r+') as file: file.read()",
+    "remove a tree": "shutil.rmtree('tree'); os.mkdir('tree')",
+    "own file": "name = f'{os.getpid()}'; np.savetxt(name, [1]); np.savetxt(name, [2]); os.remove(name)",
+    "read a child": "assert subprocess.check_output(['echo', 'x']) == b'x\\n' and not os.system('true >/dev/null')",
+}
+REFUSED = {
+    "savetxt": "np.savetxt('a', [])",
+    "bz2": "bz2.open('a', 'w').close()",
+    "FileIO": "io.FileIO('a', 'w').close()",
+    "truncate": "os.truncate('a', 0)",
+    "truncate a log": "with open('a', 'a') as file: file.truncate(0)",
+    "write in place": "with open('a', 'r+') as file: file.write('0')",
+    "past the wrapper": "import posix; posix.unlink('a')",
+    "caught": "try: np.savetxt('a', [])\nexcept Exception: pass",
+    "in a thread": "def empty():\n    try: np.savetxt('a', [])\n    except Exception: pass\n"
+    "(thread := threading.Thread(target=empty)).start(); thread.join()",
+    "h5py": "import h5py; h5py.File('a', 'w').close()",
+    "netCDF4": "import netCDF4; netCDF4.Dataset('a', 'w').close()",
+    "segyio": "import segyio; segyio.tools.from_array2D('a', np.ones((2, 2), 'f4'))",
+    "polars": "import polars; polars.DataFrame({'x': [1]}).write_csv('a')",
+}
+
+
+def import_and_save(module, text):
+    """The caller's own import, and then its results."""
+    os.mkdir("tree")
+    Path("a").write_text("the last run's")
+    loaded = module(text)
+    for name in ("a", "b", "tree/d"):
+        Path(name).write_text(f"results in {name}")
+    if os.path.exists("c.npy"):
+        np.load("c.npy", "r+")[:] = 5
+    return loaded, contents()
+
+
+@pytest.mark.parametrize("name", SKIPPED)
+def test_what_the_callers_import_has_done_is_skipped(cluster, module, name):
+    loaded, before = import_and_save(module, SKIPPED[name])
+    assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
+    assert {path: each for path, each in contents().items() if not path.name.isdigit()} == before
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_any_other_damage_is_refused_by_the_files_name(cluster, module, tmp_path, name):
+    if name in ("h5py", "netCDF4", "segyio", "polars"):
+        pytest.importorskip(name)
+    loaded, before = import_and_save(module, REFUSED[name])
+    with pytest.raises(treefold.JobError, match=f"{tmp_path}/a"):
+        cluster.map_reduce(loaded.shoot, operator.add, range(8))
+    assert contents() == before
+
+
+@pytest.mark.parametrize("start", ["os.system({!r})", "subprocess.run({!r}, shell=True)"])
+def test_a_program_that_the_import_starts_can_remove_and_empty_nothing(cluster, module, start):
+    if landlock.version() < 3:
+        pytest.skip("needs Landlock as Linux 6.2 has it")
+    loaded, before = import_and_save(module, start.format("(rm -f a; echo >b) 2>/dev/null"))
+    assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
+    assert contents() == before
+
+
+@pytest.mark.parametrize("statement", ["create table if not exists picks (shot)", "delete from picks"])
+def test_a_database_is_only_read(cluster, module, statement):
+    with closing(sqlite3.connect("picks.db", isolation_level=None)) as database:
+        database.execute("create table picks (shot)")
+        loaded = module(f"db = sqlite3.connect('picks.db'); db.execute({statement!r}); db.commit(); db.close()")
+        database.execute("insert into picks values (7)")
+        if statement.startswith("delete"):
+            with pytest.raises(treefold.JobError, match=r"picks\.db"):
+                cluster.map_reduce(loaded.shoot, operator.add, range(8))
+        else:
+            assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
+        assert database.execute("select * from picks").fetchall() == [(7,)]
+
+
+def test_a_function_that_was_bound_during_the_import_works_afterwards(cluster, module):
+    name = module("from os import remove", is_imported=False)
+
+    def fn(shot):
+        Path(f"shot{shot}").touch()
+        importlib.import_module(name).remove(f"shot{shot}")
+        return os.path.exists(f"shot{shot}")
+
+    assert cluster.map_reduce(fn, max, range(4)) is False
+
+
+@pytest.mark.parametrize("mode", ["a", "w"])
+def test_a_modules_open_file_gets_every_line_or_is_refused(cluster, module, mode):
+    loaded = module(f"LOG = open('picks.txt', {mode!r})\ndef pick(shot): return print(shot, file=LOG) or shot")
+    with loaded.LOG:
+        print("first", file=loaded.LOG)
+        if mode == "w":
+            with pytest.raises(treefold.NotSerializable, match="LOG"):
+                cluster.map_reduce(loaded.pick, max, range(4))
+        else:
+            cluster.map_reduce(loaded.pick, max, range(4))
+        print("last", file=loaded.LOG)
+    first, *picks, last = Path("picks.txt").read_text().split()
+    assert (first, sorted(picks), last) == ("first", [*"0123"] * (mode == "a"), "last")
+
+
+def test_the_caller_can_rewrite_a_modules_file_between_calls(one_worker, module):
+    h5py = pytest.importorskip("h5py")
+    h5py.File("model.h5", "w").close()
+    store = module("import h5py\nFILE = h5py.File('model.h5')")
+    for speed in range(1500, 1504):
+        store.FILE.close()
+        with h5py.File("model.h5", "w") as file:
+            file["vp"] = [speed]
+        store.FILE = h5py.File("model.h5")
+        assert one_worker.map_reduce(lambda _: int(store.FILE["vp"][0]), max, range(2)) == speed
+    store.FILE.close()
+
+
+AUTOSAVE = """
+STATE, go = [0], threading.Event()
+def autosave():
+    go.wait()
+    try:
+        pathlib.Path("state").write_text(str(STATE[0]))
+    except Exception:
+        pass
+saver = threading.Thread(target=autosave, daemon=True, name="saver")
+saver.start()
+saver.go = go
+"""
+
+
+def test_a_thread_of_the_import_damages_nothing_and_ends_with_the_job(one_worker, module):
+    def let_it_save(_):
+        (saver,) = (each for each in threading.enumerate() if each.name == "saver")
+        saver.go.set()
+        saver.join()
+        return run.shoot(1)
+
+    run = module(AUTOSAVE)
+    run.STATE[0] = 7
+    run.go.set()
+    run.saver.join()
+    first = one_worker.map_reduce(lambda _: run.shoot(os.getpid()), max, [0])
+    assert one_worker.map_reduce(lambda _: os.getpid(), max, [0]) != first
+    assert one_worker.map_reduce(let_it_save, max, [0]) == 1
+    assert Path("state").read_text() == "7"
+
+
+def test_an_import_in_mid_item_leaves_the_process_as_it_was(one_worker, module, tmp_path):
+    text = "np.seterr(over='ignore'); os.environ['STAGE'] = 'import'; os.chdir('/')"
+    with np.errstate(), pytest.MonkeyPatch.context() as patch:
+        patch.setenv("STAGE", "caller")
+        name = module(text).__name__
+    os.chdir(tmp_path)
+    os.mkdir("shot")
+
+    def fn(name):
+        os.chdir("shot")
+        os.environ["STAGE"] = "item"
+        with np.errstate(over="raise"):
+            importlib.import_module(name)
+            return os.getcwd(), os.environ.pop("STAGE"), np.geterr()["over"]
+
+    assert one_worker.map_reduce(fn, max, [name]) == (str(tmp_path / "shot"), "item", "raise")
+
+
+@pytest.mark.parametrize(
+    ("change", "look"),
+    [("np.setbufsize(1600)", np.getbufsize), ("os.environ['BITS'] = '1600'", lambda: int(os.getenv("BITS", "0")))],
+)
+def test_what_a_workers_own_import_sets_holds_for_each_job_that_imports_it(one_worker, module, change, look):
+    name, usual = module(change, is_imported=False), look()
+    for _ in range(3):
+        assert one_worker.map_reduce(lambda _: importlib.import_module(name) and look(), min, range(4)) == 1600
+    assert one_worker.map_reduce(lambda _: look(), max, range(4)) == usual
+
+
+@pytest.mark.parametrize("name", ["fast_square", "msvcrt", "survey_package.fast"])
+def test_a_module_that_only_the_nodes_copy_of_a_folder_has_is_not_imported(cluster, write_module, tmp_path, name):
+    """Each process sees a folder of its own behind that link."""
+
+    def fn(name):
+        os.chdir(tmp_path / "node")
+        importlib.invalidate_caches()
+        try:
+            return importlib.import_module(name).__name__
+        except ImportError:
+            return "absent"
+
+    def with_its_folder(name):
+        sys.path.append(str(tmp_path / "node/code"))
+        try:
+            return fn(name)
+        finally:
+            sys.path.pop()
+            sys.modules.pop(name, None)
+
+    for side in ("caller", "node"):
+        write_module(f"{side}/code/survey_package/__init__.py")
+    write_module(f"node/code/{name.replace('.', '/')}.py")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.chdir(tmp_path / "caller")
+        patch.syspath_prepend("/proc/self/cwd/code")
+        assert cluster.map_reduce(fn, max, [name]) == "absent"
+        assert "." in name or cluster.map_reduce(with_its_folder, max, [name]) == name
