@@ -10,10 +10,11 @@ import numpy as np
 
 from treefold._call.overlaps import few_uses
 from treefold._core import ranges
-from treefold._pack.arrays import any_share_memory, extent_of
+from treefold._pack.arrays import extent_of
 from treefold._pack.pickling import NEXT_BUFFER
 from treefold._pack.snapshot import Snapshot
 from treefold._python.objects import ATOMS, CONSTANTS, TEXTS, is_immutable, is_larger, walk
+from treefold._values.views import any_share_memory
 
 _SAMPLED_PAIRS = 128
 _MOST_SEARCHED_BYTES = 32 << 20

@@ -6,8 +6,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from treefold._pack.arrays import any_share_memory, is_a_files_memory, memory_between, overlap_groups
+from treefold._pack.arrays import is_a_files_memory, memory_between
 from treefold._values.arrays import Array
+from treefold._values.views import any_share_memory, overlap_groups
 
 
 def few_uses(of: int) -> float:

@@ -20,6 +20,7 @@ from treefold._python.containers import Skeleton, container_kind, summed_kind
 from treefold._values.add import ADD, add, combine
 from treefold._values.elementwise import by_chunks, elementwise
 from treefold._values.in_place import Op, apply_in_place
+from treefold._values.views import sharing_groups
 from treefold._values.window import Window
 
 _UNKNOWN = "op is not known to be elementwise"
@@ -76,7 +77,7 @@ class OpPlan:
         parts = Flattened(value, container_kind)
         if self._is_chunked:
             return parts, [self._proved(prover, "leaf", [_chunk_of(leaf)])[0] for leaf in parts.leaves]
-        if parts.has_repeats:
+        if parts.has_repeats or sharing_groups([leaf for leaf in parts.leaves if type(leaf) is np.ndarray]):
             raise NotFlat("a partial result holds one object twice, which op might change twice")
         return parts, self._proved(prover, parts.skeleton, parts.leaves, parts.classes)
 

@@ -17,19 +17,19 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from treefold._native.kernels import describe
-from treefold._pack.buffers import Buffer, concatenated
+from treefold._pack.buffers import Buffer, Gapped, concatenated, memory_of
+from treefold._pack.footprints import Footprint, byte_at, have_gaps
 from treefold._python.references import have_other_references
 from treefold._values.arrays import ALIGNMENT, Array, Index, bases_of, owner_of
 from treefold._values.forms import ArrayForm
 from treefold._values.forms import extent_of as extent_of
+from treefold._values.views import any_share_memory, extents_of, overlap_groups
 
 LARGE_BYTES = 256 << 10
 """Memory of this size or more is sent without a copy. Smaller regions are packed together."""
 _LARGE_MAP_BYTES = 16 << 20
 MOST_KEPT_BYTES = 8 << 20
 """Of the arrays that one cache or kernel reads."""
-_NEIGHBOURS = 64
-_MOST_WORK: Any = 10_000
 _C_CONTIGUOUS, _OWNS_DATA, _WRITABLE = 0x1, 0x4, 0x400
 _SHARED_WITH_A_FILE = re.compile(rb"^(\w+)-(\w+) rw.s \w+ \S+ \d+ +(?!/dev/zero )/", re.MULTILINE)
 _have_files = weakref.WeakKeyDictionary[mmap.mmap, bool]()
@@ -70,16 +70,24 @@ class Region(NamedTuple):
     """It begins there. This keeps the memory alive."""
     offset: int = 0
     """Its place in the buffer that it travels in."""
+    footprints: list[Footprint] | None = None
+    """Those of its arrays, if they leave gaps."""
+
+    def buffer(self) -> Buffer:
+        """With the zeros before it."""
+        if self.footprints:
+            return Gapped(self.footprints, range(self.start - self.offset, self.start + self.nbytes))
+        return concatenated([np.asarray(self.read())], [self.offset])
 
     def read(self) -> memoryview:
         array = self.array
         if not self.start:
             return ArrayForm.of(array).bytes_of(array).data
+        if self.footprints:
+            return memory_of(self._replace(offset=0).buffer())
         if array.flags.forc and array.nbytes == self.nbytes:
             return array.ravel("K").view(np.uint8).data
-        first = array[(*[slice(1)] * array.ndim, None)].reshape(1).view(np.uint8)
-        lowest = as_strided(first, (2,), (self.start - extent_of(first)[0],))[1:]
-        return as_strided(lowest, (self.nbytes,), (1,)).data
+        return as_strided(byte_at(self.start, array), (self.nbytes,), (1,)).data
 
 
 class ArrayLayout:
@@ -99,6 +107,8 @@ class ArrayLayout:
         """The regions that are a file's writable memory map."""
         self.overlapping: list[Location] = []
         """The regions that several arrays use, or several elements of one."""
+        self.gapped: dict[int, list[Footprint]] = {}
+        """By its address in the caller, what each region with gaps holds."""
         self._lone: list[Array] = []
         self._lone_offsets: Array = np.zeros(0, np.int64)
         self._small: list[Region] = []
@@ -124,23 +134,23 @@ class ArrayLayout:
     def read(self) -> list[Buffer]:
         small = [*self._lone, *(np.asarray(region.read()) for region in self._small)]
         offsets = np.append(self._lone_offsets, np.array([region.offset for region in self._small], np.int64))
-        large = (concatenated([np.asarray(each.read())], [each.offset]) for each in self._large)
+        large = map(Region.buffer, self._large)
         return [concatenated(small, offsets, self.sizes[0]) if small else memoryview(b""), *large]
 
     def _lay_out(self, sent: Sequence["SentMemory"]) -> None:
         """Small contiguous arrays that overlap nothing can be millions, so they are placed all at once."""
         arrays, rows = self.arrays, self.rows
-        firsts, sizes, flags, _ = describe(arrays).T
-        rows["low"], rows["high"], rows["is_writable"] = firsts, firsts + sizes, flags & _WRITABLE
-        lows, highs = rows["low"], rows["high"]
-        for index in np.flatnonzero(~flags & _C_CONTIGUOUS).tolist():
-            lows[index], highs[index], _ = extent_of(arrays[index])
+        _, sizes, flags, _ = (described := describe(arrays)).T
+        lows, highs, firsts = extents_of(arrays, described)
+        rows["low"], rows["high"], rows["is_writable"] = lows, highs, flags & _WRITABLE
         # Where a copy that pickling has made lies is chance, and must not change the bytes that are sent.
         self._shifts = np.where(self._are_held | (flags & _OWNS_DATA == 0), lows % ALIGNMENT, 0)
         new = np.arange(len(arrays))
         for each in filter(lambda each: len(each.starts), sent):
             at = np.searchsorted(each.starts, lows[new], "right") - 1
             inside = (at >= 0) & (highs[new] <= each.stops[at])
+            for place in np.flatnonzero(inside).tolist() if each.gapped else ():
+                inside[place] = each.holds(int(each.starts[at[place]]), arrays[new[place]])
             found, at, new = new[inside], at[inside], new[~inside]
             rows["number"][found], rows["offset"][found] = -1 - each.numbers[at], firsts[found] + each.shifts[at]
         groups = overlap_groups(lows[new], highs[new])
@@ -174,7 +184,11 @@ class ArrayLayout:
         is_kept = not self._kept.isdisjoint(extent[0] for extent in group)
         if not is_sparse or (len(group) > 1 and any_share_memory(members)):
             nbytes, shift = stop - start, int(self._shifts[group[0][3]])
-            number, offset = self._new_region(Region(start, nbytes, members[0]), shift, is_kept)
+            footprints = [] if all(each.flags.forc for each in members) else [*map(Footprint.of, members)]
+            if footprints and have_gaps(footprints):
+                self.gapped[start] = footprints
+            region = Region(start, nbytes, members[0], footprints=self.gapped.get(start))
+            number, offset = self._new_region(region, shift, is_kept)
             if len(group) > 1 or (members[0].nbytes > nbytes and members[0].flags.writeable):
                 self.overlapping.append((number, offset, nbytes))
             for (low, high, first, index), array in zip(group, members, strict=True):
@@ -220,13 +234,11 @@ class SentMemory:
         rows = rows[np.argsort(rows["home"])]
         self.starts, self.stops = rows["home"], rows["home"] + rows["home_bytes"]
         self.numbers, self.shifts = first_number + rows["number"], rows["home_offset"] - rows["home"]
+        self.gapped = layout.gapped
 
-
-def overlap_groups(lows: Array, highs: Array) -> Array:
-    """A number for each extent, which those that overlap have in common. The numbers rise with the addresses."""
-    order, groups = np.argsort(lows), np.zeros(len(lows), np.int64)
-    groups[order[1:]] = np.cumsum(lows[order[1:]] >= np.maximum.accumulate(highs[order[:-1]]))
-    return groups
+    def holds(self, start: int, array: Array) -> bool:
+        """Whether the region at that address has the elements of an array that lies within its bounds."""
+        return start not in self.gapped or any(each.contains(Footprint.of(array)) for each in self.gapped[start])
 
 
 def memory_between(start: int, stop: int, array: Array) -> Array:
@@ -238,15 +250,6 @@ def runs_of(arrays: list[Array]) -> list[tuple[Array, int]]:
     """The first of each run of arrays that differ only in their addresses, and how many it has."""
     starts = np.flatnonzero(describe(arrays)[:, 3]).tolist()
     return [(arrays[start], stop - start) for start, stop in itertools.pairwise([*starts, len(arrays)])]
-
-
-def any_share_memory(arrays: list[Array]) -> bool:
-    """The columns of one table interleave, but share nothing. `arrays` are in the order of their addresses."""
-    if len({(array.shape, array.strides) for array in arrays}) == 1:
-        pairs: Any = itertools.chain(itertools.pairwise(arrays), itertools.product(arrays[:1], arrays[2:]))
-    else:
-        pairs = ((a, b) for index, a in enumerate(arrays) for b in arrays[index + 1 : index + _NEIGHBOURS])
-    return any(np.may_share_memory(a, b, max_work=_MOST_WORK) for a, b in pairs)
 
 
 def buffers_at(places: list[Location], memory: Callable[[int], memoryview]) -> list[Any]:

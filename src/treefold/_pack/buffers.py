@@ -1,4 +1,4 @@
-"""Many small arrays as one buffer. They are copied together only a stretch at a time, as it is hashed or sent."""
+"""Arrays and the zeros between them as one buffer. It is made only a stretch at a time, as it is hashed or sent."""
 
 from dataclasses import dataclass, replace
 from typing import Any
@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 
 from treefold._native.kernels import describe, join_pieces
+from treefold._pack.footprints import Footprint
 from treefold._values.arrays import ALIGNMENT, Array
 
 AT_ONCE_BYTES = 4 << 20
@@ -29,7 +30,21 @@ class Concatenated:
         return replace(self, stretch=stretch)
 
 
-Buffer = memoryview | Concatenated
+@dataclass(frozen=True)
+class Gapped:
+    """The memory at some addresses, with zeros wherever these arrays have no element."""
+
+    footprints: list[Footprint]
+    stretch: range
+
+    def __len__(self) -> int:
+        return len(self.stretch)
+
+    def __getitem__(self, part: slice) -> "Buffer":
+        return replace(self, stretch=self.stretch[part])
+
+
+Buffer = memoryview | Concatenated | Gapped
 
 
 def concatenated(arrays: list[Array], starts: Any, nbytes: int = 0) -> Buffer:
@@ -48,6 +63,11 @@ def parts_of(buffer: Buffer) -> list[memoryview]:
 
 
 def memory_of(buffer: Buffer) -> memoryview:
+    if isinstance(buffer, Gapped):
+        memory = np.zeros(len(buffer), np.uint8)
+        for each in buffer.footprints:
+            each.copy_into(memory, buffer.stretch.start)
+        return memory.data
     if not isinstance(buffer, Concatenated):
         return buffer
     return memoryview(join_pieces(buffer.table.data, buffer.stretch.start, buffer.stretch.stop))

@@ -13,6 +13,8 @@ from collections import ChainMap
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from treefold._errors import ImpureFunction
 from treefold._libraries.row import Reducer
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
@@ -23,6 +25,7 @@ from treefold._python.reductions import Reduction, fill
 from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over
 from treefold._values.ownership import Ownership
 from treefold._values.sameness import are_same, have_same_parts
+from treefold._values.views import Views
 
 Space = str | int
 """A namespace of globals: a module's name, or the token of one that cannot be imported."""
@@ -89,6 +92,8 @@ class Originals:
         if type(value) in (int, float) and value == value:  # A tiny job would feel the making of a pickler.
             return [pickle.dumps(value)], []
         pickler = dump(lambda: ResultPickler(self), value)
+        if views := Views(pickler.met_arrays):
+            pickler = dump(lambda: ResultPickler(self, views=views), value)
         return pickler.frames, pickler.arrays
 
     def load(self, stream: Any, buffers: list[Any]) -> Any:
@@ -214,11 +219,12 @@ def _end(obj: Any, state: tuple[Any, ...]) -> None:
 
 
 class ResultPickler(Pickler):
-    def __init__(self, originals: Originals, reduce_first: Reducer | None = None) -> None:
+    def __init__(self, originals: Originals, reduce_first: Reducer | None = None, views: Views | None = None) -> None:
         """`reduce_first` gives None for the objects that it leaves to the usual rules."""
         super().__init__()
         self._originals, self._reduce_first = originals, reduce_first
-        self._numbers = itertools.count()
+        self._numbers, self._views = itertools.count(), views
+        self.met_arrays: list[Array] = []
 
     def reducer_override(self, obj: Any) -> Any:
         if self._reduce_first and (reduction := self._reduce_first(obj)):
@@ -247,6 +253,9 @@ class ResultPickler(Pickler):
         return Reduction.of(parts) if type(parts) is tuple else None
 
     def reduce_array(self, array: Array) -> Any:
+        if self._views and (place := self._views.place_of(array)):
+            return np.ndarray, place
+        self.met_arrays.append(array)
         if len(self.arrays) >= _MANY_ARRAYS and (tiny := reduce_tiny(array)):
             return tiny
         self.arrays.append((array, order := memory_order(array)))

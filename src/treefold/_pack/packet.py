@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._pack.arrays import LARGE_BYTES, ArrayLayout, Location, extent_of
-from treefold._pack.buffers import Buffer, Concatenated, memory_of, parts_of
+from treefold._pack.buffers import Buffer, Concatenated, Gapped, memory_of, parts_of
 from treefold._values.arrays import ALIGNMENT
 
 _LENGTHS = struct.Struct("<QQ")
@@ -55,7 +55,7 @@ class Page(NamedTuple):
 def payload_for(data: Any, beside: list[Buffer]) -> Payload:
     if len(data) < LARGE_BYTES:
         return bytes(memory_of(data))
-    beside.append(data if isinstance(data, Concatenated) else memoryview(data))
+    beside.append(data if isinstance(data, Concatenated | Gapped) else memoryview(data))
     return len(beside) - 1
 
 

@@ -14,6 +14,7 @@ from treefold._libraries.cupy import is_cupy_array
 from treefold._libraries.torch import is_tensor
 from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity
 from treefold._python.reductions import fill, reduction_of
+from treefold._values.views import Views
 
 _NEVER_COPIED = (*CONSTANTS, types.BuiltinFunctionType, types.CodeType, property, weakref.ref)
 
@@ -22,6 +23,7 @@ class Memo(dict[int, Any]):
     """The copies, by their originals' ids. It keeps a graph's shape, but gives each mention of an array a copy."""
 
     separate: type = np.ndarray
+    views: Views | None = None
 
     def __setitem__(self, key: int, value: Any) -> None:
         if key == id(self) or not isinstance(value, self.separate) or compares_by_identity(value):
@@ -44,7 +46,7 @@ def deep_copy(value: Any, memo: Memo) -> Any:
     if (key := id(value)) in memo:
         return memo[key]
     if kind is np.ndarray and not value.dtype.hasobject:
-        return value.copy(order="K")
+        return value.copy(order="K") if (view := memo.views and memo.views.copy_of(value)) is None else view
     if issubclass(kind, _NEVER_COPIED):
         return value
     memo.keep_alive(value)

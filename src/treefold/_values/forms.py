@@ -1,6 +1,7 @@
 """Where an array's elements lie. The last bits of a sum or a product can follow its strides and its alignment."""
 
 import ctypes
+import itertools
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -66,21 +67,30 @@ def exact_copy(array: Array) -> Array:
     return duplicate
 
 
+def runs_along(array: Array) -> tuple[list[tuple[int, int]], dict[int, tuple[int, int]]]:
+    """Axes that adjoin or overlap make one run of equal steps, and the first run is of elements side by side.
+
+    It gives each run's step and count, and by axis its run and how many steps its stride is.
+    """
+    runs, places = [(array.itemsize, 1)], {}
+    for axis in sorted(range(array.ndim), key=lambda axis: abs(array.strides[axis])):
+        if (size := array.shape[axis]) > 1 and (stride := abs(array.strides[axis])):
+            steps, rest = divmod(stride, runs[-1][0])
+            if rest or steps > runs[-1][1]:
+                runs.append((stride, steps := 1))
+            runs[-1] = runs[-1][0], runs[-1][1] + (size - 1) * steps
+            places[axis] = len(runs) - 1, steps
+    return runs, places
+
+
 def _tight_strides(array: Array) -> Index:
     """They keep the order, the directions, the gaps and the ties of the array's, and the alignment of its rows."""
-    strides = [*array.strides]
-    axes = [axis for axis in range(array.ndim) if array.shape[axis] > 1 and strides[axis]]
-    axes.sort(key=lambda axis: abs(strides[axis]))
+    (runs, places), strides, tight = runs_along(array), [*array.strides], [array.itemsize]
     # Nothing reads several elements at once unless they lie side by side.
-    modulus = ALIGNMENT if axes and abs(strides[axes[0]]) == array.itemsize else array.dtype.alignment
-    # The axes so far reach `count` steps of `unit` bytes, with no step left out.
-    unit, tight_unit, count = array.itemsize, array.itemsize, 1
-    for axis in axes:
-        size, stride = array.shape[axis], abs(strides[axis])
-        steps, rest = divmod(stride, unit)
-        if rest or steps > count:
-            least = count * tight_unit + 1
-            unit, tight_unit, count, steps = stride, least + (stride - least) % modulus, 1, 1
-        count += (size - 1) * steps
-        strides[axis] = steps * tight_unit * (1 if strides[axis] > 0 else -1)
+    modulus = ALIGNMENT if runs[0][1] > 1 else array.dtype.alignment
+    for (_, count), (step, _) in itertools.pairwise(runs):
+        least = count * tight[-1] + 1
+        tight.append(least + (step - least) % modulus)
+    for axis, (run, steps) in places.items():
+        strides[axis] = steps * tight[run] * (1 if strides[axis] > 0 else -1)
     return tuple(strides)

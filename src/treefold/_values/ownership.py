@@ -28,6 +28,7 @@ from treefold._python.objects import (
     reachable,
     referents,
     shows_all_its_state,
+    walk,
 )
 from treefold._python.references import is_private, is_private_attribute, other_references
 from treefold._values.add import add
@@ -35,6 +36,7 @@ from treefold._values.arrays import owns_its_memory
 from treefold._values.copying import Memo, TreeMemo, deep_copy
 from treefold._values.elementwise import elementwise
 from treefold._values.sameness import are_same
+from treefold._values.views import Views
 from treefold._values.window import Window
 
 _COLLECTIONS = {tuple, list, dict, collections.Counter}
@@ -74,6 +76,8 @@ class Origins:
 class Ownership:
     def __init__(self, op: Any = None) -> None:
         self._memo = TreeMemo if op is add or type(op) is elementwise else Memo
+        # These write to no view, or to each on its own.
+        self._keeps_views = self._memo is Memo and op is not operator.add and type(op) is not np.ufunc
         self.loans: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The objects that are lent, by id, with their attributes at that time."""
         self.loan_has_changed = False
@@ -96,7 +100,7 @@ class Ownership:
         alone = is_private(container, key)
         if kind is np.ndarray and not container[key].dtype.hasobject:
             if not (alone and owns_its_memory(container[key], self.mappings)):
-                container[key] = container[key].copy(order="K")
+                container[key] = deep_copy(container[key], self._memo() if memo is None else memo)
         elif kind in _COLLECTIONS and depth < _DEEPEST:
             value = container[key]
             if len(value) > widest or ATOMS.issuperset(map(type, value if kind in (tuple, list) else value.values())):
@@ -105,8 +109,8 @@ class Ownership:
             elif not alone:
                 container[key] = self.copy(value, memo=memo)
             else:
-                container[key] = None
-                value, memo = list(value) if kind is tuple else value, self._memo() if memo is None else memo
+                container[key], memo = None, self._memo_for(value, widest) if memo is None else memo
+                value = list(value) if kind is tuple else value
                 for part in range(len(value)) if kind in (tuple, list) else value:
                     if type(value[part]) not in ATOMS:
                         self.make_private(value, part, widest, depth + 1, memo)
@@ -118,7 +122,7 @@ class Ownership:
 
     def copy(self, value: Any, replacements: dict[int, Any] | None = None, memo: Memo | None = None) -> Any:
         """A deep copy, in which `replacements` take the places of the objects with these ids."""
-        memo, copied = self._memo() if memo is None else memo, []
+        memo, copied = self._memo_for(value) if memo is None else memo, []
         if id(value) in memo:
             return memo[id(value)]
         kept: dict[int, Any] = {}
@@ -145,6 +149,18 @@ class Ownership:
             if memo.get(id(part), part) is not part:
                 self.origins.note(memo[id(part)], self.origins.of(part))
         return value
+
+    def _memo_for(self, value: Any, widest: int = _ANY_WIDTH) -> Memo:
+        def parts_of(part: Any) -> list[Any]:
+            """A library's arrays are its own affair. pandas, for one, copies those that are shared before it writes."""
+            is_wide = type(part) in _COLLECTIONS and len(part) > widest
+            return referents(part) if shows_all_its_state(part) and not is_wide else []
+
+        memo = self._memo()
+        if self._keeps_views:
+            arrays = (each for each in walk([value], parts_of) if issubclass(type(each), np.ndarray))
+            memo.views = Views(map(np.asarray, arrays)) or None
+        return memo
 
     def with_originals(self, value: Any) -> Any:
         """`value`, with the objects themselves in the place of those copies that are still like them."""

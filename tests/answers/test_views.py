@@ -1,0 +1,73 @@
+"""Arrays that share memory still do wherever they have been, and what lies between their elements is not theirs."""
+
+import operator
+
+import numpy as np
+from program_tables import table
+
+from treefold._call.packed_job import PackedJob
+from treefold._options import with_defaults
+from treefold._pack.buffers import memory_of
+
+IN_VALUES = {
+    "fields of an object": """
+        class Gradient:
+            def __init__(self, shot):
+                self.flat = np.ones(2 * SIZE)
+                self.velocity, self.density = self.flat[:SIZE], self.flat[SIZE:][::-1]
+            def __iadd__(self, other):
+                self.flat += other.flat
+                return self
+        program = lambda run: vars(run(Gradient, operator.iadd, range(COUNT)))
+    """,
+    "entries of a dict": """
+        def fn(shot):
+            flat = np.full(SIZE, shot)
+            return {"odd": flat[1::2], "flat": flat, "tiny": [np.ones(1) for _ in range(20)], "last": flat[-1:]}
+        def op(total, part):
+            total["flat"] += part["flat"]
+            return total
+    """,
+    "each added in place": """
+        def fn(shot):
+            flat = np.full(SIZE, shot)
+            return flat, flat[:2]
+        op = lambda a, b: (a[0] + b[0], a[1] + b[1])
+    """,
+}
+
+BESIDE_GAPS = {
+    "items in the gaps of a captured view": """
+        panel = np.arange(COUNT * 4.0 * SIZE).reshape(COUNT, -1)
+        left = panel[:, : 3 * SIZE]
+        items = [(row[:SIZE], row[2 * SIZE :]) for row in panel]
+        fn = lambda item: [item[0].sum(), item[1].sum(), left[-1, -1], np.shares_memory(item[0], left)]
+    """,
+}
+
+
+@table(IN_VALUES)
+def test_views_in_a_value_stay_together(check, program):
+    check.same(program)
+
+
+@table(BESIDE_GAPS)
+def test_an_array_in_anothers_gaps_has_its_own_elements(check, program):
+    check.same(program)
+
+
+def test_only_an_arrays_own_elements_decide_its_blocks():
+    panel = np.ones((1000, 1000))
+    current = panel[:, :700]
+
+    def blocks():
+        job = PackedJob(
+            lambda i: current[i, 0], operator.add, range(2), with_defaults({}), is_submitted=False, workers=2
+        )
+        return [bytes(memory_of(block)) for block in job.blocks[1:]]
+
+    before = blocks()
+    panel[:, 700:] = 2
+    assert blocks() == before
+    current[-1, -1] = 2
+    assert blocks() != before
