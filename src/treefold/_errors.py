@@ -16,6 +16,9 @@ class AuthenticationFailed(ClusterUnreachable):
 class EnvironmentMismatch(JobError):
     """No node has the caller's Python and libraries, or `verify` found that a worker computes other values."""
 
+    _is_in_a_value = False
+    """Whether `verify` found it, so that the run's other values are in doubt too."""
+
 
 class NotSerializable(JobError, TypeError):
     """`fn`, `op`, an item or a result cannot travel between processes."""

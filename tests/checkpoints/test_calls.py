@@ -238,12 +238,23 @@ def test_a_worker_loads_the_job_once_for_all_its_stages_and_lets_go_of_it_afterw
             time.sleep(0.05)
 
 
-def test_an_inversion_keeps_its_folder_bounded(cluster, tmp_path):
-    for iteration in range(3 * MOST_FINISHED):
-        model = noise(iteration)
-        total = cluster.map_reduce(lambda i: model * i, operator.add, range(20), checkpoint=tmp_path)  # noqa: B023
-        assert treefold.read_checkpoint(tmp_path).value.tobytes() == total.tobytes()
-    assert len(list(tmp_path.glob("job-*"))) == MOST_FINISHED
+INVERSION = """
+import operator, os, sys, treefold
+for iteration in range(12):
+    total = treefold.map_reduce(lambda i: iteration * i, operator.add, range(20), checkpoint="saved")
+    assert total == treefold.read_checkpoint("saved").value or treefold.last_report().items_resumed
+    print(treefold.last_report().items_resumed, flush=True)
+    if iteration == 8:
+        eval(sys.argv[1])
+"""
+
+
+@pytest.mark.parametrize("end", ["os._exit(1)", "1 / 0"])
+def test_an_inversion_keeps_its_calls_until_it_ends_and_then_its_folder_is_bounded(tmp_path, start_script, end):
+    (tmp_path / "job.py").write_text(INVERSION)
+    assert start_script(end).communicate()[0].split() == ["0"] * 9
+    assert start_script("None").communicate()[0].split() == ["20"] * 9 + ["0"] * 3
+    assert len(list(tmp_path.glob("saved/job-*"))) == MOST_FINISHED
 
 
 def test_jobs_that_share_a_folder_do_not_damage_each_other(cluster, tmp_path, caplog):

@@ -1,4 +1,4 @@
-"""The stored format. `format_1/` was written once, by `write_sample`, and must never be written again."""
+"""The stored format. Each sample was written once, by `write_sample` or the second, and must never be written again."""
 
 import collections
 import dataclasses
@@ -20,6 +20,7 @@ from blake3 import blake3
 import treefold
 from treefold._checkpoint import files
 from treefold._checkpoint.durable import Encoded, decode, loaded_class
+from treefold._checkpoint.folder import Folder, Index, Part
 
 SAMPLE = pathlib.Path(__file__).parent / "format_1"
 Shot = collections.namedtuple("Shot", "x y")
@@ -123,9 +124,51 @@ def test_each_form_comes_back_as_it_was(tmp_path, name):
     assert all(each.flags.writeable and each.flags.aligned for each in value if type(each) is np.ndarray)
 
 
-def test_a_tensor_comes_back():
+def new_forms():
+    near, image = Stack([1]), np.arange(3.0)
+    return {
+        "shared": types.SimpleNamespace(near=near, bins=[near, Stack([1])], images={"a": image, "b": image}),
+        "window": types.SimpleNamespace(part=treefold.Window([1.0], 2, 9) + treefold.Window([3.0], 7, 9)),
+        "text": "\ud83d\ude00",
+        "records": np.zeros(2, np.dtype([("live", "i1"), ("x", "f8")], align=True)),
+        "long": np.longlong(7),
+    }
+
+
+def write_second_sample(folder):
+    entry, encoded = Folder(folder).new_entry(), Encoded(new_forms(), loaded_class)
+    part = Part((0, 1), entry.store(files.Content(encoded.tree, encoded.arrays, encoded.version), "value"))
+    entry.commit(Index(1.8e9, 1, [part], part, {}, [], [], "", 0, []))
+    entry.release()
+
+
+@pytest.mark.parametrize("is_the_sample", [True, False])
+def test_types_and_shared_parts_come_back(tmp_path, is_the_sample):
+    if is_the_sample:
+        shutil.copytree(SAMPLE.with_name("format_2"), tmp_path / "saved")
+    else:
+        write_second_sample(tmp_path / "saved")
+    got, expected = treefold.read_checkpoint(tmp_path / "saved").value, new_forms()
+    shared, window = got["shared"], got["window"].part
+    assert shared.near is shared.bins[0] is not shared.bins[1] and shared.images["a"] is shared.images["b"]
+    assert type(window) is treefold.Window and np.array_equal(window + window, 2 * expected["window"].part)
+    assert (got["text"], type(got["long"])) == (expected["text"], np.longlong)
+    assert got["records"].dtype.isalignedstruct and got["records"].dtype == expected["records"].dtype
+
+
+def test_what_would_come_back_otherwise_is_refused():
+    noted, image = collections.OrderedDict(), np.ones(4)
+    noted.unit = "m"
+    for value, words in (noted, "OrderedDict with attributes"), (Stack([image, image[1:]]), "views of each other"):
+        with pytest.raises(treefold.NotSerializable, match=words):
+            Encoded(value, loaded_class)
+    assert Encoded(Stack([image[::2], image[1::2]]), loaded_class).version == 1
+
+
+@pytest.mark.parametrize("name", ["float16", "bfloat16"])
+def test_a_tensor_comes_back(name):
     torch = pytest.importorskip("torch")
-    encoded = Encoded(tensor := torch.tensor([[1.5, float("inf")]], dtype=torch.float16), loaded_class)
+    encoded = Encoded(tensor := torch.tensor([[1.5, float("inf")]], dtype=getattr(torch, name)), loaded_class)
     value = decode(encoded.tree, encoded.arrays[0].data, loaded_class, stand_ins=False)
     assert value.dtype == tensor.dtype and torch.equal(value, tensor)
 
@@ -135,6 +178,9 @@ def test_a_reader_without_the_classes_gets_stand_ins():
         Encoded(FORMS["records"], loaded_class).tree, memoryview(b""), lambda *_: None, stand_ins=True
     )
     assert (shot.x, shot, stack.fold, wave) == (1.5, (1.5, 2), 3, "P")
+    tree = Encoded({Stack(1): {Stack(2)}, Stack(3): 4}, loaded_class).tree
+    keyed = decode(tree, memoryview(b""), lambda *_: None, stand_ins=True)
+    assert [key.fold for key in keyed] == [1, 3] and keyed[[*keyed][1]] == 4
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import stat
+import sys
 import warnings
 from pathlib import Path
 
@@ -16,7 +17,9 @@ import pytest
 import treefold
 from treefold._checkpoint import work as work_module
 from treefold._checkpoint.durable import Encoded, loaded_class
-from treefold._checkpoint.folder import MOST_UNFINISHED, Folder
+from treefold._checkpoint.files import Content
+from treefold._checkpoint.folder import MOST_FINISHED, MOST_UNFINISHED, Folder
+from treefold._checkpoint.script import script
 from treefold._checkpoint.sizing import next_stage
 from treefold._checkpoint.work import Work
 from treefold._core import ranges
@@ -35,7 +38,7 @@ def merge(operands, span):
 
 
 class Call:
-    find_class = staticmethod(loaded_class)
+    import_class = staticmethod(loaded_class)
 
     def __init__(self, name, count):
         self.name, self.count, self.bad = name, count, {}
@@ -89,6 +92,12 @@ class Driver:
 
     def die(self):
         self.work._entry.release()
+
+
+@pytest.fixture(autouse=True)
+def a_script_of_its_own(monkeypatch):
+    monkeypatch.delattr(sys, "last_value", raising=False)  # pytest sets it when a test fails.
+    script.forget()
 
 
 class Disk:
@@ -215,10 +224,10 @@ def test_seeded_histories_of_kills_and_restarts(tmp_path, monkeypatch, seed):
     dice, counts, reported = random.Random(seed), {"a": 70, "b": 200}, {"a": [], "b": []}
     real_rename = os.rename
 
-    def rename(*arguments):
+    def rename(*arguments, **options):
         if (draw := dice.random() if is_failing else 1) < 0.1:
             raise OSError(errno.ENOSPC, "full") if draw < 0.06 else KeyboardInterrupt
-        real_rename(*arguments)
+        real_rename(*arguments, **options)
 
     monkeypatch.setattr(os, "fsync", lambda descriptor: None)
     monkeypatch.setattr(os, "rename", rename)
@@ -243,7 +252,8 @@ def test_seeded_histories_of_kills_and_restarts(tmp_path, monkeypatch, seed):
         Driver(tmp_path, count, name).finish_the_rest()
 
 
-def test_a_twin_resumes_from_a_running_job_and_leaves_it_alone(tmp_path):
+def test_a_twin_resumes_from_a_running_job_and_leaves_it_alone(tmp_path, monkeypatch):
+    monkeypatch.setattr("treefold._checkpoint.folder.GIVEN_UP_S", -1)
     first = Driver(tmp_path).finish((0, 32))
     before = {path: path.read_bytes() for path in first.work._entry.path.iterdir()}
     twin = Driver(tmp_path)
@@ -269,6 +279,8 @@ def test_a_file_system_without_locks(tmp_path, monkeypatch):
     for number in range(3 * MOST_UNFINISHED):
         driver = Driver(tmp_path, 8, str(number)).finish((0, 8))
         driver.work.close()
+        script.finished.add(driver.work.path)
+    script.end()
     assert len(Folder(tmp_path).entries()) < MOST_UNFINISHED
 
 
@@ -284,8 +296,11 @@ def test_values_from_two_kinds_of_processor_never_meet(tmp_path):
     other = Driver(tmp_path, processor="y")
     assert other.resumed == [] and "processor" in other.said[0]
     same = Driver(tmp_path)
-    assert same.work.add((32, 48), tree((32, 48)), "y") == [(0, 32)]
-    assert same.work.done == [(32, 48)]
+    same.work.start_again("y")
+    same.processor = "y"
+    assert same.finish((32, 48), (48, 64), (64, 96)).work.done == [(32, 96)]
+    same.die()
+    assert [Driver(tmp_path, processor=each).resumed for each in "xy"] == [[(0, 32)], [(32, 96)]]
 
 
 def test_bad_items_stay_listed_with_the_values_that_they_are_in(tmp_path):
@@ -331,6 +346,184 @@ def test_a_reader_is_not_misled_by_the_writers_removals(tmp_path, monkeypatch):
     monkeypatch.setattr(work_module.Entry, "load", load_late)
     with warnings.catch_warnings(action="error"):
         assert treefold.read_checkpoint(tmp_path).items == range(64)
+
+
+def refusing(monkeypatch, suffix):
+    """Files whose names end so cannot be opened, as when a storage server is down."""
+
+    def refuse(path, *arguments, real=os.open, **options):
+        if str(path).endswith(suffix):
+            raise OSError(errno.EIO, "down")
+        return real(path, *arguments, **options)
+
+    monkeypatch.setattr(os, "open", refuse)
+
+
+@pytest.mark.parametrize("name", ["job", "another job"])
+@pytest.mark.parametrize("suffix", [".index", "000002.index", ".value", ".files"])
+def test_what_cannot_be_read_now_is_there_later(tmp_path, monkeypatch, name, suffix):
+    Driver(tmp_path).finish((0, 32), (64, 96)).die()
+    with monkeypatch.context() as patches:
+        refusing(patches, suffix)
+        driver = Driver(tmp_path, name=name)
+        Folder(tmp_path).prune()
+    driver.finish((32, 40), (40, 44), (44, 46)).die()
+    assert Driver(tmp_path).resumed == [(0, 32), (64, 96)]
+
+
+def test_an_outage_of_the_folder_costs_only_its_saves(tmp_path, monkeypatch):
+    def refuse(*_, **__):
+        raise PermissionError(errno.EACCES, "refused")
+
+    driver = Driver(tmp_path).finish((0, 32))
+    with monkeypatch.context() as patches:
+        for name in ("open", "listdir", "lstat", "stat", "unlink"):
+            patches.setattr(os, name, refuse)
+        driver.finish((32, 48))
+    assert (driver.work.failure, driver.work.saved) == ("refused", [(0, 32)])
+    driver.finish((48, 56)).die()
+    assert Driver(tmp_path).resumed == [(0, 56)]
+
+
+@pytest.mark.parametrize("first_ends", [True, False])
+def test_saves_that_are_made_while_the_next_run_compares_are_used(tmp_path, monkeypatch, first_ends):
+    first, spans = Driver(tmp_path).finish((0, 8)), [(8, 16), (16, 32), (32, 64)]
+
+    def slow_comparison(call, files):
+        if spans:
+            first.finish(*spans)
+            spans.clear()
+            if first_ends:
+                first.die()
+
+    monkeypatch.setattr(Call, "first_changed", slow_comparison)
+    second = Driver(tmp_path)
+    assert (second.resumed, len(second.said)) == ([(0, 64)], 1)
+    second.finish((64, 72), (72, 80)).die()
+    assert Driver(tmp_path).resumed == [(0, 80)]
+
+
+def test_a_save_follows_no_link_and_removes_only_its_own_names(tmp_path):
+    folder, theirs = tmp_path / "saved", tmp_path / "thesis"
+    theirs.mkdir()
+    names = {"survey.sgy", "000001.index", "format"}
+    for name in names:
+        (theirs / name).write_text("the only copy")
+    driver = Driver(folder).finish((0, 8))
+    (driver.work.path / "notes.txt").touch()
+    driver.finish((8, 16)).work.path.rename(folder / "aside")
+    driver.work.path.symlink_to(theirs)
+    driver.finish((16, 32), (32, 64)).die()
+    assert {*os.listdir(theirs)} == names and (folder / "aside/notes.txt").exists()
+    assert Driver(folder).resumed == [(0, 64)]
+
+
+def forge(entry, **fields):
+    index = {"saved_at": 1.0, "count": 100, "total": None, "facts": {"name": "job"}, "files": [], "processor": "x"}
+    index |= {"repeat": 0, "bad_items": [], "items": [[0, 64, "(0, 64)"]]}
+    (value := Content(["array", "(", 1, 2, 3])).write(entry / (name := f"{value.checksum[:32]}.value"))
+    Content(index | {"parts": [{"span": [0, 64], "file": name}]} | fields).write(entry / "000001.index")
+
+
+STRANGERS = {
+    "a pipe as an index": lambda entry: os.mkfifo(entry / "000001.index"),
+    "a pipe as a lock": lambda entry: os.mkfifo(entry / "lock"),
+    "a link as a lock": lambda entry: (entry / "lock").symlink_to(entry.parent / "made"),
+    "a link to a device": lambda entry: (entry / "000001.index").symlink_to("/dev/zero"),
+    "a folder as an index": lambda entry: (entry / "000001.index").mkdir(),
+    "a pipe as the format": lambda entry: (os.unlink(path := entry.parent / "format"), os.mkfifo(path)),
+    "a value of no form": forge,
+    "a span of no items": lambda entry: forge(entry, parts=[{"span": [5, 5], "file": ""}]),
+    "a time of no year": lambda entry: forge(entry, saved_at=1e300),
+}
+
+
+@pytest.mark.parametrize("how", STRANGERS)
+def test_a_strangers_entry_stops_nobody(tmp_path, how):
+    Driver(tmp_path).finish((0, 32)).die()
+    (entry := tmp_path / "job-0123456789abcdef").mkdir()
+    STRANGERS[how](entry)
+    with warnings.catch_warnings(action="ignore"):
+        assert treefold.read_checkpoint(tmp_path).items == range(32)
+    driver = Driver(tmp_path)
+    assert driver.resumed == [(0, 32)]
+    driver.finish_the_rest()
+    assert not (tmp_path / "made").exists()
+
+
+def test_finished_calls_stay_until_their_script_has_ended(tmp_path):
+    def run(calls):
+        script.forget()
+        for number in range(calls):
+            driver = Driver(tmp_path, name=str(number))
+            driver.finish_the_rest()
+            script.finished.add(driver.work.path)
+            yield ranges.size(driver.resumed)
+
+    assert [*run(9)] == [0] * 9
+    values = sorted(len([*entry.glob("*.value")]) for entry in tmp_path.glob("job-*"))
+    assert values[:-MOST_FINISHED] == [1] * (9 - MOST_FINISHED)
+    assert [*run(12)] == [100] * 9 + [0] * 3
+    script.end()
+    assert len(Folder(tmp_path).entries()) == MOST_FINISHED
+    assert [*run(12)] == [0] * 8 + [100] * 4
+
+
+def test_every_part_whose_items_match_is_resumed_and_the_other_job_keeps_its_own(tmp_path, monkeypatch):
+    Driver(tmp_path).finish((0, 32), (32, 48), (64, 96)).die()
+    with monkeypatch.context() as patches:
+        patches.setattr(
+            Call, "digest_of_items", lambda _, span, like="": "new" if span[0] <= 40 < span[1] else str(span)
+        )
+        other = Driver(tmp_path)
+        assert other.resumed == [(0, 32), (64, 96)]
+        other.finish((32, 40), (40, 44)).die()
+    assert Driver(tmp_path).resumed == [(0, 48), (64, 96)]
+
+
+def test_a_job_whose_later_items_differ_leaves_its_twin_the_entry(tmp_path, monkeypatch):
+    Driver(tmp_path).finish((0, 32)).die()
+    with monkeypatch.context() as patches:
+        patches.setattr(
+            Call, "digest_of_items", lambda _, span, like="": "new" if span[0] <= 40 < span[1] else str(span)
+        )
+        Driver(tmp_path).finish((32, 48), (48, 64), (64, 96)).die()
+    assert ranges.contains(Driver(tmp_path).resumed, (0, 32))
+
+
+def test_no_recent_unfinished_job_is_removed_for_its_rank(tmp_path):
+    for resumed in ([], [(0, 8)]):
+        for number in range(MOST_UNFINISHED + 4):
+            driver = Driver(tmp_path, name=str(number))
+            assert driver.resumed == resumed
+            driver.finish((8, 16) if resumed else (0, 8)).die()
+
+
+def test_a_failed_save_leaves_the_earlier_one_that_was_resumed(tmp_path, monkeypatch):
+    driver = Driver(tmp_path).finish((0, 32), (32, 64))
+    driver.die()
+    (driver.work.path / driver.work._parts[0, 64].file).write_text("damaged")
+    driver = Driver(tmp_path)
+    with monkeypatch.context() as patches:
+        refusing(patches, ".unfinished")
+        driver.finish((32, 48)).die()
+    assert Driver(tmp_path).resumed == [(0, 32)]
+
+
+def test_a_bit_in_one_files_version_is_only_damage(tmp_path):
+    Driver(tmp_path).finish((0, 32), (32, 48)).die()
+    older = min(tmp_path.glob("*/*.index"))
+    older.write_bytes(older.read_bytes().replace(b"checkpoint 1", b"checkpoint 3"))
+    assert Driver(tmp_path).resumed == [(0, 48)]
+
+
+def test_a_run_whose_values_are_wrong_takes_back_only_its_own(tmp_path):
+    Driver(tmp_path).finish((0, 8)).die()
+    driver = Driver(tmp_path)
+    driver.work.pin_inherited()
+    driver.finish((8, 16), (16, 32), (32, 64)).work.withdraw()
+    driver.die()
+    assert Driver(tmp_path).resumed == [(0, 8)]
 
 
 def test_a_stage_is_a_span_of_about_the_cost_and_fills_the_workers():

@@ -2,9 +2,11 @@
 
 import copy
 import functools
+import importlib
 import math
 import operator
 import pickle
+import sys
 from collections import ChainMap
 from collections.abc import Callable, Iterable
 from typing import Any, Self, cast
@@ -20,7 +22,9 @@ from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import Identity, types_in
 from treefold._core.messages import Stage
 from treefold._core.tree import Span, floor_power_of_two
+from treefold._machine import processor
 from treefold._ops import joins
+from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
 from treefold._options import CallOptions
 from treefold._pack.packet import copy_memory, payload_for, to_message
@@ -28,8 +32,10 @@ from treefold._pack.settings import apply_settings
 from treefold._pack.snapshot import freeze
 from treefold._partials.encoding import encode
 from treefold._partials.plain_data import PlainData
+from treefold._python.containers import children_of, container_kind
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
+from treefold._values.window import Window
 
 _RUNS = 2048
 
@@ -58,7 +64,7 @@ class CheckpointedJob(PackedJob):
             "on_error": options["on_error"],
         }
         self._run_items = floor_power_of_two(self.count / _RUNS)
-        self._digests_at_submit: dict[Span, bytes] = {}
+        self._digests: dict[Span, bytes] = {}
         self._stage = Stage("", (0, self.count))
         self._operands: dict[Span, Any] = {}
         self._earlier_bad_items: dict[int, str] = {}
@@ -68,13 +74,17 @@ class CheckpointedJob(PackedJob):
             self.identity = Identity(self._shipment, self._roots, self._manifest.settings, self._common)
             self._data_files = DataFiles(self.identity.take_texts(), self._stamps_on_nodes)
             if self._needs_copies and not isinstance(self.items, range):
-                runs = _runs((0, self.count), self._run_items, self.count)
-                self._digests_at_submit = {run: self._digest_of_run(run) for run in runs}
+                for run in _runs((0, self.count), self._run_items, self.count):
+                    self._digest_of_run(run)
         super().detach(copies)
         if self._needs_copies:
             self._frozen_op = freeze(self._op, copies.keep_array)
 
     # Stages
+
+    @property
+    def is_verified(self) -> bool:
+        return bool(self._manifest.verified)
 
     def as_stage(self, stage: Stage, processor: str, operands: dict[Span, Any]) -> Self:
         """It gives its root's bytes, so the driver's loop may deliver it."""
@@ -126,15 +136,26 @@ class CheckpointedJob(PackedJob):
         """In a thread that is to decode or merge values."""
         apply_settings(self._manifest.settings, self.THREADS_OWN_SETTINGS)
 
-    def merge_here(self, operands: dict[Span, Any], span: Span) -> list[Any]:
-        """It declines unless `op` is known to do only arithmetic, whose bits are the same in any process."""
+    def merge_here(self, nodes_processor: str, operands: dict[Span, Any], span: Span) -> list[Any]:
+        """It declines wherever a worker might do anything but the same arithmetic, such as raise."""
         plan = OpPlan(op := self._frozen_op())
-        if not all(PlainData(each).is_plain and (plan.listed or plan.explains(each)) for each in operands.values()):
+        for value in operands.values():
+            if not (data := PlainData(value)).is_plain:
+                return []
+            has_the_same_bits = nodes_processor == processor() or (plan.is_a_sum and not _has_a_nan(data))
+            is_arithmetic = (plan.listed or plan.explains(value)) and has_the_same_bits
+            if not (is_arithmetic or only_gathers(plan.gathering, value)):
+                return []
+        is_joined = all(only_gathers(plan.gathering, each) and type(each) is not dict for each in operands.values())
+        if not is_joined and len({*map(_booleans_in, operands.values())}) > 1:  # They may meet numbers.
             return []
         if not plan.listed or plan.listed is operator.iadd:  # It may change its operands.
             operands = {each: Ownership().copy(value) for each, value in operands.items()}
-        with default_float_state():
-            return [joins.merge(dict(operands), span, op)]
+        try:
+            with default_float_state(), np.errstate(all="raise"):  # Only a worker has what `setup` and `fn` set.
+                return [joins.merge(dict(operands), span, op)]
+        except FloatingPointError:
+            return []
 
     def result(self, value: Any) -> Any:
         self._warnings = list(dict.fromkeys(self._warnings))
@@ -156,12 +177,13 @@ class CheckpointedJob(PackedJob):
         run_items, stop = map(int, like.split()[:2]) if like else (self._run_items, 0)
         stop = stop or min(span[1] + -span[1] % run_items, self.count)
         runs = [span] if isinstance(self.items, range) else _runs((span[0], stop), run_items, stop)
-        digests = (self._digests_at_submit.get(run) or self._digest_of_run(run) for run in runs)
-        return f"{run_items} {stop} {blake3(b''.join(digests)).hexdigest(DIGEST_BYTES)}"
+        return f"{run_items} {stop} {blake3(b''.join(map(self._digest_of_run, runs))).hexdigest(DIGEST_BYTES)}"
 
     def _digest_of_run(self, run: Span) -> bytes:
         with self._answers.lock:
-            return self.identity.digest_of_items(self.items[run[0] : run[1]])
+            if run not in self._digests:
+                self._digests[run] = self.identity.digest_of_items(self.items[run[0] : run[1]])
+            return self._digests[run]
 
     def files(self) -> list[FileList]:
         with self._answers.lock:
@@ -185,9 +207,28 @@ class CheckpointedJob(PackedJob):
         own = [kind for kind in classes if (kind.__module__, kind.__qualname__) == (module, name)]
         return own[0] if len(own) == 1 else loaded_class(module, name)
 
+    def import_class(self, module: str, name: str) -> type | None:
+        """For a save of this very job. In the run that made it, the values' own pickles imported the module."""
+        if module not in sys.modules and not self.find_class(module, name):
+            importlib.import_module(module)
+        return self.find_class(module, name)
+
     def encode(self, value: Any) -> Encoded:
         originals = self._originals()
         return Encoded(value, functools.cache(self.find_class), cast(Any, ChainMap(originals.objects, originals.local)))
+
+
+def _has_a_nan(data: PlainData) -> bool:
+    """Which of two survives a sum depends on the processor."""
+    arrays = data.arrays.values()
+    return any(each._has_nan if type(each) is Window else np.isnan(each.min(initial=0)) for each in arrays)
+
+
+def _booleans_in(value: Any, path: tuple[Any, ...] = ()) -> frozenset[tuple[Any, ...]]:
+    """Where it has numpy's."""
+    if container_kind(value.__class__):
+        return frozenset().union(*(_booleans_in(part, (*path, key)) for key, part in children_of(value)))
+    return frozenset([path] if getattr(value, "dtype", None) == np.bool_ else ())
 
 
 def _runs(span: Span, run_items: int, count: int) -> list[Span]:

@@ -12,6 +12,7 @@ import functools
 import itertools
 import math
 import pathlib
+import re
 import struct
 import sys
 import types
@@ -22,14 +23,17 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 
 from treefold._errors import NotSerializable
+from treefold._libraries.tensor_bits import bits_of, tensor_of_bits
 from treefold._libraries.torch import is_tensor, numbers_of, numpy_type, tensor_over
+from treefold._pack.arrays import extent_of
 from treefold._pack.identity import globals_of
 from treefold._pack.variables import is_plain_user_class
 from treefold._python.containers import attributes
 from treefold._python.objects import shows_all_its_state
 from treefold._values.arrays import Array, aligned, array_over, memory_order
+from treefold._values.boxes import boxes_of
 from treefold._values.collect import Collect, holding
-from treefold._values.window import Window
+from treefold._values.window import Window, window_of
 
 FindClass = Callable[[str, str], type | None]
 """By its module and its qualified name."""
@@ -57,6 +61,13 @@ _TEXTS: dict[type, tuple[str, Callable[[Any], str], Callable[[str], Any]]] = {
     pathlib.PosixPath: ("path", str, pathlib.PosixPath),
 }
 _FROM_TEXT = {tag: parse for tag, _, parse in _TEXTS.values()}
+_FROM_TEXT["str"] = lambda text: bytes.fromhex(text).decode(errors="surrogatepass")
+_TWO_SURROGATES = re.compile("[\ud800-\udbff][\udc00-\udfff]")
+"""JSON would read them as one character."""
+_CHANGEABLE = {"list", "set", *_MAPPINGS, "defaultdict", "array", "tensor", "bits", "window", "collect"}
+_CHANGEABLE |= {"namespace", "object"}
+"""A part with one of these tags is stored once, however often it is referred to."""
+_OF_VERSION_2 = {"same", "window", "bits", "str"}
 
 
 def loaded_class(module: str, name: str) -> type | None:
@@ -75,20 +86,52 @@ class Encoded:
         self.arrays: list[Array] = []
         """The bytes of each. It begins at the next multiple of `ALIGNMENT`."""
         self._offset = 0
+        self.version = 1
+        """The lowest that has all its forms."""
+        self._stored: dict[int, tuple[int, Any]] = {}
+        """By id, each changeable part with its number."""
+        self._in_objects: list[Array] = []
+        self._object_depth = 0
         try:
             self.tree = self._form(value)
         except RecursionError:
             self._path.clear()
             raise self._refusal("contains itself, or is nested too deeply") from None
+        self._check_overlaps()
+
+    def _check_overlaps(self) -> None:
+        """An object's methods may write through one array and read through another."""
+        reaching: list[tuple[int, Array]] = []
+        for array in sorted(self._in_objects, key=extent_of):
+            start, stop, _ = extent_of(array)
+            reaching = [each for each in reaching if each[0] > start]
+            if any(np.shares_memory(array, other) for _, other in reaching):
+                raise self._refusal("has objects whose arrays are views of each other, which no copy would be")
+            reaching.append((stop, array))
 
     def _form(self, value: Any) -> Any:
+        form = ["same", self._stored[id(value)][0]] if id(value) in self._stored else self._new_form(value)
+        if type(form) is list:
+            if form[0] in _CHANGEABLE:
+                self._stored[id(value)] = len(self._stored), value
+            if form[0] in _OF_VERSION_2:
+                self.version = 2
+        return form
+
+    def _new_form(self, value: Any) -> Any:
         kind: Any = type(value)
+        if kind is str and not value.isascii() and _TWO_SURROGATES.search(value):
+            return ["str", value.encode(errors="surrogatepass").hex()]
         if value is None or kind in (bool, str) or (kind is int and abs(value) < _LARGEST_JSON_INT):
             return value
         if kind in _TEXTS:
             return [_TEXTS[kind][0], _TEXTS[kind][1](value)]
-        if kind in (np.ndarray, Window):
-            return ["array", *self._array(np.asarray(value))]
+        if kind is np.ndarray:
+            self._in_objects += [value] * bool(self._object_depth and value.size)
+            return ["array", *self._array(value)]
+        if kind is Window:
+            boxes = [[key, low, high, self._array(data)] for key, (low, high, data) in value._boxes.items()]
+            return ["window", self._dtype(value.dtype), value.shape, value._has_nan, value._boxes.cell, boxes]
         if issubclass(kind, np.generic) and kind is value.dtype.type:
             return ["scalar", self._dtype((array := np.asarray(value)).dtype), array.tobytes().hex()]
         if kind in _COLLECTIONS.values():
@@ -96,11 +139,16 @@ class Encoded:
             return [kind.__name__, self._forms(enumerate(value))]
         if kind is Collect:
             return ["collect", self._forms(enumerate(value._values))]
+        if kind in _MAPPINGS.values() and getattr(value, "__dict__", None):
+            raise self._refusal(f"is a {kind.__name__} with attributes")
         if kind in _MAPPINGS.values():
             return [kind.__name__, *self._entries(value)]
         if kind is collections.defaultdict and value.default_factory in _FACTORIES.values():
             return ["defaultdict", *self._entries(value), value.default_factory.__name__]
         if is_tensor(value) and _is_only_numbers(value):
+            if (dtype := numpy_type(value)) is None or dtype.isbuiltin == 2:
+                bits, name = bits_of(value)
+                return ["bits", *self._array(bits), name]
             return ["tensor", *self._array(numbers_of(value)[0].astype(numpy_type(value), copy=False))]
         return self._record(value, kind)
 
@@ -132,7 +180,10 @@ class Encoded:
         if is_known and _is_a_named_tuple(kind) and not getattr(value, "__dict__", None):
             return ["namedtuple", *self._entries(dict(zip(kind._fields, value, strict=True))), *name]
         if is_known and _is_a_record(kind) and shows_all_its_state(value):
-            return ["object", *self._entries(attributes(value)), *name]
+            self._object_depth += 1
+            form = ["object", *self._entries(attributes(value)), *name]
+            self._object_depth -= 1
+            return form
         raise self._refusal(f"is a {'.'.join(name).removeprefix('builtins.').removeprefix('__main__.')}")
 
     def _array(self, array: Array) -> list[Any]:
@@ -145,6 +196,11 @@ class Encoded:
     def _dtype(self, dtype: np.dtype[Any]) -> str:
         if not (text := _text_of_dtype(dtype)) or dtype.metadata:
             raise self._refusal(f"has the dtype {dtype}")
+        if dtype.isalignedstruct:
+            self.version = 2
+            return f"{{'aligned': {text}}}"
+        if dtype.char in "qQ" and dtype.isnative:  # It equals `int64`, and its scalars are of another class.
+            return repr(dtype.char)
         return text
 
     def _refusal(self, what: str) -> NotSerializable:
@@ -166,7 +222,12 @@ def _text_of_dtype(dtype: np.dtype[Any]) -> str:
 
 @functools.lru_cache
 def _dtype_of_text(text: str) -> np.dtype[Any]:
-    dtype: np.dtype[Any] = descr_to_dtype(ast.literal_eval(text))
+    descr = ast.literal_eval(text)
+    dtype: np.dtype[Any] = descr_to_dtype(descr["aligned"] if type(descr) is dict else descr)
+    if type(descr) is dict:
+        fields = [dtype.fields[name] for name in dtype.names]  # type: ignore[index, union-attr]
+        layout: Any = {"formats": [each[0] for each in fields], "offsets": [each[1] for each in fields]}
+        dtype = np.dtype(layout | {"names": dtype.names, "itemsize": dtype.itemsize}, align=True)
     if dtype.hasobject:
         raise ValueError("an array of objects would be read as addresses")
     return dtype
@@ -174,7 +235,7 @@ def _dtype_of_text(text: str) -> np.dtype[Any]:
 
 def _is_only_numbers(tensor: Any) -> bool:
     is_plain = type(tensor).__name__ == "Tensor" and not (tensor.is_sparse or tensor.requires_grad or vars(tensor))
-    return is_plain and tensor.device.type == "cpu" and numpy_type(tensor) is not None
+    return is_plain and tensor.device.type == "cpu" and not tensor.is_quantized
 
 
 def _is_a_named_tuple(kind: Any) -> bool:
@@ -192,6 +253,9 @@ def _is_a_record(kind: type) -> bool:
 def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: bool) -> Any:
     """Its arrays lie over `arrays`. A class that is not found is a `ValueError`, unless it may have a stand-in."""
 
+    stored: list[Any] = []
+    stand_in = types.SimpleNamespace
+
     def find(module: str, name: str, fits: Callable[[Any], bool]) -> Any:
         if (kind := find_class(module, name)) and fits(kind):
             return kind
@@ -199,24 +263,47 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
             raise ValueError(f"it holds a {name}, and this process has no such class in {module}")
         return None
 
+    def key(form: Any) -> Any:
+        nonlocal stand_in
+        outer, stand_in = stand_in, _Key
+        value, stand_in = build(form), outer
+        return value
+
     def entries(keys: list[Any], values: list[Any]) -> dict[Any, Any]:
-        return dict(zip(map(build, keys), map(build, values), strict=True))
+        return dict(zip([*map(key, keys)], map(build, values), strict=True))
+
+    def array_of(text: str, shape: list[int], order: list[int], offset: int) -> Array:
+        dtype = _dtype_of_text(text)
+        data = arrays[offset : offset + math.prod(shape) * dtype.itemsize]
+        return array_over(data, dtype, tuple(shape), tuple(order))
 
     def build(form: Any) -> Any:
         if type(form) is not list:
             return form
+        value = build_new(form)
+        if form[0] in _CHANGEABLE:
+            stored.append(value)
+        return value
+
+    def build_new(form: list[Any]) -> Any:
         match form:
+            case ["same", int(number)]:
+                return stored[number]
             case [tag, str(text)] if tag in _FROM_TEXT:
                 return _FROM_TEXT[tag](text)
             case [tag, list(parts)] if tag in _COLLECTIONS:
-                return _COLLECTIONS[tag](map(build, parts))
+                return _COLLECTIONS[tag](map(key if "set" in tag else build, parts))
             case [tag, keys, values] if tag in _MAPPINGS:
                 return _MAPPINGS[tag](entries(keys, values))
-            case ["array" | "tensor" as tag, text, shape, order, offset]:
-                dtype = _dtype_of_text(text)
-                data = arrays[offset : offset + math.prod(shape) * dtype.itemsize]
-                array = array_over(data, dtype, tuple(shape), tuple(order))
-                return array if tag == "array" else tensor_over(array)
+            case ["array", *array]:
+                return array_of(*array)
+            case ["tensor", *array]:
+                return tensor_over(array_of(*array))
+            case ["bits", *array, name]:
+                return tensor_of_bits(array_of(*array), name)
+            case ["window", text, shape, has_nan, cell, boxes]:
+                held = {(*key,): ((*low,), (*high,), array_of(*array)) for key, low, high, array in boxes}
+                return window_of(boxes_of(held, tuple(cell)), tuple(shape), _dtype_of_text(text), has_nan)
             case ["scalar", text, data]:
                 return np.ndarray((), _dtype_of_text(text), bytearray.fromhex(data))[()]
             case ["collect", parts]:
@@ -232,10 +319,18 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
                 kind = find(module, name, lambda kind: _is_a_named_tuple(kind) and list(kind._fields) == keys)
                 return tuple.__new__(kind or _named_tuple(*keys), map(build, values))
             case ["object", keys, values, module, name]:
-                return _object(find(module, name, _is_a_record), entries(keys, values))
+                kind, state = find(module, name, _is_a_record), entries(keys, values)
+                return _object(kind, state) if kind else stand_in(**state)
         raise ValueError(f"it holds the unknown form {[*itertools.islice(form, 1)]}")
 
     return build(tree)
+
+
+class _Key(types.SimpleNamespace):
+    """It stands in for an object that is a key."""
+
+    def __hash__(self) -> int:  # type: ignore[override]
+        return hash(frozenset(each for each in vars(self).items() if type(each[1]) in (int, float, str)))
 
 
 @functools.lru_cache
@@ -243,10 +338,8 @@ def _named_tuple(*fields: str) -> Any:
     return collections.namedtuple("Record", fields, rename=True)
 
 
-def _object(kind: type | None, held: dict[str, Any]) -> Any:
+def _object(kind: type, held: dict[str, Any]) -> Any:
     """It calls no constructor and no property."""
-    if kind is None:
-        return types.SimpleNamespace(**held)
     value: Any = object.__new__(kind)
     for name, part in held.items():
         if type(getattr(kind, name, None)) is types.MemberDescriptorType:

@@ -1,6 +1,8 @@
 """One file of a checkpoint: its version, a checksum, a line of JSON and raw arrays. It appears whole or not at all."""
 
 import contextlib
+import errno
+import io
 import json
 import os
 import re
@@ -16,14 +18,21 @@ from blake3 import blake3
 from treefold._values.arrays import ALIGNMENT, Array, aligned
 
 VERSION = 1
+VALUES_VERSION = 2
+"""Only a value that needs its forms has it."""
 FIRST_LINE = b"treefold checkpoint %d\n" % VERSION
 UNFINISHED = ".unfinished"
 _CHECKSUM_BYTES = 65
+_LARGEST_INDEX_BYTES = 1 << 30  # Every job reads every index, and a stranger's may be sparse and endless.
 _MODE = 0o644  # Only its owner can write to it, whatever the umask.
 
 
 class Damaged(Exception):
     """A file is missing, torn or corrupt."""
+
+
+class Unreadable(Damaged):
+    """A file cannot be used now. It may be sound, so it is never removed."""
 
 
 class NewerFormat(ValueError):
@@ -33,7 +42,8 @@ class NewerFormat(ValueError):
 class Content:
     """What a file is to hold. It refers to the arrays, which must not change until it is written."""
 
-    def __init__(self, data: Any, arrays: Sequence[Array] = ()) -> None:
+    def __init__(self, data: Any, arrays: Sequence[Array] = (), version: int = VERSION) -> None:
+        self._first_line = _first_line(version)
         self._pieces: list[Any] = [json.dumps(data, separators=(",", ":")).encode() + b"\n"]
         nbytes = len(FIRST_LINE) + _CHECKSUM_BYTES + len(self._pieces[0])
         for array in arrays:
@@ -44,22 +54,45 @@ class Content:
             hasher.update(piece)
         self.checksum = hasher.hexdigest()
 
-    def write(self, path: Path) -> None:
-        """The name lasts through a power cut only after `sync_folder`."""
-        write_whole(path, [FIRST_LINE, f"{self.checksum}\n".encode(), *self._pieces])
+    def write(self, path: Path, folder: int | None = None) -> None:
+        """The name lasts through a power cut only once its folder is synced."""
+        write_whole(path, [self._first_line, f"{self.checksum}\n".encode(), *self._pieces], folder)
 
 
-def write_whole(path: Path, pieces: list[Any]) -> None:
+def _first_line(version: int) -> bytes:
+    return b"treefold checkpoint %d\n" % version
+
+
+def open_plain(path: Path, flags: int, folder: int | None = None) -> int:
+    """It follows no link and waits for no pipe. `folder` is a descriptor of the path's parent."""
+    name = path if folder is None else path.name
+    descriptor = os.open(name, flags | os.O_NOFOLLOW | os.O_NONBLOCK, _MODE, dir_fd=folder)
+    try:
+        if not stat.S_ISREG(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EINVAL, "it is no plain file")
+        os.set_blocking(descriptor, True)
+    except BaseException:
+        os.close(descriptor)
+        raise
+    return descriptor
+
+
+def reader(path: Path, folder: int | None = None) -> io.BufferedReader:
+    return open(open_plain(path, os.O_RDONLY, folder), "rb")
+
+
+def write_whole(path: Path, pieces: list[Any], folder: int | None = None) -> None:
+    path = path if folder is None else Path(path.name)
     draft = path.with_name(f"{path.name}.{secrets.token_hex(4)}{UNFINISHED}")
     try:
-        with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, _MODE)) as file:
+        with open(open_plain(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, folder), "wb") as file:
             file.writelines(pieces)
             file.flush()
             os.fsync(file.fileno())
-        os.rename(draft, path)
+        os.rename(draft, path, src_dir_fd=folder, dst_dir_fd=folder)
     except BaseException:
         with contextlib.suppress(OSError):
-            os.unlink(draft)
+            os.unlink(draft, dir_fd=folder)
         raise
 
 
@@ -80,27 +113,38 @@ class Loaded(NamedTuple):
 
 
 def check_version(line: bytes, path: Path) -> None:
-    if (found := re.fullmatch(rb"treefold checkpoint (\d+)\n", line)) and int(found[1]) > VERSION:
+    newest = VALUES_VERSION if path.suffix == ".value" else VERSION
+    if (found := re.fullmatch(rb"treefold checkpoint (\d+)\n", line)) and int(found[1]) > newest:
         raise NewerFormat(
             f"{path} is in checkpoint format {int(found[1])}, and this release of treefold knows only format "
-            f"{VERSION}. Upgrade treefold, or use another folder."
+            f"{newest}. Upgrade treefold, or use another folder."
         )
 
 
-def load(path: Path) -> Loaded:
+def failure(path: Path, error: OSError | MemoryError) -> Damaged:
+    kind = Damaged if isinstance(error, FileNotFoundError) else Unreadable
+    return kind(f"{path} cannot be read ({error.strerror if isinstance(error, OSError) else 'it is too large'})")
+
+
+def load(path: Path, folder: int | None = None) -> Loaded:
     try:
-        with open(path, "rb") as file:
+        with reader(path, folder) as file:
             check_version(first := file.readline(2 * len(FIRST_LINE)), path)
-            checksum, text, status = file.read(_CHECKSUM_BYTES), file.readline(), os.fstat(file.fileno())
+            checksum, status = file.read(_CHECKSUM_BYTES), os.fstat(file.fileno())
+            if first not in (FIRST_LINE, _first_line(VALUES_VERSION)) or not re.fullmatch(rb"[0-9a-f]+\n", checksum):
+                raise Damaged(f"{path} is damaged")
+            if status.st_size > _LARGEST_INDEX_BYTES and path.suffix == ".index":
+                raise MemoryError
+            text = file.readline()
             room = np.empty((rest := max(status.st_size - file.tell(), 0)) + 2 * ALIGNMENT, np.uint8)
             # The arrays are aligned in the file, and so must be in memory.
             start, padding = (file.tell() - room.ctypes.data) % ALIGNMENT, -file.tell() % ALIGNMENT
             body = room[start : start + rest].data
             body = body[: file.readinto(body)]
-    except OSError as error:
-        raise Damaged(f"{path} cannot be read ({error.strerror})") from None
+    except (OSError, MemoryError) as error:
+        raise failure(path, error) from None
     actual = blake3(text, max_threads=blake3.AUTO if rest > 1 << 24 else 1).update(body).hexdigest()
-    if first != FIRST_LINE or checksum != f"{actual}\n".encode():
+    if checksum != f"{actual}\n".encode():
         raise Damaged(f"{path} is damaged")
     is_ours = status.st_uid == os.geteuid() and not status.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
     try:

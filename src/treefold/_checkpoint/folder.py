@@ -6,23 +6,28 @@ import fcntl
 import os
 import re
 import secrets
-import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
 from treefold._checkpoint import files
-from treefold._checkpoint.files import Content, Damaged
+from treefold._checkpoint.durable import FindClass, decode
+from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
 from treefold._core.tree import Span
 
 MOST_FINISHED, MOST_UNFINISHED = 4, 16
 """Entries. The work in an unfinished one has reached nobody, so more of those are kept."""
+GIVEN_UP_S = 14 * 24 * 3600
+"""However many there are, a younger unfinished one may be waiting in a queue."""
 _ENTRY, _INDEX = re.compile(r"job-[0-9a-f]{16}"), re.compile(r"(\d+)\.index")
 _NAMED = re.compile(r"([0-9a-f]{32})\.(value|files)")
-_FORMAT, _LOCK, _MOST_TRIES = "format", "lock", 100
+_FORMAT, _LOCK, _ENDED, _MOST_TRIES = "format", "lock", "ended", 100
+_OURS = re.compile(rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?|{_ENDED}")
+"""No other name is ever removed."""
+_AS_A_FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 _IN_USE_S = 24 * 3600  # Without locks, an entry that has changed since then may be in use.
 
 
@@ -34,7 +39,7 @@ class Part(msgspec.Struct, frozen=True):
 class Index(msgspec.Struct):
     """What one save has stored. `docs/checkpoint-format.md` describes the fields."""
 
-    saved_at: float
+    saved_at: Annotated[float, msgspec.Meta(ge=0, le=1e11)]
     count: int
     parts: Annotated[list[Part], msgspec.Meta(min_length=1)]
     total: Part | None
@@ -44,6 +49,7 @@ class Index(msgspec.Struct):
     processor: str
     repeat: int
     bad_items: list[tuple[int, str]]
+    all_items: str = ""
 
     @property
     def is_finished(self) -> bool:
@@ -54,122 +60,198 @@ class Index(msgspec.Struct):
 
 
 class Entry:
+    """Others may write to the folder, so it works through a descriptor, and follows no link."""
+
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._lock: int | None = None
+        self._claim: tuple[int, int] | None = None
+        """The descriptors of the entry and of its lock."""
         self._kept: set[str] = set()
         """The files of the last save, which are what a damaged next one falls back to."""
+        self.pinned: set[str] = set()
+        """Further files that are to stay."""
         self._sound: set[str] = set()
         """The files that this process has written, or has read and found sound."""
 
+    @contextlib.contextmanager
+    def _opened(self) -> Iterator[int]:
+        folder = self._claim[0] if self._claim else None
+        descriptor = os.open(self.path if folder is None else ".", _AS_A_FOLDER, dir_fd=folder)
+        try:
+            yield descriptor
+        finally:
+            os.close(descriptor)
+
     # Reading
 
-    def indexes(self, damage: list[str]) -> Iterator[tuple[str, Index]]:
+    def indexes(self, damage: list[Damaged]) -> Iterator[tuple[str, Index]]:
         """Each with its file's name, newest first. What is wrong with the others is added to `damage`."""
-        for _, name in self._serials():
-            try:
-                yield name, msgspec.convert(files.load(self.path / name).data, Index)
-            except Damaged as error:
-                damage.append(str(error))
-            except msgspec.ValidationError:
-                damage.append(f"{self.path / name} is damaged")
+        try:
+            with self._opened() as folder:
+                serials, newer = _serials(folder), 0
+                for _, name in serials:
+                    try:
+                        yield name, msgspec.convert(files.load(self.path / name, folder).data, Index)
+                    except Damaged as error:
+                        damage.append(error)
+                    except msgspec.ValidationError:
+                        damage.append(Damaged(f"{self.path / name} is damaged"))
+                    except NewerFormat:
+                        # No checksum covers the version, so one file does not speak for the others.
+                        if (newer := newer + 1) == len(serials) and os.fstat(folder).st_uid == os.geteuid():
+                            raise
+                        damage.append(Unreadable(f"{self.path / name} is damaged, or in a newer format"))
+        except (FileNotFoundError, NotADirectoryError):
+            pass
+        except OSError as error:
+            damage.append(files.failure(self.path, error))
 
     def load(self, name: str) -> files.Loaded:
         """One of the files that an index names."""
-        named = _NAMED.fullmatch(name)
-        if not named or not (loaded := files.load(self.path / name)).checksum.startswith(named[1]):
-            raise Damaged(f"{self.path / name} is not the file that was saved")
+        try:
+            with self._opened() as folder:
+                named = _NAMED.fullmatch(name)
+                if not named or not (loaded := files.load(self.path / name, folder)).checksum.startswith(named[1]):
+                    raise Damaged(f"{self.path / name} is not the file that was saved")
+        except OSError as error:
+            raise files.failure(self.path / name, error) from None
+        except NewerFormat:
+            raise Unreadable(f"{self.path / name} is damaged, or in a newer format") from None
         self._sound.add(name)
         return loaded
 
-    def _serials(self) -> list[tuple[int, str]]:
-        found = map(_INDEX.fullmatch, _names_in(self.path))
-        return sorted(((int(each[1]), each[0]) for each in found if each), reverse=True)
+    def value(self, part: Part, find_class: FindClass, *, stand_ins: bool) -> Any:
+        loaded = self.load(part.file)
+        try:
+            # To make an object of a class is to choose code that will run, if only its `__del__`.
+            find_class = find_class if loaded.is_ours else lambda module, name: None
+            return decode(loaded.data, loaded.arrays, find_class, stand_ins=stand_ins)
+        except Exception as error:  # Anybody can make a checksum.
+            raise Unreadable(f"{self.path / part.file} cannot be loaded: {error}") from None
+
+    def names(self) -> list[str]:
+        with self._opened() as folder:
+            return os.listdir(folder)
 
     # Writing
 
     def claim(self, *, is_idle: bool = False) -> bool:
-        """Take its lock, which ends with the process. False if it may be in use, or cannot be written.
+        """Take its lock, which ends with the process. False if it may be in use, or is not this user's to write.
 
         Lustre and NFS may be mounted without locks. Then it is enough that it `is_idle`: new, or finished.
         """
-        try:
-            is_idle |= time.time() - self.path.stat().st_mtime > _IN_USE_S
-            self._lock = os.open(self.path / _LOCK, os.O_RDWR | os.O_CREAT, 0o644)
-        except OSError:
-            return False
-        try:
-            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            is_free = os.fstat(self._lock).st_nlink > 0  # Its last holder may have removed it.
-        except OSError as error:
-            is_free = is_idle and error.errno not in (errno.EAGAIN, errno.EACCES, errno.ESTALE)
-        if not is_free:
-            os.close(self._lock)
-            self._lock = None
-        return is_free
+        with contextlib.suppress(OSError):
+            self._take_lock(is_idle)
+        return self._claim is not None
+
+    def _take_lock(self, is_idle: bool) -> None:
+        with contextlib.ExitStack() as undo:
+            undo.callback(os.close, folder := os.open(self.path, _AS_A_FOLDER))
+            status = os.fstat(folder)
+            is_idle |= time.time() - status.st_mtime > _IN_USE_S
+            if status.st_uid != os.geteuid() and os.listdir(folder):  # NFS may give a new one to another user.
+                return
+            undo.callback(os.close, lock := files.open_plain(self.path / _LOCK, os.O_RDWR | os.O_CREAT, folder))
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                is_free = os.fstat(lock).st_nlink > 0  # Its last holder may have removed it.
+            except OSError as error:
+                is_free = is_idle and error.errno not in (errno.EAGAIN, errno.EACCES, errno.ESTALE)
+            if is_free:
+                self._claim = folder, lock
+                undo.pop_all()
 
     def release(self) -> None:
-        if (lock := self._lock) is not None:
-            self._lock = None
+        if claim := self._claim:
+            self._claim = None
             with contextlib.suppress(OSError):  # A child that was forked meanwhile would keep it.
-                fcntl.flock(lock, fcntl.LOCK_UN)
-            os.close(lock)
+                fcntl.flock(claim[1], fcntl.LOCK_UN)
+            for descriptor in claim:
+                with contextlib.suppress(OSError):
+                    os.close(descriptor)
 
-    def remove(self, *, is_idle: bool = False) -> None:
-        """Unless it is in use."""
-        with contextlib.suppress(OSError):
-            if self._lock is not None or self.claim(is_idle=is_idle):
-                for _, name in reversed(self._serials()):  # If this is cut short, no index names a missing file.
-                    os.unlink(self.path / name)
-                shutil.rmtree(self.path, ignore_errors=True)
-        self.release()
+    def is_in_place(self) -> bool:
+        """Whether a later run would find it. It raises `OSError` if that is not known."""
+        try:
+            return self._claim is not None and os.path.samestat(os.lstat(self.path), os.fstat(self._claim[0]))
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ESTALE):
+                raise
+        return False
 
-    def continue_from(self, name: str, index: Index) -> None:
-        self._kept = {name, *index.named_files()}
+    def remove(self) -> None:
+        """If its lock is held."""
+        if self._claim:
+            self._keep_only(set())
+            with contextlib.suppress(OSError):
+                os.unlink(_LOCK, dir_fd=self._claim[0])
+            self.release()  # NFS keeps a removed file for as long as it is open.
+            with contextlib.suppress(OSError):
+                os.rmdir(self.path)
+
+    def continue_from(self, *saves: tuple[str, Index]) -> None:
+        self._kept = {each for name, index in saves for each in (name, *index.named_files())}
+
+    def mark_ended(self, has_ended: bool) -> None:
+        """Whether the script that it is for has."""
+        with contextlib.suppress(OSError), self._opened() as folder:
+            if has_ended:
+                os.close(files.open_plain(self.path / _ENDED, os.O_WRONLY | os.O_CREAT, folder))
+            else:
+                os.unlink(_ENDED, dir_fd=folder)
 
     def has(self, name: str) -> bool:
-        return name in self._sound and os.path.exists(self.path / name)
+        with self._opened() as folder:
+            return name in self._sound and os.access(name, os.F_OK, dir_fd=folder)
+
+    def write(self, name: str, content: Content) -> None:
+        with self._opened() as folder:
+            content.write(self.path / name, folder)
 
     def store(self, content: Content, kind: str) -> str:
         """Write a file for the next index to name, and give its name."""
         if not self.has(name := f"{content.checksum[:32]}.{kind}"):
-            content.write(self.path / name)
+            self.write(name, content)
             self._sound.add(name)
         return name
 
     def commit(self, index: Index) -> None:
         """Once this returns, the save outlasts a power cut."""
-        name = f"{max(self._serials(), default=(0, ''))[0] + 1:06}.index"
-        files.sync_folder(self.path)
-        Content(msgspec.to_builtins(index)).write(self.path / name)
-        files.sync_folder(self.path)
+        with self._opened() as folder:
+            name = f"{max(_serials(folder), default=(0, ''))[0] + 1:06}.index"
+            os.fsync(folder)
+            self.write(name, Content(msgspec.to_builtins(index)))
+            os.fsync(folder)
         earlier = self._kept
-        self.continue_from(name, index)
-        self._keep_only(earlier | self._kept)
+        self.continue_from((name, index))
+        self._keep_only(earlier | self._kept | self.pinned)
 
     def make_room(self) -> None:
-        """After a save has failed: keep only the last good one."""
-        self._keep_only(self._kept)
+        """Keep only the last good save."""
+        self._keep_only(self._kept | self.pinned)
 
     def _keep_only(self, wanted: set[str]) -> None:
-        needless = set(_names_in(self.path)) - wanted - {_LOCK}
         self._sound &= wanted
-        for name in sorted(needless, key=lambda name: not _INDEX.fullmatch(name)):
-            with contextlib.suppress(OSError):
-                os.unlink(self.path / name)
+        with contextlib.suppress(OSError):
+            # If this is cut short, no index names a missing file, and the newest is the last to go.
+            for name in sorted({*self.names()} - wanted, key=lambda name: (not _INDEX.fullmatch(name), name)):
+                if self._claim and _OURS.fullmatch(name):
+                    with contextlib.suppress(OSError):
+                        os.unlink(name, dir_fd=self._claim[0])
 
 
 class Folder:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         """It changes nothing, and raises if a newer release has written there."""
         self.path = Path(os.fsdecode(path)).absolute()
-        self._first_line = b""
-        with contextlib.suppress(FileNotFoundError, NotADirectoryError), open(self.path / _FORMAT, "rb") as file:
-            self._first_line = file.readline(100)
-        files.check_version(self._first_line, self.path)
+        with contextlib.suppress(OSError), files.reader(self.path / _FORMAT) as file:
+            files.check_version(file.readline(100), self.path)
 
     def entries(self) -> list[Entry]:
-        return [Entry(self.path / name) for name in sorted(_names_in(self.path)) if _ENTRY.fullmatch(name)]
+        try:
+            return [Entry(self.path / name) for name in sorted(os.listdir(self.path)) if _ENTRY.fullmatch(name)]
+        except (FileNotFoundError, NotADirectoryError):
+            return []
 
     def check_writable(self) -> None:
         try:
@@ -183,9 +265,8 @@ class Folder:
         """An empty one, with its lock held. It raises `OSError` if the folder cannot be written."""
         missing = [each for each in (self.path, *self.path.parents) if not each.exists()]
         self.path.mkdir(parents=True, exist_ok=True)
-        if not self._first_line:
+        if not os.path.lexists(self.path / _FORMAT):
             files.write_whole(self.path / _FORMAT, [files.FIRST_LINE])
-            self._first_line = files.FIRST_LINE
         for _ in range(_MOST_TRIES):  # Another job may take it for litter before it is locked.
             entry = Entry(self.path / f"job-{secrets.token_hex(8)}")
             entry.path.mkdir(0o755)
@@ -194,7 +275,7 @@ class Folder:
         else:
             raise OSError(errno.ENOLCK, "no lock can be made there")
         try:
-            files.write_whole(entry.path / _FORMAT, [files.FIRST_LINE])  # A full disk may still have room for names.
+            entry.write(_FORMAT, Content(None))  # A full disk may still have room for names.
             for each in (self.path, *(each.parent for each in missing)):
                 files.sync_folder(each)
         except BaseException:
@@ -203,21 +284,79 @@ class Folder:
         return entry
 
     def prune(self) -> None:
-        """Remove the entries that hold nothing, and the oldest of the others, if nobody is using them."""
-        found: dict[bool, list[tuple[float, Entry]]] = {True: [], False: []}
-        with contextlib.suppress(OSError, files.NewerFormat):
+        """Remove the entries that hold nothing, and the oldest of the others, if nobody is using them.
+
+        A script that is run again repeats all its calls, so those stay until it has ended.
+        """
+        unfinished, finished, ended = list[_Save](), list[_Save](), list[_Save]()
+        with contextlib.suppress(OSError):
             for entry in self.entries():
-                if newest := next((index for _, index in entry.indexes([])), None):
-                    found[newest.is_finished].append((newest.saved_at, entry))
-                elif entry.claim():
-                    entry.release() if any(entry.indexes([])) else entry.remove()  # It may have saved meanwhile.
-            for is_finished, most in ((True, MOST_FINISHED), (False, MOST_UNFINISHED)):
-                for _, entry in sorted(found[is_finished], key=lambda each: -each[0])[most:]:
-                    entry.remove(is_idle=is_finished)
+                with _releasing(entry):
+                    if save := _last_save(entry):
+                        (finished if save.content.is_finished else unfinished).append(save)
+                        ended += [save] * (save.content.is_finished and _ENDED in entry.names())
+                    elif _is_litter(entry) and entry.claim() and _is_litter(entry):
+                        entry.remove()
+        given_up = [each for each in _oldest(unfinished, MOST_UNFINISHED) if _age_s(each) > GIVEN_UP_S]
+        for save in given_up + _oldest(ended, MOST_FINISHED):
+            with _releasing(save.entry):
+                if _lock(save) and (not save.content.is_finished or _ENDED in save.entry.names()):
+                    save.entry.remove()
+        for save in _oldest(finished, MOST_FINISHED):
+            with _releasing(save.entry):
+                _keep_one_value(*save)
 
 
-def _names_in(path: Path) -> list[str]:
+class _Save(NamedTuple):
+    entry: Entry
+    name: str
+    content: Index
+
+
+def _last_save(entry: Entry) -> _Save | None:
+    """None also if a later one may only be out of reach."""
+    damage: list[Damaged] = []
+    newest = next(entry.indexes(damage), None)
+    return _Save(entry, *newest) if newest and not any(isinstance(each, Unreadable) for each in damage) else None
+
+
+def _is_litter(entry: Entry) -> bool:
+    return all(name == _LOCK or (_OURS.fullmatch(name) and not _INDEX.fullmatch(name)) for name in entry.names())
+
+
+def _age_s(save: _Save) -> float:
+    return time.time() - save.content.saved_at
+
+
+def _oldest(saves: list[_Save], spared: int) -> list[_Save]:
+    return sorted(saves, key=lambda save: -save.content.saved_at)[spared:]
+
+
+@contextlib.contextmanager
+def _releasing(entry: Entry) -> Iterator[None]:
+    """Pruning is never worth an error."""
     try:
-        return os.listdir(path)
-    except (FileNotFoundError, NotADirectoryError):
-        return []
+        with contextlib.suppress(OSError, NewerFormat, Damaged):
+            yield
+    finally:
+        entry.release()
+
+
+def _lock(save: _Save) -> bool:
+    """False if it is in use, or has been since it was read."""
+    return save.entry.claim(is_idle=save.content.is_finished) and _last_save(save.entry) == save
+
+
+def _keep_one_value(entry: Entry, name: str, index: Index) -> None:
+    """The parts serve only a longer job."""
+    assert index.total
+    if sum(each.endswith(".value") for each in entry.names()) > 1 and _lock(_Save(entry, name, index)):
+        entry.load(index.total.file)
+        has_ended = _ENDED in entry.names()
+        entry.commit(msgspec.structs.replace(index, parts=[index.total]))
+        entry.mark_ended(has_ended)
+
+
+def _serials(folder: int) -> list[tuple[int, str]]:
+    found = map(_INDEX.fullmatch, os.listdir(folder))
+    return sorted(((int(each[1]), each[0]) for each in found if each), reverse=True)

@@ -22,9 +22,11 @@ from treefold._pack.reach import label
 from treefold._pack.settings import LIBRARIES, Settings, capture_variables
 from treefold._pack.variables import leaves
 from treefold._python.containers import children_of, container_kind
+from treefold._report.output import logging_levels
 
 _ABSENT = "absent"
 _READS_ARGUMENTS = frozenset({"argv", "parse_args", "parse_known_args"})
+_READS_LEVELS = frozenset({"isEnabledFor", "getEffectiveLevel"})
 
 
 class Identity:
@@ -34,9 +36,9 @@ class Identity:
         """`roots` are the call's functions and options, by the words for them. Items share the `common` objects."""
         self._shipment, self._settings, self._digester = shipment, settings, Digester(shipment)
         self._facts: dict[str, str] = {}
-        self._reached = (0, 0, 0)
+        self._reached = (0, 0, 0, 0)
         self._sent: set[tuple[Any, str]] = set()
-        self._arguments = list(sys.argv)
+        self._arguments, self._levels = list(sys.argv), sorted(logging_levels().items())
         self.doubts: list[str] = []
         """Why no later run will match."""
         captured = (leaf for name, root in roots.items() if callable(root) for leaf in leaves(name, root, ()))
@@ -59,7 +61,7 @@ class Identity:
     def update(self, *, is_remembered: bool = False) -> None:
         """Add what has come into the job's reach."""
         reach = self._shipment.reach
-        if self._reached == (reached := (len(reach.sent), len(reach.modules), len(reach.strings))):
+        if self._reached == (reached := (len(reach.sent), len(reach.modules), len(reach.strings), len(reach.classes))):
             return
         self._reached = reached
         new = sorted((each for each in reach.sent if each not in self._sent), key=lambda each: (str(each[0]), each[1]))
@@ -72,18 +74,24 @@ class Identity:
                 self._add(key, reach.value_of(owner, name), is_remembered=is_remembered)
             elif not is_library_module(owner):
                 self._add(f"global {owner} {name}", self._global(owner, name), is_remembered=is_remembered)
+        for kind in list(reach.classes):
+            self._digester.of(kind)
         self._note_modules(reach.modules)
         variables = {*capture_variables(reach.strings), *filter(str.isupper, reach.strings)}
         self._note(f"variable {name}" for name in variables)
         self._note(f"library {name}" for name in (*core_versions(), *requirements(reach.modules)))
         if not (_READS_ARGUMENTS.isdisjoint(reach.names) and _READS_ARGUMENTS.isdisjoint(name for _, name in new)):
             self._note(["arguments "])
+        if not _READS_LEVELS.isdisjoint(reach.names):
+            self._note(["levels "])
 
     def _note_modules(self, names: Iterable[str]) -> None:
         for name, file in pickle.loads(catalogue.bundle(names)).items():
             self._note([f"module {name}"])
             if not file.is_loaded and any(word.encode() in file.content for word in _READS_ARGUMENTS):
                 self._note(["arguments "])
+            if not file.is_loaded and any(word.encode() in file.content for word in _READS_LEVELS):
+                self._note(["levels "])
 
     def note_question(self, space: Any, name: str | None) -> None:
         """That a worker looked for a global matters even if there was none."""
@@ -127,11 +135,14 @@ class Identity:
             case "names":
                 value = sorted(self._globals(name))
             case "module":
-                value = getattr(pickle.loads(catalogue.bundle([name])).get(name), "content", None)
+                file = pickle.loads(catalogue.bundle([name])).get(name)
+                value = file and [file.content, *(content for _, content in file.libraries)]
             case "variable":
                 value = capture_variables([name]).get(name)
             case "arguments":
                 value = self._arguments
+            case "levels":
+                value = self._levels
             case "settings":
                 value = _settings_of(name, self._settings)
             case "library":
@@ -170,8 +181,8 @@ def _is_unnamed(space: object) -> bool:
 
 def _settings_of(library: str, settings: Settings) -> Any:
     state: Any = pickle.loads(settings[library]) if library in settings else None
-    if library == "warnings":  # Each import adds filters, and only those that raise can change a value.
-        return [each for each in state if each[0] == "error"]
+    if library == "warnings":  # Each import adds filters, which matter only before one that raises.
+        return state[: max((at + 1 for at, each in enumerate(state) if each[0] == "error"), default=0)]
     return state[2:] if library == "sys" else state  # Most programs' arguments are nothing to `fn`.
 
 
@@ -194,6 +205,7 @@ def _words_for(key: str) -> str:
         "module": f"the source of `{name}`",
         "variable": f"${name}",
         "arguments": "`sys.argv`",
+        "levels": "a logger's level",
         "settings": "the working folder" if name == "os" else f"a setting of {name}",
         "library": f"the version of {name}",
     }.get(kind, key)

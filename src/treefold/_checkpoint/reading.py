@@ -6,10 +6,11 @@ import warnings
 from dataclasses import dataclass
 from typing import Any
 
-from treefold._checkpoint.durable import decode, loaded_class
+from treefold._checkpoint.durable import loaded_class
 from treefold._checkpoint.files import Damaged
 from treefold._checkpoint.folder import Entry, Folder, Index
 from treefold._values.collect import with_lists
+from treefold._values.window import densify
 
 
 @dataclass(frozen=True)
@@ -32,16 +33,16 @@ def read_checkpoint(folder: str | os.PathLike[str]) -> Checkpoint:
     """
     place, seen = Folder(folder), None
     while True:
-        damage: list[str] = []
+        damage: list[Damaged] = []
         saves = [(entry, index) for entry in place.entries() for _, index in entry.indexes(damage)]
         saves.sort(key=lambda save: -save[1].saved_at)
         latest_job = [(entry, index) for entry, index in saves if entry is saves[0][0]]
         found = next(filter(None, (_read(entry, index, damage) for entry, index in latest_job)), None)
         # A writer removes what its last two saves do not need, so a file is damaged only if it is so twice running.
-        if not damage or damage == seen:
+        if not damage or [*map(str, damage)] == seen:
             break
-        seen = damage
-    problems = "; ".join(dict.fromkeys(damage))
+        seen = [*map(str, damage)]
+    problems = "; ".join(dict.fromkeys(map(str, damage)))
     if found is None:
         raise FileNotFoundError(f"{place.path} has no sum to read" + (f": {problems}" if problems else " yet"))
     if problems:
@@ -49,16 +50,13 @@ def read_checkpoint(folder: str | os.PathLike[str]) -> Checkpoint:
     return found
 
 
-def _read(entry: Entry, index: Index, damage: list[str]) -> Checkpoint | None:
+def _read(entry: Entry, index: Index, damage: list[Damaged]) -> Checkpoint | None:
     part = index.total or index.parts[0]  # The first items may be the slowest.
     try:
-        loaded = entry.load(part.file)
+        value, items = entry.value(part, loaded_class, stand_ins=True), range(*part.span)
     except Damaged as error:
-        damage.append(str(error))
+        damage.append(error)
         return None
-    # To make an object of a class is to choose code that will run, if only its `__del__`.
-    find_class = loaded_class if loaded.is_ours else lambda module, name: None
-    value, items = decode(loaded.data, loaded.arrays, find_class, stand_ins=True), range(*part.span)
     saved_at = datetime.datetime.fromtimestamp(index.saved_at).astimezone()
     bad_items = {item: error for item, error in index.bad_items if item in items}
-    return Checkpoint(with_lists(value), items, index.count, saved_at, bad_items)
+    return Checkpoint(densify(with_lists(value)), items, index.count, saved_at, bad_items)

@@ -1,6 +1,7 @@
 """One report for a call, from those of its stages. Their times are all counted from the call."""
 
 import dataclasses
+import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, TypeVar
@@ -17,18 +18,20 @@ _AT_THE_ENDS: tuple[IdleCause, ...] = ("no items left", "late inputs")
 
 class Reports:
     def __init__(self, empty: Report) -> None:
-        self._so_far, self._waiting = empty, list[Future[Callable[[], Report]]]()
+        self._so_far, self._waiting = empty, list[tuple[Future[Callable[[], Report]], bool]]()
+        self._lock = threading.Lock()
 
-    def add(self, reporter: Future[Callable[[], Report]]) -> None:
+    def add(self, reporter: Future[Callable[[], Report]], *, is_a_merge: bool = False) -> None:
         """A stage's reporter holds its coordinator until it is called, and a call may have thousands of stages."""
-        while self._waiting and self._waiting[0].done():
+        while self._waiting and self._waiting[0][0].done():
             self._take_next()
-        self._waiting.append(reporter)
+        self._waiting.append((reporter, is_a_merge))
 
     def whole(self, wall_s: float, fields: Callable[[], dict[str, Any]]) -> Report:
         """It waits for the stages' own. The last merges and the last save count as part of the reduction."""
-        while self._waiting:
-            self._take_next()
+        with self._lock:
+            while self._waiting:
+                self._take_next()
         report = self._so_far
         phases_s = report.phases_s | {"map": 0.0}
         phases_s["reduce" if report.nodes else "prepare"] += max(wall_s - report.wall_s, 0)
@@ -37,8 +40,19 @@ class Reports:
         return dataclasses.replace(report, wall_s=wall_s, phases_s=phases_s, nodes=nodes, **fields())
 
     def _take_next(self) -> None:
-        report = dataclasses.replace(self._waiting.pop(0).result()(), item_costs=())
+        reporter, is_a_merge = self._waiting.pop(0)
+        report = dataclasses.replace(reporter.result()(), item_costs=())
+        report = _as_a_merge(report, self._so_far) if is_a_merge else report
         self._so_far = _combine(self._so_far, report) if self._so_far.nodes else report
+
+
+def _as_a_merge(report: Report, so_far: Report) -> Report:
+    """Its one item is none of the call's, and its workers were not waiting for any."""
+    nodes = tuple(
+        dataclasses.replace(node, items_mapped=0, partials=0, idle_s={}, timeline=()) for node in report.nodes
+    )
+    reduction = {name: getattr(so_far, name) for name in ("reduction", "reduction_reason", "longest_item_s")}
+    return dataclasses.replace(report, nodes=nodes, **reduction)
 
 
 def _combine(earlier: Report, later: Report) -> Report:

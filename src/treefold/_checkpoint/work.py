@@ -1,15 +1,16 @@
 """The values of a job's finished spans: found in its folder at the start, merged as they come, and saved."""
 
-import os
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from typing import Any, NamedTuple, Protocol
+from pathlib import Path
+from typing import Any, Protocol
 
 from treefold._checkpoint.data_files import FileList
-from treefold._checkpoint.durable import Encoded, decode
-from treefold._checkpoint.files import Content, Damaged
+from treefold._checkpoint.durable import Encoded
+from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
 from treefold._checkpoint.folder import Entry, Folder, Index, Part
+from treefold._checkpoint.script import script
 from treefold._core import ranges
 from treefold._core.tree import Span, children, first_span, length, parent
 from treefold._report.words import first_few
@@ -17,8 +18,8 @@ from treefold._report.words import first_few
 Merge = Callable[[dict[Span, Any], Span], list[Any]]
 """Gives a span's value from those that make it up, in a list, which is empty if it declines. It changes none."""
 
-_finished_here: set[str] = set()
-"""The entries whose results this process has been given."""
+_MOST_READINGS = 4
+"""Of an entry whose writer keeps replacing its saves."""
 
 
 class Job(Protocol):
@@ -33,7 +34,7 @@ class Job(Protocol):
     def first_changed(self, files: list[FileList]) -> str: ...
     def bad_items(self) -> dict[int, str]: ...
     def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str]) -> None: ...
-    def find_class(self, module: str, name: str) -> type | None: ...
+    def import_class(self, module: str, name: str) -> type | None: ...
     def encode(self, value: Any) -> Encoded: ...
 
 
@@ -43,11 +44,41 @@ class _Held:
     file: str = ""
 
 
-class _Match(NamedTuple):
+@dataclass
+class _Match:
     entry: Entry
     saves: list[tuple[str, Index]]
     """The newest first."""
     files: list[FileList]
+    items: dict[Span, str]
+    """The saved items that this job has too, with their digests."""
+    count: int
+    """This job's."""
+    damage: list[Damaged]
+    is_the_same_job: bool = False
+    """Whether the items that it has yet to save are this job's too."""
+
+    @property
+    def newest(self) -> Index:
+        return self.saves[0][1]
+
+    def parts(self) -> Iterator[Part]:
+        """Those that this job can use, the best first."""
+        newest, vouched = self.newest, ranges.union(self.items)
+        for _, index in self.saves:
+            # In format 1, an earlier save may be of other items or nodes.
+            is_alike = index.processor == newest.processor and {*index.items} <= {*newest.items}
+            for part in index.parts if is_alike else ():
+                start, stop = part.span
+                is_ours = 0 <= start < stop <= self.count and ranges.contains(vouched, part.span)
+                if is_ours and first_span(start, stop, self.count, self.count) == part.span:
+                    yield part
+
+    def size(self) -> int:
+        return ranges.size(ranges.union(part.span for part in self.parts()))
+
+    def is_outdated(self) -> bool:
+        return next(self.entry.indexes([]), None) != self.saves[0]
 
 
 class Work:
@@ -61,6 +92,10 @@ class Work:
         self._files: list[tuple[FileList, str]] = []
         """Each list of the job's files, and where it is stored."""
         self._repeat, self._is_saved, self._has_entry = 0, True, False
+        self._inherited: Index | None = None
+        """The earlier run's save, if this one goes on in its entry."""
+        self._nearest: list[tuple[int, float, list[str]]] = []
+        self._damage: list[Damaged] = []
         self.processor = ""
         self.saved: ranges.Ranges = []
         self.failure = ""
@@ -77,111 +112,139 @@ class Work:
     # Resuming
 
     def resume(self, processors: set[str]) -> None:
-        """Take up the best save of this very job, for nodes with one of these `processors`."""
-        damage: list[str] = []
-        matches, nearest = list[_Match](), list[tuple[int, float, list[str]]]()
-        for entry in self._folder.entries():
-            saves = list(entry.indexes(damage))
-            while saves:
-                try:
-                    files, differences = self._compare(entry, saves[0][1], processors)
-                except Damaged as error:
-                    damage.append(str(error))
-                    del saves[0]
-                    continue
-                if differences:
-                    nearest.append((len(differences), -saves[0][1].saved_at, differences))
-                else:
-                    matches.append(_Match(entry, saves, files))
-                break
-        # To ask again for what it has been given suggests that something unseen has changed, such as a file.
-        for match in [each for each in matches if each.entry.path.name in _finished_here]:
-            self._repeat = max(self._repeat, match.saves[0][1].repeat + 1)
-            match.entry.remove(is_idle=True)
-        alike = [each for each in matches if each.saves[0][1].repeat == self._repeat]
-        if alike:
-            self._take_up(
-                max(alike, key=lambda each: ranges.size(part.span for part in each.saves[0][1].parts)), damage
-            )
-        for text in dict.fromkeys(damage):
+        """Take up the best save of this very job, for nodes with one of these `processors`, if any is known."""
+        matches = [match for entry in self._folder.entries() if (match := self._match(entry, processors))]
+        # To ask again for what it has been given suggests that something unseen has changed, such as a database.
+        repeated = (each for each in matches if each.is_the_same_job and each.entry.path in script.finished)
+        self._repeat = max((each.newest.repeat + 1 for each in repeated), default=0)
+        alike = [each for each in matches if each.newest.repeat == self._repeat]
+        for match in sorted(alike, key=lambda each: (-each.size(), not each.is_the_same_job)):
+            if not self._parts:
+                self._take_up(match, processors)
+        for text in dict.fromkeys(map(str, self._damage)):
             self._say(f"{text}, and is not used")
         if self._parts:
             self._say(f"resuming with {ranges.size(self._parts):,} of {self._job.count:,} items done")
         elif matches and not alike:
             self._say("starting afresh, since what is saved is for another call with the same inputs, in one process")
-        elif nearest and not alike:
-            self._say(f"starting afresh, since this job differs from what is saved in {first_few(min(nearest)[2])}")
-        elif damage:
+        elif self._nearest and not alike:
+            differences = first_few(min(self._nearest)[2])
+            self._say(f"starting afresh, since this job differs from what is saved in {differences}")
+        elif self._damage:
             self._say("starting afresh")
 
-    def _compare(self, entry: Entry, index: Index, processors: set[str]) -> tuple[list[FileList], list[str]]:
+    def _match(self, entry: Entry, processors: set[str]) -> _Match | None:
+        for readings_left in reversed(range(_MOST_READINGS)):
+            damage: list[Damaged] = []
+            saves, match = list(entry.indexes(damage)), None
+            for skipped in range(len(saves)):
+                try:
+                    match = self._compare(_Match(entry, saves[skipped:], [], {}, self._job.count, damage), processors)
+                    break
+                except Damaged as error:
+                    damage.append(error)
+                except (ValueError, TypeError, LookupError) as error:  # Anybody can make a checksum.
+                    damage.append(Unreadable(f"{entry.path / saves[skipped][0]} is not understood ({error!r})"))
+            if not (damage and readings_left and list(entry.indexes([])) != saves):
+                break
+        self._damage += damage
+        return match
+
+    def _compare(self, match: _Match, processors: set[str]) -> _Match | None:
         """Cheap comparisons go first. Items can lead to further classes, so the facts are compared last too."""
-        differences = self._job.differences(index.facts)
-        if index.processor not in processors:
+        index, job = match.newest, self._job
+        differences = job.differences(index.facts)
+        if processors and index.processor not in processors:
             differences.append(f"the nodes' processor (it was {index.processor})")
-        if any(stop > self._job.count for _, stop, _ in index.items):
-            differences.append(f"the number of items (it was {index.count:,})")
+        if not differences:
+            others = []
+            for start, stop, digest in index.items:
+                if stop > job.count:
+                    others.append(f"the number of items (it was {index.count:,})")
+                elif job.digest_of_items((start, stop), like=digest) != digest:
+                    others.append(f"one of items {start:,} to {stop - 1:,}" if stop > start + 1 else f"item {start:,}")
+                else:
+                    match.items[start, stop] = digest
+            differences = [] if match.size() else others[:1] or [f"the number of items (it was {index.count:,})"]
+        if not differences:
+            if index.count == job.count and index.all_items:
+                match.is_the_same_job = job.digest_of_items((0, job.count), like=index.all_items) == index.all_items
+            match.files.extend(match.entry.load(name).data for name in index.files)
+            changed = job.first_changed(match.files)
+            differences = [f"the file {changed}"] if changed else job.differences(index.facts)
         if differences:
-            return [], differences
-        for start, stop, digest in index.items:
-            if self._job.digest_of_items((start, stop), like=digest) != digest:
-                return [], [f"one of items {start:,} to {stop - 1:,}" if stop > start + 1 else f"item {start:,}"]
-        files = [entry.load(name).data for name in index.files]
-        changed = self._job.first_changed(files)
-        return files, [f"the file {changed}"] if changed else self._job.differences(index.facts)
+            self._nearest.append((len(differences), -index.saved_at, differences))
+        return None if differences else match
 
-    def _take_up(self, match: _Match, damage: list[str]) -> None:
-        """A part that is damaged is made good from the earlier save, as far as that goes, and else mapped again."""
-        entry, (name, newest), count = match.entry, match.saves[0], self._job.count
-        # A shorter job keeps its own entry, and so does one that is still running.
-        is_mine = newest.count == count and entry.claim()
-        vouched = ranges.union((start, stop) for start, stop, _ in newest.items)
-        for _, index in match.saves:
-            # An earlier save may be of other items or nodes, if parts were made again since.
-            is_alike = index.processor == newest.processor and {*index.items} <= {*newest.items}
-            for part in index.parts if is_alike else ():
-                is_a_span = first_span(part.span[0], part.span[1], count, count) == part.span
-                if is_a_span and ranges.contains(vouched, part.span) and not ranges.intersect(self.done, [part.span]):
-                    self._parts |= self._load(entry, part, damage)
-        if newest.total and ranges.contains(self.done, newest.total.span):
-            is_a_part = newest.total.span in self._parts
-            self._total = {newest.total.span: self._parts[newest.total.span]} if is_a_part else {}
-            self._total = self._total or self._load(entry, newest.total, damage)
-        done = self.done
-        self._items = {
-            (start, stop): digest for start, stop, digest in newest.items if ranges.contains(done, (start, stop))
-        }
-        self._job.adopt(newest.facts, match.files, dict(_among(done, newest.bad_items)))
-        self.processor, self.saved, self._is_saved = newest.processor, done, is_mine and not damage
-        if is_mine:
-            self._entry.remove()
-            self._entry, self._has_entry = entry, True
-            entry.continue_from(name, newest)
-
-    def _load(self, entry: Entry, part: Part, damage: list[str]) -> dict[Span, _Held]:
+    def _take_up(self, found: _Match, processors: set[str]) -> None:
+        """Another job keeps its entry, and so does one that is still running. What they have is saved again."""
+        entry, match = found.entry, found
+        is_mine = found.is_the_same_job and entry.claim()
         try:
-            loaded = entry.load(part.file)
-            # To make an object of a class is to choose code that will run, if only its `__del__`.
-            find_class = self._job.find_class if loaded.is_ours else lambda module, name: None
-            return {part.span: _Held(decode(loaded.data, loaded.arrays, find_class, stand_ins=False), part.file)}
-        except Damaged as error:
-            damage.append(str(error))
-        except ValueError as error:
-            damage.append(f"{entry.path / part.file} cannot be loaded: {error}")
-        return {}
+            for readings_left in reversed(range(_MOST_READINGS)):
+                if match.is_outdated():  # It was read before it was locked, or its writer goes on.
+                    if not (again := self._match(entry, processors)):
+                        return
+                    match = again
+                damage = self._load(match)
+                if not (damage and readings_left and match.is_outdated()):
+                    break
+                self._parts, self._total = {}, {}
+            self._damage += damage
+            if not self._parts:
+                return
+            newest = match.newest
+            self._items = {span: each for span, each in match.items.items() if ranges.contains(self.done, span)}
+            self._job.adopt(newest.facts, match.files, dict(_among(self.done, newest.bad_items)))
+            # The next save would remove what cannot be read now.
+            is_mine &= match.is_the_same_job and not any(isinstance(each, Unreadable) for each in damage + match.damage)
+            self.processor, self.saved, self._is_saved = newest.processor, self.done, is_mine and not damage
+            if is_mine:
+                self._entry.remove()
+                self._entry, self._has_entry, self._inherited = entry, True, newest
+                entry.continue_from(*(match.saves if damage else match.saves[:1]))
+                entry.mark_ended(False)
+        finally:
+            if entry is not self._entry:
+                entry.release()
+
+    def _load(self, match: _Match) -> list[Damaged]:
+        """A part that is damaged is made good from the earlier save, as far as that goes, and else mapped again."""
+        damage: list[Damaged] = []
+
+        def load(part: Part) -> dict[Span, _Held]:
+            try:
+                return {part.span: _Held(match.entry.value(part, self._job.import_class, stand_ins=False), part.file)}
+            except Damaged as error:
+                damage.append(error)
+            return {}
+
+        for part in match.parts():
+            if not ranges.intersect(self.done, [part.span]):
+                self._parts |= load(part)
+        if (total := match.newest.total) and total.span[0] == 0 and ranges.contains(self.done, total.span):
+            self._total = {total.span: self._parts[total.span]} if total.span in self._parts else load(total)
+        return damage
+
+    def pin_inherited(self) -> None:
+        """So that `withdraw` can go back to it."""
+        self._entry.pinned = self._inherited.named_files() if self._inherited else set()
 
     # Going on
 
-    def add(self, span: Span, value: Any, processor: str) -> ranges.Ranges:
-        """It gives the items that have to be mapped again."""
-        self._job.encode(value)  # Nothing is merged that could not be saved.
-        lost = self.done if processor != self.processor else []
-        if lost:
+    def start_again(self, processor: str) -> None:
+        """On another kind of node. What is saved stays, for a later run on the first kind."""
+        if self._parts:
             self._say(f"starting afresh, since the job has lost its nodes ({self.processor}) and has others now")
-            self._parts, self._total, self._items = {}, {}, {}
+        self.close()
+        self._items, self._has_entry, self._inherited = {}, False, None
+        self.processor, self.saved = processor, []
+
+    def add(self, span: Span, value: Any, processor: str) -> None:
+        self._job.encode(value)  # Nothing is merged that could not be saved.
+        assert processor == self.processor or not self._parts
         self._parts[span], self._items[span] = _Held(value), self._job.digest_of_items(span)
         self.processor, self._is_saved = processor, False
-        return lost
 
     def merge(self, merge: Merge) -> None:
         """As far as `merge` will. The tree's right edge stays in parts, since a longer job has other spans there."""
@@ -208,13 +271,13 @@ class Work:
         if self._is_saved or not self._parts:
             return
         try:
-            if not self._entry.path.exists():  # Somebody has cleared the folder.
+            if not self._entry.is_in_place():  # It has been closed, or somebody has cleared the folder.
                 self._entry.release()
-                self._entry = Folder(self._folder.path).new_entry()
+                self._entry, self._has_entry, self._inherited = Folder(self._folder.path).new_entry(), False, None
             self._entry.commit(self._store())
-        except OSError as error:
+        except (OSError, NewerFormat) as error:
             self._entry.make_room()
-            self.failure = error.strerror or str(error)
+            self.failure = getattr(error, "strerror", "") or str(error)
             return
         self.saved, self.failure, self._is_saved = self.done, "", True
         if not self._has_entry or self.result():
@@ -225,7 +288,7 @@ class Work:
         def stored(span: Span, held: _Held) -> Part:
             if not self._entry.has(held.file):
                 encoded = self._job.encode(held.value)
-                held.file = self._entry.store(Content(encoded.tree, encoded.arrays), "value")
+                held.file = self._entry.store(Content(encoded.tree, encoded.arrays, encoded.version), "value")
             return Part(span, held.file)
 
         parts = [stored(span, self._parts[span]) for span in sorted(self._parts)]
@@ -235,6 +298,7 @@ class Work:
                 same is files or same == files for same, name in self._files[at : at + 1] if self._entry.has(name)
             ):
                 self._files[at : at + 1] = [(files, self._entry.store(Content(files), "files"))]
+        all_items = self._job.digest_of_items((0, self._job.count))  # It can lead to further facts.
         return Index(
             saved_at=time.time(),
             count=self._job.count,
@@ -246,20 +310,37 @@ class Work:
             processor=self.processor,
             repeat=self._repeat,
             bad_items=_among(self.done, self._job.bad_items().items()),
+            all_items=all_items,
         )
 
-    def close(self, *, is_void: bool = False) -> None:
-        """The work `is_void` if the job has proved to depend on the schedule."""
-        if is_void or not self._has_entry:
+    def void(self) -> None:
+        """The job has proved to depend on the schedule, so none of its values can be used."""
+        self._entry.remove()
+        self.saved = []
+
+    def withdraw(self) -> None:
+        """What this run has added is wrong, and what it began with is not."""
+        if not self._inherited:
+            self.void()
+            return
+        try:
+            self._entry.commit(self._inherited)
+        except OSError:
+            self.void()
+        else:
+            self._entry.make_room()
+            self.saved = ranges.union(part.span for part in self._inherited.parts)
+
+    @property
+    def path(self) -> Path:
+        return self._entry.path
+
+    def close(self) -> None:
+        if not self._has_entry:
             self._entry.remove()
-        elif self.result():
-            _finished_here.add(self._entry.path.name)
         self._entry.release()
         self._parts, self._total = {}, {}
 
 
 def _among(done: ranges.Ranges, bad_items: Iterable[tuple[int, str]]) -> list[tuple[int, str]]:
     return sorted((item, error) for item, error in bad_items if ranges.contains(done, (item, item + 1)))
-
-
-os.register_at_fork(after_in_child=_finished_here.clear)

@@ -1,6 +1,7 @@
 """The thread that takes a call's finished stages, merges their values and saves them."""
 
 import contextlib
+import functools
 import logging
 import queue
 import time
@@ -10,19 +11,25 @@ from typing import Any, NamedTuple, Self
 
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import Entry, Folder
-from .._checkpoint.work import Work
-from .._core import ranges
+from .._checkpoint.script import script
+from .._checkpoint.work import Merge, Work
 from .._core.tree import Span
-from .._errors import EnvironmentMismatch, ImpureFunction, InputChanged, NotAssociative
-
-_VOIDING = (EnvironmentMismatch, ImpureFunction, InputChanged, NotAssociative)
-"""After one of these, the values that are saved may be wrong too."""
+from .._errors import EnvironmentMismatch, ImpureFunction, NotAssociative
 
 
 class Finished(NamedTuple):
     span: Span
     root: memoryview
     processor: str
+
+
+class OtherKind(NamedTuple):
+    """The call starts again, on nodes with this processor."""
+
+    processor: str
+
+
+News = Finished | OtherKind | BaseException
 
 
 class Saver:
@@ -32,7 +39,7 @@ class Saver:
         """Whether the caller has been told that the job has ended."""
         self.work = Work(folder, entry, packed, self.say)
         self.notes: list[str] = []
-        self._inbox: queue.SimpleQueue[Finished | BaseException] = queue.SimpleQueue()
+        self._inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
         self.waiting = 0
         """How many stages' values have come and are not saved yet. Only the driver's loop changes it."""
         self.last_s = 0.0
@@ -40,9 +47,11 @@ class Saver:
 
     @classmethod
     def resuming(cls, folder: Folder, packed: CheckpointedJob, processors: set[str]) -> Self:
-        saver = cls(folder, folder.new_entry(), packed)
+        saver, script.is_cut_short = cls(folder, folder.new_entry(), packed), True
         try:
             saver.work.resume(processors)
+            if packed.is_verified:
+                saver.work.pin_inherited()
         except BaseException:
             saver.work.close()
             raise
@@ -55,56 +64,63 @@ class Saver:
         self.notes.append(text)
         logging.getLogger("treefold").warning("treefold: checkpoint %s: %s", self._path, text)
 
-    def put(self, stage: Finished) -> None:
+    def put(self, news: Finished | OtherKind) -> None:
         self.waiting += 1
-        self._inbox.put(stage)
+        self._inbox.put(news)
+
+    def note_delivery(self, has_result: bool) -> None:
+        """A call is finished only when its caller has the result."""
+        (script.finished.add if has_result else script.finished.discard)(self.work.path)
+        script.is_cut_short = not has_result
 
     def stop(self, error: BaseException) -> None:
         """It first saves what it has been given."""
         self._inbox.put(error)
 
-    def run(
-        self,
-        merge_on_a_worker: Callable[[dict[Span, Any], Span], list[Any]],
-        on_saved: Callable[[int, ranges.Ranges], None],
-    ) -> Any:
-        """It gives the root's value. `on_saved` is told how many stages have been dealt with, and what was lost."""
+    def run(self, merge_on_a_worker: Merge, on_saved: Callable[[int], None]) -> Any:
+        """It gives the root's value. `on_saved` is told how much of what was `put` has been dealt with."""
         self._packed.take_callers_settings()
         try:
-            on_saved(*self._take([], merge_on_a_worker))
+            on_saved(self._take([], merge_on_a_worker))
             while not (result := self.work.result()):
-                on_saved(*self._take([self._inbox.get()], merge_on_a_worker))
-        except BaseException as error:
-            self.work.close(is_void=isinstance(error, _VOIDING))
+                on_saved(self._take([self._inbox.get()], merge_on_a_worker))
+        except (ImpureFunction, NotAssociative):
+            self.work.void()
             raise
-        self.work.close()
+        except EnvironmentMismatch as error:
+            if error._is_in_a_value:
+                self.work.withdraw()
+            raise
+        finally:
+            self.work.close()
         return result[0]
 
-    def _take(
-        self, news: list[Finished | BaseException], merge_on_a_worker: Callable[[dict[Span, Any], Span], list[Any]]
-    ) -> tuple[int, ranges.Ranges]:
-        began, lost, work = time.monotonic(), ranges.union(), self.work
+    def _take(self, news: list[News], merge_on_a_worker: Merge) -> int:
+        began, work = time.monotonic(), self.work
         with contextlib.suppress(queue.Empty):
             while True:
                 news.append(self._inbox.get_nowait())
-        stages = [each for each in news if isinstance(each, Finished)]
+        stages = [each for each in news if not isinstance(each, BaseException)]
         error = next((each for each in news if isinstance(each, BaseException)), None)
-        if isinstance(error, _VOIDING):
+        if isinstance(error, ImpureFunction | NotAssociative):
             raise error
-        for span, root, processor in stages:
-            lost = ranges.union(lost, work.add(span, self._packed.value_of(root, span), processor))
+        for each in stages:
+            if isinstance(each, OtherKind):
+                work.start_again(each.processor)
+            else:
+                work.add(each.span, self._packed.value_of(each.root, each.span), each.processor)
         if self.is_over() and not self._packed.is_submitted:  # The items may have changed before they were digested.
             raise CancelledError
         if stages:
             self._packed.check()  # A job that resumes would not know what these stages' workers have found.
-        work.merge(self._packed.merge_here)
+        work.merge(functools.partial(self._packed.merge_here, work.processor))
         self._save()
         if error:
             raise error
         self.last_s = time.monotonic() - began
         work.merge(merge_on_a_worker)  # That may have to wait for a core, so the parts were saved first.
         self._save()
-        return len(stages), lost
+        return len(stages)
 
     def _save(self) -> None:
         before = self.work.failure

@@ -24,6 +24,8 @@ from .._checkpoint.sizing import next_stage, second_half, stage_seconds
 from .._core import ranges
 from .._core.job.coordinator import TICK_S, Coordinator
 from .._core.job.costs import Costs, ItemTimes
+from .._core.job.history import History
+from .._core.job.kinds import Kind
 from .._core.job.policy import Policy
 from .._core.messages import Admit, NodeId, Stage
 from .._core.tree import Span, length
@@ -34,7 +36,7 @@ from .._wire.pool import in_background
 from . import reporting
 from .job import Job, fail
 from .run import GLANCE_S, PROGRESS_S, PROGRESS_S_PER_NODE, error_of
-from .saver import Finished, Saver
+from .saver import Finished, OtherKind, Saver
 from .session import Session
 
 MOST_STAGES = 8  # running or unsaved, as when each has one long item left; each holds a partial on every node
@@ -72,7 +74,11 @@ class Stages:
         session: Session,
         launch: Launch,
     ) -> None:
-        self._job, self._packed, self._saver, self._admit, self._policy = job, packed, saver, admit, policy
+        self._job, self._packed, self._saver, self._admit = job, packed, saver, admit
+        self._history = History()
+        self._policy = dataclasses.replace(policy, history=self._history)
+        self._processor = self._first_processor = saver.work.processor
+        """That of the values so far, and the one that the call prefers."""
         self._tally, self._updates, self._deadline = tally, updates, deadline
         self._session, self._launch = session, launch
         self._loop = asyncio.get_running_loop()
@@ -81,13 +87,15 @@ class Stages:
         self._running: list[_Running] = []
         self._put_off: dict[Span, BaseException] = {}
         """Stages in which every item failed, until another stage shows that the nodes are sound."""
-        self._merging: Job[memoryview] | None = None
+        self._merging: _Running | None = None
+        self._merged: Job[memoryview] | None = None
+        """What the saver waits for. It gets the merge's value only if that is of the call's kind."""
         self._costs, self._unit_s, self._round_s = Costs(admit.count, policy.costs), 0.0, 0.0
         self._reports = Reports(reporting.empty_report())
         self._lost: set[NodeId] = set()
         self._last_update = Progress("broadcast", 0, admit.count, -PROGRESS_S, None, 0, 0)
         self._mapping_since: float | None = None
-        self._awaited: list[tuple[ranges.Ranges, asyncio.Event]] = []
+        self._awaited: list[tuple[ranges.Ranges, asyncio.Future[bool]]] = []
         self._is_hurried = self._is_stopping = False
         self._timer = self._loop.call_later(0, self._tick)
         saver.is_over = job.done
@@ -109,8 +117,11 @@ class Stages:
             fail(self._job, error)
 
     def _decide(self, now: float) -> None:
-        for stage in self._running:
+        for stage in self._jobs():
             self._look_at(stage)
+        self._keep_to_one_kind()
+        if self._merging and self._merging.job.done():
+            self._end_merge()
         errors = []
         for stage in [each for each in self._running if each.job.done()]:
             self._running.remove(stage)
@@ -142,6 +153,36 @@ class Stages:
             self._job._progress = self._progress(now)
             if self._updates:
                 self._updates.put(self._job._progress)
+
+    def _keep_to_one_kind(self) -> None:
+        """Each job begins on the call's kind. If one has had to leave it, the whole call starts again on the other."""
+        earlier = self._history.kind
+        if not (kind := next((each for each in map(_kind_of, self._jobs()) if each not in (None, earlier)), None)):
+            return
+        if is_a_change := bool(earlier) or self._processor not in ("", kind.processor):
+            self._saver.put(OtherKind(kind.processor))
+            self._done, self._resumed, self._put_off = [], [], {}
+        self._history.kind, self._processor = kind, kind.processor
+        for stage in [each for each in self._running if is_a_change or _kind_of(each) != kind]:
+            stage.job.cancel()
+            self._running.remove(stage)
+            self._reports.add(stage.job._reporter)
+        if self._merging and (is_a_change or _kind_of(self._merging) != kind):
+            self._end_merge(is_void=True)
+        taken = ranges.union(self._done, self._put_off, (stage.span for stage in self._running))
+        self._unbegun = ranges.subtract([(0, self._admit.count)], taken)
+
+    def _end_merge(self, *, is_void: bool = False) -> None:
+        assert self._merging
+        job, merged, self._merging = self._merging.job, self._merged or Job(), None
+        self._reports.add(job._reporter, is_a_merge=True)
+        with contextlib.suppress(InvalidStateError):
+            if job.cancel() or is_void:
+                merged.cancel()
+            elif error := job.exception():
+                merged.set_exception(error)
+            else:
+                merged.set_result(job.result())
 
     def _may_be_bad_items(self, stage: _Running, error: BaseException) -> bool:
         """`on_error` replaces a crashing item only on nodes that can map others, which this stage could not show."""
@@ -191,7 +232,7 @@ class Stages:
         shape = {"count": 1, "page_items": 0} if operands else {"count": length(span)}
         admit = msgspec.structs.replace(self._admit, job=secrets.token_hex(6), stage=stage, **shape)
         tally = reporting.Tally(self._tally.called_at, item_times=ItemTimes(admit.count))
-        self._launch(job, self._packed.as_stage(stage, self._saver.work.processor, operands), admit, tally, policy)
+        self._launch(job, self._packed.as_stage(stage, self._first_processor, operands), admit, tally, policy)
         running = _Running(span, job, admit.job, tally, stage.sound_item)
         self._loop.call_soon(self._look_at, running)  # its run starts just before, and may be over by the next tick
         return running
@@ -205,22 +246,25 @@ class Stages:
             whole.seconds[stage.span[0] : stage.span[1]] = times.seconds
             whole.timed, whole.total_s = whole.timed + times.timed, whole.total_s + times.total_s
         self._tally.result_bytes = stage.tally.result_bytes
-        self._saver.put(Finished(stage.span, stage.job.result(), stage.coordinator.kinds.processor))
+        self._saver.put(Finished(stage.span, stage.job.result(), self._processor))
 
-    def _saved(self, stages: int, lost: ranges.Ranges) -> None:
-        self._saver.waiting -= stages
-        self._done, self._unbegun = ranges.subtract(self._done, lost), ranges.union(self._unbegun, lost)
-        for items, event in self._awaited:
-            if self._saver.work.failure or not ranges.subtract(items, self._saver.work.saved):
-                event.set()
+    def _saved(self, news: int) -> None:
+        self._saver.waiting -= news
+        self._tell_the_waiting(is_final=bool(news and self._saver.work.failure))
         self._tick()
 
-    async def _save_now(self) -> None:
-        if not self._job.done():
-            self._is_hurried = True
-            self._awaited.append((ranges.subtract([(0, self._admit.count)], self._unbegun), saved := asyncio.Event()))
-            self._saved(0, [])
-            await saved.wait()
+    def _tell_the_waiting(self, *, is_final: bool) -> None:
+        for items, outcome in self._awaited:
+            is_saved = not ranges.subtract(items, self._saver.work.saved)
+            if (is_saved or is_final) and not outcome.done():
+                outcome.set_result(is_saved)
+
+    async def _save_now(self) -> Any:
+        """Whether all that had begun has been saved."""
+        self._is_hurried, outcome = True, self._loop.create_future()
+        self._awaited.append((ranges.subtract([(0, self._admit.count)], self._unbegun), outcome))
+        self._tell_the_waiting(is_final=self._job.done())
+        return bool(await outcome)
 
     def _stop(self, error: BaseException) -> None:
         if not self._is_stopping:
@@ -229,11 +273,11 @@ class Stages:
             if not self._job.done():
                 self._timer.cancel()
                 self._timer = self._loop.call_later(LAST_SAVE_S, in_background, self._settle, partial(_raise, error))
-            for job in self._jobs():
+            for job in [*(stage.job for stage in self._jobs()), *filter(None, [self._merged])]:
                 job.cancel()
 
-    def _jobs(self) -> list[Job[memoryview]]:
-        return [*(stage.job for stage in self._running), *filter(None, [self._merging])]
+    def _jobs(self) -> list[_Running]:
+        return [*self._running, *filter(None, [self._merging])]
 
     def _end(self) -> None:
         if self._job._reporter.done():
@@ -242,8 +286,7 @@ class Stages:
         self._session.savers.discard(self._save_now)
         self._stop(CancelledError())
         self._session.end_staged_call(self._admit.job)
-        for _, event in self._awaited:
-            event.set()
+        self._tell_the_waiting(is_final=True)
         self._tally.ended_at = self._tally.ended_at or time.monotonic()
         self._tally.error = error_of(self._job)
         if updates := self._updates:
@@ -292,28 +335,41 @@ class Stages:
             on_saved = partial(self._post, self._saved)
             value = self._saver.run(partial(self._merge, packed), on_saved)
             self._tally.bad_items = packed.bad_items()
-            return packed.result(value) if packed.is_submitted else partial(packed.result, value)
+            return self._deliver(value) if packed.is_submitted else partial(self._deliver, value)
 
         self._settle(outcome)
+        if self._job.cancelled():
+            self._saver.note_delivery(False)
 
     def _merge(self, packed: CheckpointedJob, operands: dict[Span, Any], span: Span) -> list[Any]:
+        processor = self._saver.work.processor
+
         def start() -> None:
             try:
-                if not (self._is_stopping or self._job.done()):
-                    self._start(job, span, operands, dataclasses.replace(self._policy, costs=None))
+                if processor != self._processor:
+                    merged.cancel()
+                elif not merged.done():
+                    self._merging = self._start(Job(), span, operands, dataclasses.replace(self._policy, costs=None))
+                    self._merging.job.add_done_callback(lambda _: self._post(self._tick))
             except Exception as error:
-                fail(job, error)
+                fail(merged, error)
 
-        job = self._merging = Job()
+        merged = self._merged = Job()
         try:
             if self._is_stopping or self._job.done():
                 return []
             self._post(start)
-            return [packed.value_of(job.result(), span)]
+            return [packed.value_of(merged.result(), span)]
         except CancelledError:  # the reason is on its way
             return []
         finally:
-            self._merging = None
+            self._merged = None
+
+    def _deliver(self, value: Any) -> Any:
+        """For a blocking call, in the caller's thread."""
+        result = self._packed.result(value)
+        self._saver.note_delivery(not (self._packed.is_submitted and self._job.done()))
+        return result
 
     def _settle(self, outcome: Callable[[], Any]) -> None:
         with contextlib.suppress(InvalidStateError):  # it is over already
@@ -341,6 +397,10 @@ def _fields_of_the_call(
         "items_saved": ranges.size(saved),
         "checkpoint_notes": tuple(notes),
     }
+
+
+def _kind_of(stage: _Running) -> Kind | None:
+    return stage.coordinator.kinds.chosen if stage.coordinator else None
 
 
 def _is_running_out(coordinator: Coordinator | None) -> bool:

@@ -6,6 +6,7 @@ import os
 import re
 import secrets
 import time
+import weakref
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -42,6 +43,7 @@ class MappedFiles:
         """A submitted job's caller may rewrite the file, so the job takes a copy if that fits."""
         self._maps: dict[mmap.mmap, tuple[Call, int] | None] = {}
         self._stamps: dict[bytes, str] = {}
+        self._descriptors: dict[bytes, int] = {}
         self._unshared_devices: set[bytes] = set()
         self._by_address: dict[int, tuple[mmap.mmap, bytes]] = {}
         self._watches: dict[int, Callable[[], bool]] = {}
@@ -61,7 +63,8 @@ class MappedFiles:
     def check(self) -> None:
         """Workers read the files themselves, so one that has changed may have given them both versions."""
         for path, stamp in self._stamps.items():
-            if stamp_at(path) != stamp:
+            # A path that is out of reach is no change, and the file itself can still be asked.
+            if (stamp_at(path) or stamp_of(os.fstat(self._descriptors[path]))) != stamp:
                 raise InputChanged(f"{os.fsdecode(path)}, which the job has as a memory map, changed while it ran")
         for address, is_written in self._watches.items():
             if is_written():
@@ -92,7 +95,9 @@ class MappedFiles:
         if self._stamps_on_nodes(line.path) != {stamp}:
             self._unshared_devices.add(line.device)
             return None
-        self._stamps.setdefault(line.path, stamp)
+        if line.path not in self._stamps:
+            self._descriptors[line.path], self._stamps[line.path] = os.open(line.path, os.O_PATH), stamp
+            weakref.finalize(self, os.close, self._descriptors[line.path])
         self._by_address[address := _address(whole)] = whole, line.path
         self._watches[address] = is_written
         return Call(map_again, line.path, stamp, line.offset, len(whole), address), address

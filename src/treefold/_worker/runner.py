@@ -219,10 +219,12 @@ class Runner:
     def _verify(self, index: int, value: Any) -> None:
         expected, text = self._ask("expected", index)[0]
         if digest(value) != expected:
-            raise EnvironmentMismatch(
+            error = EnvironmentMismatch(
                 f"fn gives {text} for item {index} in the caller, and {reprlib.repr(value)} in a worker. Repeat in "
                 "setup= any setting that does not travel, such as one inside compiled code."
             )
+            error._is_in_a_value = True
+            raise error
 
     def _load(self, check_op: bool = True) -> LoadedJob:
         self._jobs.append(job := LoadedJob(self._manifest, self._variables, self._buffers, self._ask))

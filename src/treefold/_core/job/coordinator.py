@@ -11,6 +11,7 @@ from .assignment import Assignment
 from .attempts import Attempts
 from .handover import Handover
 from .health import Health
+from .history import History
 from .kinds import Kind, Kinds
 from .likely_peers import DialAhead, LikelyPeers
 from .member import Member
@@ -70,7 +71,9 @@ class Coordinator:
         self._refusals: dict[NodeId, type[errors.JobError]] = {}
         self._roster = roster = Roster()
         self.members, self.reassessed = roster.members, roster.reassessed
-        self.kinds = Kinds(roster, now)
+        self._history = policy.history or History()
+        self._fit_earlier = {*self._history.fit_addresses}
+        self.kinds = Kinds(roster, now, self._history.kind)
         self._health = Health(roster, admit.beat_s, now)
         self.attempts = Attempts(admit.count, policy.retries, roster, admit.stage, replaces=policy.replaces)
         assignment_type = SpeculativeAssignment if policy.speculate else Assignment
@@ -111,6 +114,8 @@ class Coordinator:
             if error := errors.EnvironmentMismatch(unfit) if unfit else refusal(self.admit, [(memory, gpus)]):
                 self._refusals[node] = type(error)
                 self._roster.mark(member, Cause.UNFIT, now, str(error))
+            else:
+                self._history.fit_addresses.add(address)
             self._health.joined(member, now)
             self.lags(node, lag_s)
         self.kinds.note(node, kind)
@@ -268,7 +273,7 @@ class Coordinator:
         if left:
             self._somebody_at = awake_now
         elif awake_now - self._somebody_at >= NO_NODES_S:
-            lost = ", ".join(sorted({member.address for member in self._fit()})[:10])
+            lost = ", ".join(sorted({member.address for member in self._fit()} | self._fit_earlier)[:10])
             return errors.NoNodesLeft(f"every node has refused connections for {NO_NODES_S:.0f} s: {lost}")
         if left and all(member.cause in (Cause.UNFIT, Cause.FAILED) for member in left):
             reasons = "; ".join(f"{member.address}: {member.reason}" for member in left[:3])
@@ -279,9 +284,8 @@ class Coordinator:
 
     def _fit(self) -> list[Member]:
         """Or all, if none is. One that restarts is waited for, although nodes that sit the job out are up."""
-        return [member for node, member in self.members.items() if node not in self._refusals] or [
-            *self.members.values()
-        ]
+        fit = [member for node, member in self.members.items() if node not in self._refusals]
+        return fit if fit or self._fit_earlier else [*self.members.values()]
 
     def _fail(self, command: Fail | Reraise) -> None:
         self._over = True

@@ -24,10 +24,11 @@ class Kind(NamedTuple):
 class Kinds:
     """Only live nodes' pieces count, so nothing of one kind reaches the result once another has taken over."""
 
-    def __init__(self, roster: Roster, now: float) -> None:
+    def __init__(self, roster: Roster, now: float, chosen: Kind | None = None) -> None:
+        """`chosen` is that of the call's earlier stages."""
         self._roster, self._answered_at = roster, now
         self._of: dict[NodeId, Kind | None] = {}
-        self._chosen: Kind | None = None
+        self._chosen = chosen
         self._is_mixed = False
         self._replaced: Kind | None = None
 
@@ -66,9 +67,9 @@ class Kinds:
         return True
 
     @property
-    def processor(self) -> str:
+    def chosen(self) -> Kind | None:
         """That of the nodes whose pieces count."""
-        return self._chosen.processor if self._chosen else ""
+        return self._chosen
 
     def warning(self) -> str:
         if self._replaced:

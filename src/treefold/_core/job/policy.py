@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+from .history import History
+
 
 @dataclass(frozen=True)
 class Policy:
@@ -15,6 +17,8 @@ class Policy:
     """What each item is expected to cost, in any unit. It is only a hint."""
     replaces: bool = False
     """Whether the call has an `on_error`."""
+    history: History | None = field(default=None, compare=False)
+    """Only for a call in stages."""
 
     def __post_init__(self) -> None:
         if type(self.retries) is not int or self.retries < 0:
