@@ -9,6 +9,8 @@
   signal itself, as it would from a terminal, `timeout` or Slurm. A process group for the command was the other way; it needs job control, takes the terminal
   from a pager in the same pipeline, and still doubles a signal that is sent to every process. The first version lost a signal that one of `run`'s other threads
   took while the main one waited.
-- **Cost:** one more small Python process, and a signal to `run` alone arrives a quarter of a second later. A signal to the group does not reach descendants
-  that have left it, as without `run`.
+  A tester then showed three faults of the fix: it signalled a script's own nodes before the save, doubled a signal under a shell that passes it on, and missed a script in a group
+  of its own. So nodes are spared, other groups are signalled, and a child is left to a parent that passes signals on: a shell that traps it and has the child in the background, or
+  `timeout` and a few like it. If that parent ends and a caller remains, the child gets the signal 10 s later.
+- **Cost:** one more small Python process, and a signal to `run` alone arrives a quarter of a second later. A parent of another kind that passes signals on still doubles them, as it does under `timeout` or Slurm.
 - **Test:** `tests/launch/test_command_trees.py`

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import termios
+import time
 
 import psutil
 import pytest
@@ -30,8 +31,8 @@ while (number := signal.sigwait(awaited)) != signal.SIGWINCH:
 
 
 @contextlib.contextmanager
-def running_a_step(*arguments, **options):
-    command = ["sh", "-c", f"{shlex.join([sys.executable, '-c', STEP, *arguments])}; exit 7"]
+def running_a_step(*arguments, script="{}; exit 7", **options):
+    command = ["bash", "-c", script.format(shlex.join([sys.executable, "-c", STEP, *arguments]))]
     environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
     with subprocess.Popen([*RUN, *command], **PIPES | options, env=environment, start_new_session=True) as run:
         try:
@@ -52,6 +53,41 @@ def test_a_signal_reaches_a_shells_step_once_and_run_waits_for_it(kill, number):
         assert run.poll() is None
         os.kill(step, signal.SIGWINCH)
         assert run.wait() in (128 + number, 128 + signal.SIGUSR2)
+
+
+@pytest.mark.parametrize(
+    ("script", "kill"),
+    [
+        ("{} & trap 'sleep 0.1; kill $!; wait' TERM; trap : USR2; wait; wait", os.kill),
+        ("trap : TERM; {}; exit 7", os.kill),
+        ("{} & trap : EXIT; wait", os.kill),
+        ("setsid {}; exit 7", os.killpg),
+    ],
+    ids=["passed on", "trapped", "trapped and dropped", "another group"],
+)
+def test_sigterm_reaches_a_step_once_whatever_its_shell_does(script, kill):
+    with running_a_step("calls", script=script) as (run, step):
+        kill(run.pid, signal.SIGTERM)
+        assert run.stdout.readline() == "15\n"
+        time.sleep(1)  # for a second copy, which must not come
+        os.kill(step, signal.SIGWINCH)
+        assert run.stdout.read() == ""
+
+
+def test_sigterm_leaves_a_script_its_own_nodes():
+    script = (
+        "import operator, signal, treefold\n"
+        "signal.pthread_sigmask(signal.SIG_BLOCK, [15])\n"
+        "with treefold.Cluster.local(workers=1, memory='1GB') as cluster:\n"
+        "    print(flush=True)\n"
+        "    signal.sigwait([15])\n"
+        "    print(cluster.map_reduce(abs, operator.add, range(10), timeout=30))\n"
+    )
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    with subprocess.Popen([*RUN, sys.executable, "-c", script], **PIPES, env=environment) as run:
+        run.stdout.readline()
+        run.terminate()
+        assert run.communicate()[0] == "45\n"
 
 
 def test_a_step_that_does_not_call_treefold_is_neither_warned_nor_waited_for():

@@ -1,7 +1,7 @@
 """The parent of the command of `treefold run`. It passes signals on to the command's whole tree, and outlives `run`.
 
 It stays in the process group of both, so the terminal works as it would without them. A signal that reaches it too
-was sent to more than `run`, and so has reached the command by itself.
+was sent to more than `run`, and so has reached that group by itself.
 """
 
 import contextlib
@@ -11,10 +11,10 @@ import signal
 import subprocess
 import sys
 import time
-from collections import defaultdict
 from math import inf
-from pathlib import Path
 
+from treefold._core.timings import STOP_S
+from treefold._launch.process_tree import descendants, is_alive, is_in_our_group, to_signal
 from treefold._signals import BATCH_WARNINGS
 from treefold._under_run import noted_callers
 
@@ -38,26 +38,56 @@ def keep(run: int, argv: list[str]) -> int:
     _prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
     _prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(_ORPHANED))
     command = subprocess.Popen(argv, close_fds=False, preexec_fn=_prepare)
-    relayed = {relay: number for number, relay in RELAYS.items()}
-    heard_at, due_at = defaultdict[int, float](lambda: -inf), dict[int, float]()
+    signals, ended_at = _Signals(command.pid), inf
     while os.getppid() == run:
         _reap(command)
-        if command.returncode is not None and not any(map(_is_alive, noted_callers() & {*_descendants()})):
-            return exit_status(command.returncode)
-        is_waiting = due_at or command.returncode is not None
+        if command.returncode is not None:
+            if not any(map(is_alive, noted_callers() & {*descendants()})):
+                return exit_status(command.returncode)
+            if time.monotonic() - (ended_at := min(ended_at, time.monotonic())) > STOP_S:
+                signals.send_those_left_to_parents()
+        is_waiting = signals.due_at or command.returncode is not None
         if got := signal.sigtimedwait(AWAITED, _POLL_S) if is_waiting else signal.sigwaitinfo(AWAITED):
-            if got.si_signo in relayed:
-                due_at.setdefault(relayed[got.si_signo], time.monotonic() + _SAME_SENDING_S)
-            heard_at[got.si_signo] = time.monotonic()
-            continue
-        for number in [number for number, at in due_at.items() if at <= time.monotonic()]:
-            if heard_at[number] < due_at.pop(number) - 2 * _SAME_SENDING_S:
-                wanted = {command.pid, *noted_callers()} if number in BATCH_WARNINGS else None
-                _send(number, [pid for pid in _descendants() if wanted is None or pid in wanted])
-    while _send(signal.SIGKILL, _descendants()):
+            signals.note(got.si_signo, got.si_pid)
+        else:
+            signals.send_those_due()
+    while _send(signal.SIGKILL, descendants()):
         _reap(command)
         time.sleep(_POLL_S)
     return 1
+
+
+class _Signals:
+    def __init__(self, command: int) -> None:
+        self._command, self._relayed = command, {relay: number for number, relay in RELAYS.items()}
+        self.due_at: dict[int, float] = {}
+        self._heard: dict[int, tuple[float, int]] = {}
+        """When each last came to this process itself, and from which. The terminal's come from 0."""
+        self._left_to_parents: dict[int, list[int]] = {}
+
+    def note(self, number: int, sender: int) -> None:
+        if number in self._relayed:
+            self.due_at.setdefault(self._relayed[number], time.monotonic() + _SAME_SENDING_S)
+        self._heard[number] = time.monotonic(), sender
+
+    def send_those_due(self) -> None:
+        for number in [number for number, at in self.due_at.items() if at <= time.monotonic()]:
+            heard_at, sender = self._heard.get(number, (-inf, 0))
+            has_reached_the_group = heard_at >= self.due_at.pop(number) - 2 * _SAME_SENDING_S
+            pids, left = to_signal(number)
+            if number in BATCH_WARNINGS:
+                wanted = {self._command, *noted_callers()}
+                pids, left = ([pid for pid in each if pid in wanted] for each in (pids, left))
+            self._left_to_parents[number] = left
+            if has_reached_the_group:
+                pids = [pid for pid in pids if sender and not is_in_our_group(pid)]
+            _send(number, pids)
+
+    def send_those_left_to_parents(self) -> None:
+        """The parents may have ended without passing them on."""
+        while self._left_to_parents:
+            number, pids = self._left_to_parents.popitem()
+            _send(number, [*{*pids} & {*descendants()}])
 
 
 def _prepare() -> None:
@@ -72,23 +102,6 @@ def _reap(command: subprocess.Popen[bytes]) -> None:
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
             if ended[0] == command.pid:
                 command.returncode = os.waitstatus_to_exitcode(ended[1])
-
-
-def _descendants() -> list[int]:
-    """Parents come first, so that a shell cannot go on to its next step when the present one ends."""
-    found = [os.getpid()]
-    for pid in found:
-        with contextlib.suppress(OSError):
-            for thread in os.listdir(f"/proc/{pid}/task"):
-                with contextlib.suppress(OSError):
-                    found += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
-    return [*dict.fromkeys(found[1:])]
-
-
-def _is_alive(pid: int) -> bool:
-    with contextlib.suppress(OSError):
-        return not Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].startswith(b"Z")
-    return False
 
 
 def _send(number: int, pids: list[int]) -> bool:

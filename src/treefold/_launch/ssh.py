@@ -27,7 +27,8 @@ _FAILED = 255  # ssh itself, and not the remote command
 # A server beyond its MaxStartups just hangs up. Where ssh names a lasting cause, another try would only waste time.
 _DENIED = re.compile(r"Permission denied|verification failed")
 _HOPELESS = re.compile(
-    rf"{_DENIED.pattern}|open failed|Could not resolve|invalid characters|[Bb]ad configuration|connect to host"
+    rf"{_DENIED.pattern}|open failed|Could not resolve|timed out|invalid characters"
+    r"|[Bb]ad configuration|connect to host"
 )
 
 
