@@ -311,8 +311,8 @@ class Broken(Struct, frozen=True, array_like=True):
 
 
 class Failure(Struct, frozen=True, array_like=True):
-    kind: Literal["raised", "changed", "cancelled", "memory", "broken"]
-    """The last two only take this node out of the job. The others end it."""
+    kind: Literal["raised", "changed", "cancelled", "memory", "broken", "other files"]
+    """The last three only take this node out of the job. The others end it."""
     text: str = ""
     exception: bytes = b""
 

@@ -248,6 +248,8 @@ class Tasks:
         process.forget_output()
         result, process.result, process.task = process.result, None, None
         if isinstance(message, Raised):
+            if message.other_files:
+                self._scheduler.job_failed(task.job, Failure("other files", message.other_files))
             now = time.monotonic()
             self._scheduler.task_raised(process.id, process.item(), message.exception, message.passing, now)
             # Files go with the worker, whose libraries may count on them. The exception may hold an array in `output`.

@@ -129,6 +129,8 @@ class Raised(Message):
     passing: str
     """Its type and text, if it is of a kind that the machine may have caused. Otherwise it is empty."""
     left_files: bool
+    other_files: str = ""
+    """How this node's files differ from the caller's, if that is what stopped the task."""
 
 
 class Unloaded(Message):

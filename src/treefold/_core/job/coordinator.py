@@ -279,6 +279,7 @@ class Coordinator:
             reasons = "; ".join(f"{member.address}: {member.reason}" for member in left[:3])
             kinds = {member.status.failure.kind for member in left if member.status and member.status.failure}
             kind = errors.JobError if "broken" in kinds else errors.OutOfMemory if kinds else self._refusals[left[0].id]
+            kind = errors.EnvironmentMismatch if "other files" in kinds else kind
             return kind(f"no node can run the job. {reasons}")
         return None
 
