@@ -176,10 +176,11 @@ def test_a_fresh_result_is_neither_copied_nor_kept(kind):
     try:
         assert unwrap(serial_map_reduce(fn, op, range(64), check_op=False))[0] == 64
         assert max(alive) == 7
-        # The trial of op holds copies of the first eight values, and then lets them go.
+        # The trial of op holds copies of each run of eight values that it tries, and then lets them go.
         made.clear(), alive.clear()
         assert unwrap(serial_map_reduce(fn, op, range(64)))[0] == 64
-        assert max(alive[8:]) == 7
+        assert max(alive[24:33] + alive[40:]) == 7
+        assert max(alive[8:]) <= 7 + 7
     finally:
         tracemalloc.stop()
 

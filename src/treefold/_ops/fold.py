@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import itertools
-import operator
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
@@ -15,7 +14,16 @@ from treefold._core.tree import Span, children, cover
 from treefold._libc import return_freed_memory
 from treefold._ops.bad_items import BadItems
 from treefold._ops.gathering import only_gathers
-from treefold._ops.initial import NO_INITIAL, PYTHON_NUMBERS, is_narrower, is_plain_sum, promote
+from treefold._ops.initial import (
+    NO_INITIAL,
+    PRODUCTS,
+    PYTHON_NUMBERS,
+    is_narrower,
+    is_plain_sum,
+    numeric_parts,
+    promote,
+)
+from treefold._ops.mixed_types import may_mix_types, refuse_mixed_types
 from treefold._ops.plan import OpPlan
 from treefold._ops.thread_pools import one_thread
 from treefold._ops.trial import (
@@ -25,7 +33,6 @@ from treefold._ops.trial import (
     Operand,
     Trial,
     is_all_zeros,
-    refuse_mixed_booleans,
     trial_stop,
 )
 from treefold._partials.float_flags import errors_that_raise
@@ -47,7 +54,6 @@ _TRIMMED_BYTES = 64_000_000
 """Before it merges larger partials, a worker gives back its heap."""
 _TRIED_PAIR_STOP = 4  # A merge within so many first items may try `op`.
 _NEVER_STOPPED = new_position()
-_PRODUCTS = (operator.mul, operator.imul, np.multiply)
 _NUMBERS = ATOMS - {str, bytes, np.str_, np.bytes_}
 _MERGED_WITHOUT_USER_CODE = ATOMS | {np.ndarray, Window, tuple, list, dict}
 
@@ -79,10 +85,13 @@ class Folder:
         self._initial, self._check_op = initial, check_op
         self._pair_stop = _TRIED_PAIR_STOP if initial is NO_INITIAL else 2
         self._promote = None
+        self._never_promoted = frozenset[type]() if isinstance(op, np.ufunc) else PYTHON_NUMBERS
+        self._checks_types = check_op and self.plan.is_a_sum
         self._kept: list[int] | None = None
         """The places on the stack of the operands that `op` kept in the last merge of stored ones, if any."""
-        if initial is not NO_INITIAL and (self.plan.is_a_sum or any(op is each for each in _PRODUCTS)):
-            self._promote = functools.partial(promote, initial, leafwise=self.plan.is_leafwise_add)
+        if initial is not NO_INITIAL and (self.plan.is_a_sum or any(op is each for each in PRODUCTS)):
+            leafwise = self.plan.is_leafwise_add
+            self._promote = functools.partial(promote, initial, op=self.plan.listed or op, leafwise=leafwise)
 
     def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
         """The value of the span that begins at `start`. `items` is not empty."""
@@ -129,7 +138,7 @@ class Folder:
                 stack.append(fn(item))
                 if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
                     reset_float_state()
-                if widen and type(stack[-1]) not in PYTHON_NUMBERS:
+                if widen and type(stack[-1]) not in self._never_promoted:
                     stack.append(widen(stack.pop()))
                 if observers and start + done in observers:
                     observers[start + done](stack[-1])
@@ -213,16 +222,13 @@ class Folder:
 
     def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
         """`bounds` are the left operand's start, the right one's start, and its stop."""
-        if self._check_op and (self.first_values or bounds[2] <= TRIAL_ITEMS or not bounds[0]):
+        if self._check_op and (self.first_values or bounds[2] <= trial_stop(bounds[0]) or not bounds[0]):
             self._try_op_if_due(stack, bounds, None)
         self._merge(stack, bounds, self.plan.on_owned)
 
     def _merge(self, stack: list[Any], bounds: tuple[int, int, int], for_large: Callable[[Any, Any], Any]) -> None:
-        kind = type(stack[-1])
-        are_unlike = type(stack[-2]) is not kind or (kind is np.ndarray and stack[-2].dtype is not stack[-1].dtype)
-        # A loop also adds one item to all those before it.
-        if are_unlike and self._check_op and self.plan.is_a_sum and (bounds[0] or bounds[2] - bounds[1] > 1):
-            refuse_mixed_booleans(stack[-2], stack[-1])
+        if self._checks_types and not (type(stack[-2]) is type(stack[-1]) and type(stack[-1]) in ATOMS):
+            refuse_mixed_types(stack[-2], stack[-1], bounds, leafwise=self.plan.is_leafwise_add)
         try:
             right = stack[-1]
             is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < SMALL_ARRAY_BYTES)
@@ -269,8 +275,12 @@ class Folder:
 
     def awaits_its_trial(self, value: Any, span: tuple[int, int]) -> bool:
         """Whether this is one of the two large values that `op` is tried on, which only a worker can do."""
-        is_of_the_pair = span[1] - span[0] == 1 and self._pair_stop - 2 < span[1] <= self._pair_stop
+        is_of_the_pair = span[1] - span[0] == 1 and self._is_a_tried_pair(span[0] & ~1, (span[0] | 1) + 1)
         return self._check_op and is_of_the_pair and self._needs_a_trial(value)
+
+    def _is_a_tried_pair(self, start: int, stop: int) -> bool:
+        """Each run of tried items has one, for values that are too large to keep."""
+        return start + 2 == stop == trial_stop(start) - TRIAL_ITEMS + self._pair_stop
 
     def has_stricter_errors(self) -> bool:
         """Whether `setup` or `fn` has asked for an exception that the caller would not raise for a node's overflow."""
@@ -287,20 +297,23 @@ class Folder:
         is_alike = self._initial is NO_INITIAL or (
             is_plain_sum(self._initial, value, leafwise=True) and not is_narrower(value, self._initial)
         )
+        is_alike = is_alike and (self._initial is NO_INITIAL or not _differ_in_parts(self._initial, value))
         return not (is_alike and self.plan.explains(value))
 
     def _keep_for_the_trial(self, index: int, value: Any) -> None:
-        most_bytes = LARGEST_TRIAL_BYTES if index < TRIAL_ITEMS else SMALL_ARRAY_BYTES
-        if self._needs_a_trial(value) and not is_larger(value, most_bytes):
+        if self._needs_a_trial(value) and not is_larger(value, LARGEST_TRIAL_BYTES):
             self.first_values[index] = self.ownership.copy(value)
 
     def _try_op_if_due(self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None) -> None:
         start, _, stop = bounds
         if start + TRIAL_ITEMS == stop == trial_stop(start):
             self.try_op()
-        if start + 2 == stop == self._pair_stop:
+        is_unknown = not (self.plan.listed or self.plan.gathering) and (not start or stop <= trial_stop(start))
+        if is_unknown and _differ_in_parts(*stack[-2:]) and not all(map(self._needs_a_trial, stack[-2:])):
+            self._try_pair(stack[-2:], again, are_unlike=True)  # A proof holds only for two values that are alike.
+        elif self._is_a_tried_pair(start, stop):
             if self._needs_a_trial(stack[-1]) and is_larger(stack[-2:], LARGEST_TRIAL_BYTES):
-                self._try_pair(stack[-2:], again, may_cancel=True)
+                self._try_pair(stack[-2:], again)
         elif start == 0 and stop >= self._pair_stop and self._needs_a_trial(stack[-1]):
             # Trials on dead items prove nothing, so `op` is also tried where live ones join them.
             are_zeros = [is_all_zeros(value) for value in stack[-2:]]
@@ -308,13 +321,15 @@ class Folder:
                 order = 1 if are_zeros[0] else -1
                 self._try_pair(stack[-2:][::order], again and again[::order], may_cancel=False)
 
-    def _try_pair(self, pair: list[Any], again: list[Operand] | None, *, may_cancel: bool) -> None:
+    def _try_pair(
+        self, pair: list[Any], again: list[Operand] | None, *, may_cancel: bool = True, are_unlike: bool = False
+    ) -> None:
         if type(self.op) is elementwise:
             trial = Trial(self.op, sample(self._initial), may_cancel=may_cancel)
-            trial.on_a_pair(*map(trial.operand, sample(pair)))
+            trial.on_a_pair(*map(trial.operand, sample(pair)), are_unlike=are_unlike)
         else:
             trial = Trial(self.op, self._initial, may_cancel=may_cancel)
-            trial.on_a_pair(*(again or map(trial.operand, pair)))
+            trial.on_a_pair(*(again or map(trial.operand, pair)), are_unlike=are_unlike)
             return_freed_memory()  # Otherwise a worker would keep a partial more than any task needs.
         reset_float_state()
 
@@ -347,7 +362,7 @@ class Folder:
                     value = fn(item)
                     if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
                         reset_float_state()
-                    if widen and type(value) not in PYTHON_NUMBERS:
+                    if widen and type(value) not in self._never_promoted:
                         value = widen(value)
                     if type(value) in numbers or (type(value) is tuple and numbers.issuperset(map(type, value))):
                         values.append(value)
@@ -373,6 +388,8 @@ class Folder:
 
     def _merge_block(self, values: list[Any]) -> Any:
         """The value of a block, or None if `op` did anything that calls for merging it pair by pair instead."""
+        if self._checks_types and may_mix_types(values):
+            return None
         count = len(values)
         with contextlib.suppress(Exception):
             while count > 1 and len(values) == count:  # It is shorter if `op` has raised StopIteration.
@@ -386,6 +403,13 @@ class Folder:
 
 
 FOLDS.add(Folder._map.__code__)
+
+
+def _differ_in_parts(first: Any, second: Any) -> bool:
+    try:
+        return {path for path, _ in numeric_parts(first)} != {path for path, _ in numeric_parts(second)}
+    except RecursionError:
+        return False
 
 
 def _is_numbers(value: Any) -> bool:

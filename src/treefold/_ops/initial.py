@@ -2,14 +2,17 @@
 
 import enum
 import itertools
+import operator
 from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
-from treefold._libraries.torch import is_tensor, numpy_type, type_of_sum
-from treefold._python.containers import build, children_of, container_kind, summed_kind, take_apart
+from treefold._libraries.torch import filled_with_first, is_tensor, numpy_type, type_of_sum
+from treefold._python.containers import build, children_of, container_kind, replace_leaves, summed_kind, take_apart
+from treefold._python.objects import is_larger, reachable
 from treefold._values.collect import Collect, with_lists
+from treefold._values.ownership import Ownership
 from treefold._values.window import Window, cast, densify
 
 
@@ -23,7 +26,8 @@ class _Missing(enum.Enum):
 NO_INITIAL: Any = _Missing.NO_INITIAL
 
 PYTHON_NUMBERS = frozenset({bool, int, float, complex})
-_PARTS_COMPARED = 1000
+PRODUCTS = (operator.mul, operator.imul, np.multiply)
+_PARTS_COMPARED, _SKETCHED_ENTRIES = 1000, 64
 
 
 def empty_result(initial: Any) -> Any:
@@ -32,29 +36,96 @@ def empty_result(initial: Any) -> Any:
     return densify(with_lists(initial))
 
 
-def promote(initial: Any, value: Any, *, leafwise: bool) -> Any:
-    """`value` in the type of `initial + value`. It changes neither. `leafwise` is for `treefold.add`."""
+def promote(initial: Any, value: Any, *, op: Any, leafwise: bool) -> Any:
+    """`value` in the type of `op(initial, value)`, for a sum or a product. `leafwise` is for `treefold.add`."""
     if leafwise and (kind := summed_kind(value.__class__)):
         if kind != summed_kind(initial.__class__):
             return value
         starts = initial if kind == "mapping" else dict(children_of(initial))
         keys, parts = take_apart(value, kind)
         wider = [
-            promote(starts[key], part, leafwise=True) if key in starts else part
+            promote(starts[key], part, op=op, leafwise=True) if key in starts else part
             for key, part in zip(keys, parts, strict=True)
         ]
         return value if all(a is b for a, b in zip(parts, wider, strict=True)) else build(type(value), keys, wider)
+    if type(value) in PYTHON_NUMBERS:  # A ufunc gives it one of numpy's types, which may be narrow.
+        is_numpys = isinstance(op, np.ufunc) and (start := number_type(initial)) is not None
+        return np.result_type(start, value).type(value) if is_numpys and np.asarray(value).dtype != object else value
     if isinstance(initial, np.ndarray) and type(value) in (list, tuple):
         value = np.asarray(value)
-    if hasattr(value, "columns") and hasattr(value, "dtypes"):  # A data frame has a type for each column.
-        starts = initial if hasattr(initial, "columns") else dict.fromkeys(value.columns, initial)
-        types = {name: _wider_type(starts[name], value[name]) for name in value.columns if name in starts}
-        return value.astype({name: wide for name, wide in types.items() if wide}) if any(types.values()) else value
-    if (wide := _wider_type(initial, value)) is None:
+    if op in (operator.iadd, operator.imul) and type(initial) is np.ndarray and isinstance(value, np.ma.MaskedArray):
+        value = np.asarray(value)  # A plain array takes no notice of the mask.
+    if hasattr(value, "tocsr") and np.isscalar(initial) and op not in PRODUCTS:  # `0 + matrix` is the matrix.
+        return value
+    if columns := _columns_of(value):
+        starts = _columns_of(initial) or dict.fromkeys(columns, initial)
+        promoted = {
+            name: promote(starts[name], each, op=op, leafwise=False) for name, each in columns.items() if name in starts
+        }
+        return _with_columns(value, {name: each for name, each in promoted.items() if each is not columns[name]})
+    if (wide := _wider_type(initial, value) or _type_by_its_library(initial, value, op)) is None:
         return value
     if is_tensor(value):
         return value.to(wide)
-    return cast(value, wide) if type(value) is Window else value.astype(wide)
+    if type(value) is Window:
+        return cast(value, wide)
+    return value.astype(wide) if hasattr(value, "astype") else value.cast(wide)
+
+
+def _columns_of(value: Any) -> dict[Any, Any]:
+    """A data frame has a type for each column, and an xarray Dataset for each variable."""
+    if hasattr(type(value), "dtypes") and hasattr(type(value), "data_vars"):
+        return dict(value.data_vars)
+    is_a_frame = hasattr(type(value), "dtypes") and hasattr(type(value), "columns")
+    return {name: value[name] for name in value.columns} if is_a_frame else {}
+
+
+def _with_columns(frame: Any, wider: dict[Any, Any]) -> Any:
+    types = {name: column.dtype for name, column in wider.items()}
+    if not wider or hasattr(type(frame), "data_vars"):
+        return frame.assign(wider) if wider else frame
+    return frame.astype(types) if hasattr(type(frame), "astype") else frame.cast(types)
+
+
+def _type_by_its_library(initial: Any, value: Any, op: Any) -> Any:
+    """For a column of pandas or polars where numpy does not know both types. Empty ones show what the sum's is."""
+    if not _is_a_column(value) or (number_type(value) is not None and not _is_a_column(initial)):
+        return None
+    start = initial.head(0) if _is_a_column(initial) else initial.ravel()[:0] if np.ndim(initial) else initial
+    try:
+        wide = (operator.mul if op in PRODUCTS else operator.add)(start, value.head(0)).dtype
+    except Exception:  # The last step will meet that too.
+        return None
+    return None if wide == value.dtype else wide
+
+
+def _is_a_column(value: Any) -> bool:
+    return type(value).__name__ == "Series" and hasattr(value, "head")
+
+
+def sketch_of(initial: Any, most_bytes: int, *, is_tried: bool, is_joined: bool) -> Any:
+    """A value of the same structure and types that costs little to send, for promoting leaves and trying `op`.
+
+    `is_joined`: `op` puts two lists end to end, so the length of one is no part of its structure.
+    """
+    if not is_larger(initial, most_bytes):
+        return initial
+    if type(initial) in (str, bytes) or (is_joined and type(initial) is list):
+        initial = initial[:_SKETCHED_ENTRIES]
+    flat: dict[int, Any] = {}  # It has each array, filled with its first element.
+    # Inside a library's object an array may be structure, as an index is. Only its type matters to a known `op`.
+    for part in _leaves(initial) if is_tried else reachable(initial):
+        if type(part) is np.ndarray and part.size and not part.dtype.hasobject:
+            flat[id(part)] = np.broadcast_to(part.flat[:1].reshape(()), part.shape)
+        elif is_tensor(part) and part.numel():
+            flat[id(part)] = filled_with_first(part)
+    return Ownership().copy(initial, flat) if flat and is_larger(initial, most_bytes) else initial
+
+
+def _leaves(value: Any) -> list[Any]:
+    found: list[Any] = []
+    replace_leaves(value, lambda leaf: found.append(leaf) or leaf)  # type: ignore[func-returns-value]
+    return found
 
 
 def _wider_type(initial: Any, value: Any) -> Any:
@@ -63,7 +134,7 @@ def _wider_type(initial: Any, value: Any) -> Any:
             return None
         wide = type_of_sum(initial, value)
         return None if wide == value.dtype else wide
-    start, narrow = _number_type(initial), _number_type(value)
+    start, narrow = number_type(initial), number_type(value)
     if start is None or not isinstance(narrow, np.dtype) or not (hasattr(value, "astype") or type(value) is Window):
         return None
     # A ufunc promotes Python numbers and arrays just as the user's arithmetic does.
@@ -71,7 +142,7 @@ def _wider_type(initial: Any, value: Any) -> Any:
     return None if wide == narrow.newbyteorder("=") else wide
 
 
-def _number_type(value: Any) -> Any:
+def number_type(value: Any) -> Any:
     """The dtype of an array of numbers, or a zero of the type of a Python number."""
     if type(value) in PYTHON_NUMBERS:
         return type(value)()
@@ -83,7 +154,7 @@ def _number_type(value: Any) -> Any:
 
 def numeric_parts(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
     """The numbers and arrays of numbers in a value, each with the way to write its place."""
-    if _number_type(value) is not None:
+    if number_type(value) is not None:
         yield path, value
     elif kind := container_kind(value.__class__):
         for key, part in itertools.islice(children_of(value), _PARTS_COMPARED):
@@ -91,7 +162,7 @@ def numeric_parts(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
 
 
 def numeric_leaves(value: Any) -> Iterator[tuple[str, Any]]:
-    return ((path, _number_type(part)) for path, part in numeric_parts(value))
+    return ((path, number_type(part)) for path, part in numeric_parts(value))
 
 
 def is_narrower(value: Any, initial: Any) -> bool:
@@ -113,8 +184,10 @@ def is_plain_sum(initial: Any, value: Any, *, leafwise: bool) -> bool:
         return all(is_plain_sum(starts.get(key, NO_INITIAL), part, leafwise=True) for key, part in pairs)
     if type(value) is Collect or (initial is NO_INITIAL and type(value) is np.ndarray and not value.dtype.hasobject):
         return True
-    if _number_type(value) is not None:
-        return initial is NO_INITIAL or initial is None or _number_type(initial) is not None
+    if isinstance(value, np.ndarray) and type(value) is not np.ndarray:  # It may have a `+` of its own.
+        return False
+    if number_type(value) is not None:
+        return initial is NO_INITIAL or initial is None or number_type(initial) is not None
     return type(value) in (list, tuple, str, bytes, type(None)) and (
         initial is NO_INITIAL or type(initial) is type(value)
     )

@@ -2,8 +2,6 @@
 
 import contextlib
 import functools
-import itertools
-import os
 import reprlib
 from collections.abc import Callable
 from typing import Any
@@ -13,17 +11,17 @@ import numpy as np
 from treefold._core.tree import children, floor_power_of_two
 from treefold._errors import NotAssociative
 from treefold._libraries.torch import is_tensor
-from treefold._ops.initial import NO_INITIAL, numeric_leaves, numeric_parts
-from treefold._python.mentions import own_names
-from treefold._python.objects import reachable, referents
-from treefold._values.compare import clear_differences, differences, summarize
+from treefold._ops.file_writes import refusing_writes
+from treefold._ops.initial import NO_INITIAL, number_type, numeric_leaves, numeric_parts
+from treefold._ops.variants import at_their_limit, counting, is_narrow, nudged
+from treefold._values.compare import clear_differences, differences, distances, last_place, summarize
 from treefold._values.ownership import Ownership
 
 TRIAL_ITEMS = 8
 LARGEST_TRIAL_BYTES = 1 << 20
 """Larger values are not kept until the trial. Two of them are tried where they meet."""
-_PATHS_LOOKED_FOR = 16
-_FILE_CALLS = frozenset({"open", "save", "savez", "tofile", "unlink", "File", "Dataset", "subprocess", "shutil"})
+_SURELY_ROUNDING, _NOISE_TIMES, _NUDGES = 64, 16, 3
+_MOST_PLACED = 1 << 20  # A larger array is never sorted.
 
 Operand = Callable[[], Any]
 """It gives a new copy of one value."""
@@ -48,68 +46,133 @@ class Trial:
     """Its methods raise if two groupings clearly differ. An exception from `op` proves nothing."""
 
     def __init__(self, op: Callable[[Any, Any], Any], initial: Any, *, may_cancel: bool = True) -> None:
-        """If the values `may_cancel`, a difference that is small beside any of them counts as rounding."""
+        """If the values `may_cancel`, a difference that is small beside any of them may be rounding."""
         self._op, self._ownership, self._may_cancel = op, Ownership(op), may_cancel
         self._initial = [] if initial is NO_INITIAL else [self.operand(initial)]
+        self._nudging: np.random.Generator | None = None
 
     def operand(self, value: Any) -> Operand:
         return functools.partial(self._ownership.copy, value)
 
     def on_values(self, values: list[Operand]) -> None:
         fewest = 2 if self._initial else 4  # With fewer, the tree is the left fold.
-        with _only_a_difference_counts():
-            if len(values) < fewest or self._may_write_files(values[0]()):
-                return
-            first, *rest = self._initial + values
-            loop = first()
-            for operand in rest:
-                loop = self._apply(loop, operand())
-            serial, loop = _Described(loop), None
-            narrow: dict[str, Any] = {}
-
-            def grouped() -> Any:
-                narrow.update(numeric_leaves(tree := self._tree(values)))
-                return self._apply(self._initial[0](), tree) if self._initial else tree
-
-            self._compare(serial, grouped, values)
+        if len(values) < fewest:
+            return
+        with _only_a_difference_counts(), refusing_writes(self._op, values[0]()):
+            serial, narrow = _Described(self._loop(values)), dict[str, Any]()
+            self._compare(serial, lambda: self._loop(values), lambda: self._grouped(values, narrow), values)
             for path, wide in serial.types.items():
-                if _overflows_sooner(narrow.get(path), wide) and serial.shape == _shape(values[0]()):
+                is_suspect = _overflows_sooner(narrow.get(path), wide) and serial.shape == _shape(values[0]())
+                if is_suspect and self._may_overflow(values[0]):
                     raise _error(f"A loop would accumulate `result{path}` in {wide}, and the tree in {narrow[path]}")
 
-    def on_a_pair(self, left: Operand, right: Operand) -> None:
+    def on_a_pair(self, left: Operand, right: Operand, *, are_unlike: bool = False) -> None:
         """For values that are too large to keep. Without `initial`, a third operand has to be one of them again."""
-        if self._initial:
-            return self.on_values([left, right])
-        with _only_a_difference_counts():
-            if self._may_write_files(left()):
-                return None
-            serial = _Described(self._tree([left, right, right]))
+        for third in (right, left) if are_unlike else (right,):
+            if self._initial:
+                self.on_values([left, right, third][: 2 + are_unlike])
+            else:
+                self._on_three([left, right, third])
+
+    def _on_three(self, values: list[Operand]) -> None:
+        def grouped() -> Any:
+            return self._apply(values[0](), self._tree(values[1:]))
+
+        with _only_a_difference_counts(), refusing_writes(self._op, values[0]()):
+            serial = _Described(self._loop(values))
             # An `op` that joins tables may treat a repeated one in its own way.
-            if serial.is_array or serial.is_shaped_like(_Described(left())):
-                self._compare(serial, lambda: self._apply(left(), self._tree([right, right])), [left, right])
-        return None
+            if serial.is_array or serial.is_shaped_like(_Described(values[0]())):
+                self._compare(serial, lambda: self._loop(values), grouped, values[:2])
 
-    def _may_write_files(self, value: Any) -> bool:
-        """A copy of a value is no copy of a file that it stands for, and that `op` may change or remove."""
-        parts = (part for holder in reachable([value]) for part in referents(holder))
-        paths = itertools.islice((part for part in parts if isinstance(part, str | os.PathLike)), _PATHS_LOOKED_FOR)
-        return not _FILE_CALLS.isdisjoint(own_names(self._op)) or any(map(os.path.exists, paths))
-
-    def _compare(self, serial: "_Described", grouped: Operand, values: list[Operand]) -> None:
+    def _compare(self, serial: "_Described", loop: Operand, grouped: Operand, values: list[Operand]) -> None:
         tree = _Described(grouped())
-        if clear_differences(serial.summary, tree.summary, []):
+        if paths := clear_differences(serial.summary, tree.summary, []):
             terms = [_Described(each()).summary for each in values if self._may_cancel]
             paths = clear_differences(serial.summary, tree.summary, terms)
+        paths = paths or self._beyond_rounding([(tree, grouped), (serial, loop)])
+        if paths or (moved := self._moved(serial, tree, values)):
             # What also differs between two equal runs, such as a time stamp, does not count.
-            if paths - differences(tree.summary, _Described(grouped()).summary):
+            again = _Described(grouped())
+            if (
+                paths - differences(tree.summary, again.summary)
+                if paths
+                else moved - differences(tree.placed, again.placed)
+            ):
                 raise _error(f"For some of the values, a serial loop gives {serial.text} and a tree {tree.text}")
 
+    def _beyond_rounding(self, ways: "list[tuple[_Described, Operand]]") -> set[str]:
+        """Rounding is measured: it is how far a result moves if every operand does so by a few last places."""
+        (first, _), (second, _) = ways
+        gaps = distances(first.summary, second.summary)
+        gaps = {path: gap for path, gap in gaps.items() if gap > _SURELY_ROUNDING * last_place(first.summary.get(path))}
+        noise = dict.fromkeys(gaps, 0.0)
+        self._nudging = np.random.default_rng(0) if gaps else None
+        try:
+            for plain, compute in ways * _NUDGES:
+                if gaps:
+                    moves = distances(plain.summary, _Described(compute()).summary)
+                    noise = {path: max(noise[path], moves.get(path, 0.0)) for path in gaps}
+                    gaps = {path: gap for path, gap in gaps.items() if gap > _NOISE_TIMES * noise[path]}
+        except Exception:  # Its values cannot be nudged, or it takes no others.
+            return set()
+        finally:
+            self._nudging = None
+        return {path for path in gaps if noise[path]}  # What never moved is rounded more coarsely, as by `round`.
+
+    def _moved(self, serial: "_Described", tree: "_Described", values: list[Operand]) -> set[str]:
+        """The arrays that have their operands' shape, and the right numbers in other places."""
+        if not clear_differences(serial.placed, tree.placed, []):
+            return set()
+        terms = [_Described(each()) for each in values]
+        if serial.shapes != terms[0].shapes or self._ignores_order(values[0]):
+            return set()
+        return clear_differences(serial.placed, tree.placed, [each.placed for each in terms])
+
+    def _ignores_order(self, value: Operand) -> bool:
+        """As one does that keeps the k largest. The order of its result is then no promise."""
+        results = (self._apply(counting(value()), counting(value(), axis)) for axis in (None, 0, -1))
+        plain, *others = (_Described(result).summary for result in results)
+        return any(not clear_differences(plain, other, []) for other in others)
+
+    def _may_overflow(self, value: Operand) -> bool:
+        """A maximum cannot, so its narrow type does no harm."""
+        if any(
+            not isinstance(part, np.ndarray | np.generic)
+            for _, part in numeric_parts(value())
+            if is_narrow(number_type(part))
+        ):
+            return True
+        for is_upper in (True, False):
+            values = [self.operand(at_their_limit(value(), is_upper=is_upper))] * 4
+            try:
+                with np.errstate(all="ignore"):
+                    serial, tree = _Described(self._loop(values)), _Described(self._grouped(values, {}))
+            except Exception:
+                return True
+            if clear_differences(serial.summary, tree.summary, []):
+                return True
+        return False
+
     def _apply(self, left: Any, right: Any) -> Any:
+        if self._nudging:
+            left, right = nudged(left, self._nudging), nudged(right, self._nudging)
         result = [self._op(left, right)]
         del left, right
         self._ownership.make_private(result, 0)
         self._ownership.settle([], undo=True)
         return result.pop()
+
+    def _loop(self, values: list[Operand]) -> Any:
+        first, *rest = self._initial + values
+        total = [first()]
+        for operand in rest:
+            total.append(self._apply(total.pop(), operand()))
+        return total.pop()
+
+    def _grouped(self, values: list[Operand], types: dict[str, Any]) -> Any:
+        """`types` gets those of the tree, before `initial` joins it."""
+        types.update(numeric_leaves(tree := self._tree(values)))
+        return self._apply(self._initial[0](), tree) if self._initial else tree
 
     def _tree(self, values: list[Operand]) -> Any:
         if len(values) == 1:
@@ -135,6 +198,9 @@ class _Described:
         self.text, self.types, self.shape = reprlib.repr(value), dict(numeric_leaves(value)), _shape(value)
         self.is_array = isinstance(value, np.ndarray)
         self.summary = summarize(value, in_order=False)  # The order of a heap or of `list(set(a + b))` is no promise.
+        arrays = {path: part for path, part in numeric_parts(value) if type(part) is np.ndarray}
+        self.shapes = {path: array.shape for path, array in arrays.items()}
+        self.placed = {path: summarize(each)[""] for path, each in arrays.items() if 1 < each.size <= _MOST_PLACED}
 
     def is_shaped_like(self, other: "_Described") -> bool:
         return self.shape == other.shape and self.summary.keys() == other.summary.keys()
@@ -145,22 +211,7 @@ def _shape(value: Any) -> Any:
 
 
 def _overflows_sooner(narrow: Any, wide: Any) -> bool:
-    is_narrow = isinstance(narrow, np.dtype) and narrow.kind in "biu" and narrow.itemsize < 8
-    return is_narrow and isinstance(wide, np.dtype) and wide.itemsize > narrow.itemsize
-
-
-def refuse_mixed_booleans(left: Any, right: Any) -> None:
-    """`+` is "or" for two boolean arrays, and counts once either side is a number, so the grouping decides."""
-    if any(type(a) is np.ndarray and a.dtype == bool and _counts(b) for a, b in ((left, right), (right, left))):
-        raise NotAssociative(
-            "op's result depends on how the values are grouped: some are boolean arrays, for which + means `or`, and "
-            "others are numbers. To count, pass initial=0. Otherwise return False in the place of 0, or pass "
-            "check_op=False for the tree's value."
-        )
-
-
-def _counts(value: Any) -> bool:
-    return value.dtype != bool if isinstance(value, np.ndarray | np.generic) else type(value) in (int, float, complex)
+    return is_narrow(narrow) and isinstance(wide, np.dtype) and wide.itemsize > narrow.itemsize
 
 
 def _error(evidence: str) -> NotAssociative:

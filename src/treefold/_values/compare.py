@@ -63,6 +63,25 @@ def clear_differences(first: Summary, second: Summary, terms: list[Summary]) -> 
     }
 
 
+def distances(first: Summary, second: Summary) -> dict[str, float]:
+    """How far apart their numbers are, by path. Where anything else differs, that is infinitely far."""
+    found = {}
+    for path in differences(first, second):
+        a, b = first.get(path), second.get(path)
+        found[path] = math.inf
+        if type(a) is _Numbers and type(b) is _Numbers and a.shape == b.shape:
+            with np.errstate(all="ignore"):
+                is_apart = ~np.isclose(a.sample, b.sample, 0, 0, equal_nan=True)
+                gaps = np.abs(np.subtract(a.sample, b.sample))
+            found[path] = float(np.nan_to_num(gaps, nan=math.inf, posinf=math.inf).max(initial=0, where=is_apart))
+    return found
+
+
+def last_place(part: Any) -> float:
+    """About what one rounding changes in a part of a summary."""
+    return _size(part) * _epsilon(part) if type(part) is _Numbers else 0.0
+
+
 def _size(numbers: _Numbers) -> float:
     return float(np.abs(numbers.sample).max(initial=0, where=np.isfinite(numbers.sample)))
 

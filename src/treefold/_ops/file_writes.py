@@ -1,0 +1,134 @@
+"""The trial runs `op` on copies of values, and a copy of a value is no copy of a file. So it may not write any."""
+
+import contextlib
+import functools
+import itertools
+import os
+import sys
+import sysconfig
+import threading
+import types
+from collections.abc import Iterator
+from typing import Any
+
+from treefold._errors import NotAssociative
+from treefold._libraries.writers import ONLY_BY_NAME, OPENERS, WRITERS
+from treefold._python.frames import callers
+from treefold._python.mentions import mentions
+from treefold._python.objects import reachable, referents
+
+_PATHS_LOOKED_FOR = 16
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_CHANGES = {f"os.{name}" for name in ("remove", "rename", "truncate", "rmdir", "link", "symlink")} | {"sqlite3.connect"}
+_PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"}
+_NO_FILES = ("/dev/null", "/dev/std", "/dev/tty", ":memory:")
+_OWN_WRITES = ("importlib", "_frozen_importlib", "logging")
+_trial = threading.local()
+
+
+class _Stopped(BaseException):
+    """It passes any `except Exception` of the user's."""
+
+
+@contextlib.contextmanager
+def refusing_writes(op: Any, value: Any) -> Iterator[None]:
+    """Python's own writes are stopped before they happen. Those of compiled code have to be foreseen."""
+    if culprit := _compiled_writer(op, value):
+        raise _refusal(f"it uses {culprit}")
+    _install()
+    _trial.writes = writes = list[str]()
+    try:
+        yield
+    except BaseException:
+        if not writes:
+            raise
+    finally:
+        _trial.writes = None
+    if writes:
+        raise _refusal(f"it was about to {writes[0]}")
+
+
+def _refusal(evidence: str) -> NotAssociative:
+    return NotAssociative(
+        f"op may write files ({evidence}), so it cannot be tried on copies of its values. "
+        "If its result does not depend on how the values are grouped, pass check_op=False."
+    )
+
+
+@functools.cache
+def _install() -> None:
+    sys.addaudithook(_audit)
+
+
+def _audit(event: str, arguments: tuple[Any, ...]) -> None:
+    if event != "open" and event not in _CHANGES and event not in _PROGRAMS:
+        return
+    if (writes := getattr(_trial, "writes", None)) is None or (event == "open" and not arguments[2] & _WRITING):
+        return
+    target = arguments[0]
+    modules = [*itertools.takewhile("treefold._ops.trial".__ne__, (module for module, _ in callers()))]
+    if event in _PROGRAMS:  # Libraries run programs to learn about the machine.
+        caller = next((module for module in modules if module not in ("subprocess", "os")), "")
+        is_harmless = not _is_users_module(sys.modules.get(caller))
+    else:
+        is_harmless = isinstance(target, int) or str(target).startswith(_NO_FILES) or "__pycache__" in str(target)
+    if not is_harmless and not any(module.startswith(_OWN_WRITES) for module in modules):
+        writes.append(f"{'run' if event in _PROGRAMS else 'change'} {target!r}")
+        raise _Stopped
+
+
+def _is_users(path: object) -> bool:
+    """Whether it is Python source, and no library's."""
+    text = str(path)
+    return not (text.startswith(sysconfig.get_path("stdlib")) or "-packages/" in text or text.endswith(".so"))
+
+
+def _compiled_writer(op: Any, value: Any) -> str:
+    """The name of a function or a library that `op` may write through, or ""."""
+    parts = [*reachable([value])]
+    names, libraries = _mentioned([op, *{type(part) for part in parts}])
+    libraries -= (sys.stdlib_module_names - {"ctypes", "dbm"}) | ONLY_BY_NAME
+    if writers := names & WRITERS:
+        return min(writers)
+    texts = (text for part in parts for text in referents(part) if isinstance(text, str | os.PathLike))
+    if (libraries or "save" in names) and any(map(os.path.exists, itertools.islice(texts, _PATHS_LOOKED_FOR))):
+        return f"{min(libraries, default='save')}, and a value names a file"
+    return f"{min(libraries)} and {min(names & OPENERS)}" if libraries and names & OPENERS else ""
+
+
+def _mentioned(pending: list[Any]) -> tuple[set[str], set[str]]:
+    """The names in the user's code that these reach, and the libraries that it uses."""
+    names: set[str] = set()
+    libraries: set[str] = set()
+    seen: dict[int, Any] = {}
+    while pending:
+        if id(each := pending.pop()) in seen:
+            continue
+        seen[id(each)] = each
+        if isinstance(each, types.FunctionType) and _is_users(each.__code__.co_filename):
+            found = mentions(each.__code__)
+            names |= found.names
+            libraries |= found.imports
+            used = [each.__globals__.get(name) for name in found.globals] + referents(*each.__closure__ or ())
+            modules = [module for module in used if isinstance(module, types.ModuleType) and _is_users_module(module)]
+            pending += [*used, *(vars(module).get(name) for module in modules for name in found.names)]
+        elif isinstance(each, functools.partial | types.MethodType | staticmethod | classmethod):
+            pending.append(each.func if isinstance(each, functools.partial) else each.__func__)
+        elif isinstance(each, types.ModuleType):
+            libraries.update([] if _is_users_module(each) else [each.__name__])
+        elif isinstance(each, type) and _is_users_module(sys.modules.get(each.__module__)):
+            pending += [*each.__bases__, *vars(each).values()]
+        elif isinstance(each, type | types.FunctionType | types.BuiltinFunctionType):
+            libraries.add(each.__module__ or "builtins")
+        elif type(each).__name__ == "fortran":
+            libraries.add("Fortran")
+        else:
+            pending.append(type(each))
+    return names, {name.partition(".")[0] for name in libraries}
+
+
+def _is_users_module(module: types.ModuleType | None) -> bool:
+    """A script, or a module that a worker has from its caller, may have no file."""
+    if module is None or module.__name__ == "__main__":
+        return True
+    return module.__name__.partition(".")[0] not in sys.stdlib_module_names and _is_users(vars(module).get("__file__"))

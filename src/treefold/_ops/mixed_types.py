@@ -1,0 +1,64 @@
+"""A loop adds in a wide type from the first wide value on. A tree has by then added later narrow ones to each other."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from treefold._errors import NotAssociative
+from treefold._ops.initial import number_type
+from treefold._ops.variants import is_narrow
+from treefold._python.containers import BUILTIN_ATOMS, children_of, summed_kind
+
+
+def refuse_mixed_types(left: Any, right: Any, bounds: tuple[int, int, int], *, leafwise: bool) -> None:
+    """For a known sum. `bounds` are the left operand's start, the right one's start, and its stop."""
+    start, middle, stop = bounds
+    if not start and stop - middle == 1:  # A loop also adds one item to all those before it.
+        return
+    for first, second in _unlike_leaves(left, right, leafwise):
+        for narrow, other, is_a_later_sum in (
+            (first, second, start and middle - start > 1),
+            (second, first, stop - middle > 1),
+        ):
+            if not is_narrow(narrow) or (wide := np.result_type(narrow, other)) == narrow.newbyteorder("="):
+                continue
+            if narrow.kind == "b":
+                raise NotAssociative(
+                    "op's result depends on how the values are grouped: some are numpy's booleans, for which + means "
+                    "`or`, and others are numbers. To count, pass initial=0. Otherwise return False in the place of "
+                    "0, or pass check_op=False for the tree's value."
+                )
+            if is_a_later_sum:
+                raise NotAssociative(
+                    f"op's result depends on how the values are grouped: some are {narrow}, and others make the sum "
+                    f"{wide}. A tree adds the first kind to each other, where they may overflow. Give all values one "
+                    f"type, or pass an initial of {wide}, or check_op=False for the tree's value."
+                )
+
+
+def may_mix_types(numbers: list[Any]) -> bool:
+    """For numbers, or tuples of them."""
+    columns = zip(*numbers, strict=False) if {*map(type, numbers)} == {tuple} else [numbers]
+    kinds = ({*map(type, column)} for column in columns)
+    return any(len(each) > 1 and not each <= BUILTIN_ATOMS for each in kinds)
+
+
+def _unlike_leaves(left: Any, right: Any, leafwise: bool) -> Iterator[tuple[Any, Any]]:
+    """The types of the numbers that meet, where they differ."""
+    if leafwise and (kind := summed_kind(left.__class__)):
+        if kind != summed_kind(right.__class__) or (_holds_only_atoms(left) and _holds_only_atoms(right)):
+            return
+        lefts = left if kind == "mapping" else dict(children_of(left))
+        for key, part in children_of(right):
+            if key in lefts:
+                yield from _unlike_leaves(lefts[key], part, leafwise)
+    elif type(left) is not type(right) or getattr(left, "dtype", None) is not getattr(right, "dtype", None):
+        first, second = number_type(left), number_type(right)
+        if first is not None and second is not None:
+            yield first, second
+
+
+def _holds_only_atoms(container: Any) -> bool:
+    parts = container.values() if isinstance(container, dict) else container
+    return isinstance(container, dict | list | tuple) and BUILTIN_ATOMS.issuperset(map(type, parts))

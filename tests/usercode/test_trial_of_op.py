@@ -1,0 +1,190 @@
+"""An `op` gives a loop's value or is refused, on every layout, and no associative one is refused for its rounding."""
+
+import collections
+import contextlib
+import copy
+import functools
+import math
+import operator
+import os
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import treefold
+
+Bar = collections.namedtuple("Bar", "open energy")
+
+
+def noise(item, size=100):
+    return np.random.default_rng(item).normal(size=size)
+
+
+def clipped(a, b):
+    return np.maximum(a + b, 0)
+
+
+def turns_negative(size):
+    return lambda item: abs(noise(item, size)) if item < 20 else noise(item, size)
+
+
+def mixed(first, rest):
+    return lambda item: rest if item else first
+
+
+def add_known_keys(total, part):
+    return {key: total[key] + part.get(key, 0) for key in total}
+
+
+def read(value):
+    return float(Path(value).read_text()) if isinstance(value, str) else value
+
+
+WRONG = {
+    "squares of small doubles": (lambda i: 1e-6 * noise(i), lambda acc, x: acc + x * x, {"initial": 0}),
+    "squares of small floats": (lambda i: np.float32(1e-6 * noise(i)), lambda acc, x: acc + x * x, {"initial": 0}),
+    "squares with no initial": (lambda i: 1e-6 * noise(i), lambda acc, x: acc + x * x, {}),
+    "a small time step": (float, lambda acc, x: acc + 1e-6 * x, {"initial": 0.0}),
+    "a running mean of times": (lambda i: 1.7e9 + 60 * i, lambda a, b: (a + b) / 2, {}),
+    "a running mean of whole times": (lambda i: 1_700_000_000 + 60 * i, lambda a, b: (a + b) / 2, {}),
+    "later values of 8 KB": (turns_negative(1000), clipped, {}),
+    "later values of 2 MB": (turns_negative(250_000), clipped, {}),
+    "a delay line": (lambda i: (i + 1.0) * (np.arange(900) == 10 * i), lambda a, b: np.roll(a, 1) + b, {}),
+    "keys that only initial has": (
+        lambda i: {"xyz"[i % 3]: np.ones(3)},
+        add_known_keys,
+        {"initial": {key: np.zeros(3) for key in "xyz"}},
+    ),
+    "keys that the left lacks": (lambda i: {"xyz"[i % 3]: np.ones(3)}, add_known_keys, {}),
+    "a path in the value": (lambda i: (os.__file__, float(i)), lambda a, b: (a[0], a[1] + b[1] ** 2), {}),
+    "a field called open": (lambda i: Bar(1.0, float(i)), lambda a, b: Bar(a.open, a.energy + b.energy**2), {}),
+    "numpy's booleans and a number": (mixed(0, np.True_), operator.add, {}),
+    "a late number among booleans": (lambda i: 0 if i == 150 else np.True_, operator.add, {}),
+    "masks and a number in a dict": (mixed({"fold": 0}, {"fold": np.ones(3, bool)}), treefold.add, {}),
+    "narrow integers and a float": (mixed(np.zeros(3), np.full(3, 20_000, np.int16)), operator.add, {}),
+    "narrow sums from a wide initial": (lambda i: np.ones(3, "u1"), lambda a, b: a + b + 0, {"initial": np.zeros(3)}),
+}
+
+
+@pytest.mark.parametrize("name", WRONG)
+def test_an_op_whose_tree_is_not_its_loop_is_refused(anywhere, name):
+    fn, op, options = WRONG[name]
+    with pytest.raises(treefold.NotAssociative, match="grouped"):
+        anywhere(fn, op, range(256 if "late number" in name else 8 if "second" in name else 40), **options)
+
+
+def merge_moments(a, b):
+    count, step = a[0] + b[0], b[1] - a[1]
+    return count, a[1] + step * b[0] / count, a[2] + b[2] + step**2 * a[0] * b[0] / count
+
+
+def merge_means_of_squares(a, b):
+    """It loses most digits of the variance, in any grouping."""
+    count = a[0] + b[0]
+    mean = (a[0] * a[1] + b[0] * b[1]) / count
+    return count, mean, (a[0] * (a[2] + a[1] ** 2) + b[0] * (b[2] + b[1] ** 2)) / count - mean**2
+
+
+SOUND = {
+    "a sum that cancels": (lambda i: (-1) ** i * 1e6 + noise(i), lambda a, b: a + b + 0, {}),
+    "moments of large integers": (lambda i: (1, 10**9 + i * i % 97, 0), merge_moments, {}),
+    "an unstable variance": (lambda i: (1, 1e3 + noise(i)[0], 0.0), merge_means_of_squares, {}),
+    "a sum in single precision": (lambda i: 5 + noise(i), lambda a, b: np.float64(np.float32(a + b)), {}),
+    "a rounded sum": (lambda i: 100 + noise(i)[0], lambda a, b: round(a + b, 6), {}),
+    "a sum of logarithms": (lambda i: 30 * noise(i), lambda a, b: np.logaddexp(a, b), {}),
+    "a product of matrices": (lambda i: np.eye(10) + noise(i).reshape(10, 10) / 9, lambda a, b: a @ b, {}),
+    "a norm": (lambda i: np.float32(abs(noise(i))), lambda a, b: np.sqrt(a * a + b * b), {}),
+    "the largest, unordered": (noise, lambda a, b: np.partition(np.concatenate([a, b]), 100)[100:], {}),
+    "a maximum of bytes": (lambda i: np.full(3, i, "u1"), lambda a, b: np.maximum(a, b), {"initial": np.zeros(3)}),
+    "a range from infinities": (
+        lambda i: (np.int32(i), np.int32(i)),
+        lambda a, b: (np.minimum(a[0], b[0]), np.maximum(a[1], b[1])),
+        {"initial": (math.inf, -math.inf)},
+    ),
+    "an or of masks": (lambda i: np.arange(3) == i, operator.or_, {"initial": 0}),
+    "a count by np.add": (lambda i: i % 3 == 0, np.add, {"initial": 0}),
+    "a product by np.multiply": (lambda i: i + 1, np.multiply, {"initial": 1.0}),
+    "masked values into zeros": (
+        lambda i: np.ma.masked_equal([1.0, float(i != 29)], 0.0),
+        operator.iadd,
+        {"initial": np.zeros(2)},
+    ),
+}
+
+
+@pytest.mark.parametrize("name", SOUND)
+def test_an_associative_op_gives_the_loops_value(anywhere, name):
+    fn, op, options = SOUND[name]
+    found = anywhere(fn, op, range(40), **options)
+    expected = functools.reduce(op, map(fn, range(40)), *copy.deepcopy(options).values())
+    arrange = np.sort if "unordered" in name else np.asarray
+    np.testing.assert_allclose(arrange(found), arrange(expected), rtol=1e-5, atol=1e-6)
+
+
+@pytest.mark.parametrize("kind", ["pandas boolean", "pandas bytes", "frame", "polars", "Dataset", "sparse"])
+def test_a_librarys_values_take_the_type_that_initial_gives_them(kind):
+    if kind == "polars":
+        pl = pytest.importorskip("polars")
+        value, initial, look = pl.Series([1], dtype=pl.UInt8), pl.Series([0]), lambda total: total[0]
+    elif kind == "Dataset":
+        xr = pytest.importorskip("xarray")
+        value, initial = (xr.Dataset({"wet": ("x", each)}) for each in (np.ones(1, "u1"), np.zeros(1, int)))
+        look = lambda total: total.wet[0]  # noqa: E731
+    elif kind == "sparse":
+        matrix = pytest.importorskip("scipy.sparse").csr_array(np.eye(2, dtype=bool))
+        value, initial, look = matrix, 0, lambda total: total[0, 0]
+    else:
+        pd = pytest.importorskip("pandas")
+        value, initial = (
+            (pd.Series([1], dtype="UInt8"), pd.Series([0]))
+            if "bytes" in kind
+            else (pd.Series([True], dtype="boolean"), 0)
+        )
+        value, look = value.to_frame() if kind == "frame" else value, lambda total: np.ravel(total)[0]
+    found = treefold.serial_map_reduce(lambda _: value, operator.add, range(300), initial=initial)
+    assert int(look(found)) == int(look(functools.reduce(operator.add, [value] * 300, initial)))
+
+
+@pytest.fixture
+def paths(tmp_path):
+    for number in range(8):
+        (tmp_path / f"{number}.txt").write_text(str(number))
+    return [str(tmp_path / f"{number}.txt") for number in range(8)]
+
+
+def test_an_op_that_only_reads_files_is_tried(anywhere, paths):
+    assert anywhere(str, lambda a, b: read(a) + read(b), paths) == 28
+    with pytest.raises(treefold.NotAssociative, match="a serial loop gives"):
+        anywhere(str, lambda a, b: read(a) + read(b) ** 2, paths)
+
+
+def append(a, b):
+    with contextlib.suppress(Exception), open(a, "a") as file:
+        file.write(Path(b).read_text())
+    return a
+
+
+def append_by_a_program(a, b):
+    subprocess.run(["sh", "-c", 'cat "$1" >> "$0"', a, b], check=True)
+    return a
+
+
+def append_by_compiled_code(a, b):
+    import ctypes
+
+    libc, text = ctypes.CDLL(None), Path(b).read_bytes()
+    libc.write(fd := libc["open"](a.encode(), os.O_WRONLY | os.O_APPEND), text, len(text))
+    libc.close(fd)
+    return a
+
+
+@pytest.mark.parametrize("op", [append, append_by_a_program, append_by_compiled_code])
+def test_an_op_that_writes_files_is_refused_and_not_run_on_trial(anywhere, paths, op):
+    with pytest.raises(treefold.NotAssociative, match=r"may write files .* check_op=False"):
+        anywhere(str, op, paths)
+    assert all(len(text) == len({*text}) for text in (Path(path).read_text() for path in paths))
+    for number, path in enumerate(paths):
+        Path(path).write_text(str(number))
+    assert Path(anywhere(str, op, paths, check_op=False)).read_text() == "01234567"
