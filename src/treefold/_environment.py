@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from pathlib import Path
 
 
@@ -14,4 +15,11 @@ def _read() -> dict[bytes, bytes]:
     return {os.fsencode(name): os.fsencode(value) for name, value in os.environ.items()}
 
 
-VARIABLES_AT_START = _read()
+def _started_at_ns() -> int:
+    with contextlib.suppress(OSError, AttributeError):  # off Linux
+        ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+        return time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME) + ticks * 10**9 // os.sysconf("SC_CLK_TCK")
+    return time.time_ns()
+
+
+VARIABLES_AT_START, STARTED_AT_NS = _read(), _started_at_ns()

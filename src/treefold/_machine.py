@@ -9,6 +9,7 @@ import platform
 import re
 import resource
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 
 from threadpoolctl import ThreadpoolController
@@ -19,6 +20,7 @@ THREAD_VARIABLES = (
     "POLARS_MAX_THREADS",
     "PJRT_NPROC",  # JAX's
 )
+Installs = tuple[tuple[str, frozenset[tuple[str, int]]], ...]
 _IMPORTABLE_FILE = re.compile(r"^[^.,\n][^,\n]*\.(?:py|so),\w+=[^,]+", re.MULTILINE)
 
 
@@ -50,9 +52,19 @@ def core_versions() -> dict[str, str]:
     return {"python": python_version()} | builds
 
 
-def installed_versions() -> dict[str, str]:
-    folders = [folder for folder in sys.path if os.path.isdir(folder)]
-    return _scan(tuple(_installs_in(folder, os.stat(folder).st_mtime_ns) for folder in folders)) | core_versions()
+def installs(folders: Iterable[str]) -> Installs:
+    """It changes whenever a distribution is put into one of the folders, or taken out."""
+    found = []
+    for folder in folders:
+        with contextlib.suppress(OSError, TypeError, ValueError):
+            if in_it := _installs_in(folder, os.stat(folder).st_mtime_ns):
+                found.append((folder, in_it))
+    return tuple(found)
+
+
+def installed_versions(more_folders: Iterable[str] = ()) -> dict[str, str]:
+    """On this process's path and then in `more_folders`, as a worker looks."""
+    return _scan(installs([*sys.path, *more_folders])) | core_versions()
 
 
 @functools.lru_cache(maxsize=256)
@@ -65,9 +77,10 @@ def _installs_in(folder: str, _changed_at: int) -> frozenset[tuple[str, int]]:
     return frozenset(found)
 
 
-@functools.lru_cache(maxsize=1)
-def _scan(_installs: tuple[frozenset[tuple[str, int]], ...]) -> dict[str, str]:
-    found = [(each.metadata, each) for each in importlib.metadata.distributions()]
+@functools.lru_cache(maxsize=8)
+def _scan(installed: Installs) -> dict[str, str]:
+    folders = [folder for folder, _ in installed]
+    found = [(each.metadata, each) for each in importlib.metadata.distributions(path=folders)]
     return {canonical(entry["Name"]): build_of(each) for entry, each in reversed(found) if "Name" in entry}
 
 

@@ -26,10 +26,10 @@ imports.write_text("")
 if sys.argv[2] == "fails":
     pathlib.Path(f"{imports}.fail once").touch()
 
-def serve_late(run, channel, request, serve=Run.serve):
+def serve_late(run, channel, request, encoders, serve=Run.serve):
     while type(request).__name__ == "PullChunks" and len(imports.read_text().split()) < 2:
         time.sleep(0.01)
-    serve(run, channel, request)
+    serve(run, channel, request, encoders)
 
 Run.serve, model = serve_late, np.random.default_rng(0).integers(1, 9, 4_000_000)
 total = cluster.map_reduce(lambda i: library.SCALE * model[i], operator.add, range(8), timeout=30)

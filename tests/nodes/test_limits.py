@@ -180,13 +180,13 @@ def test_a_driver_that_spoils_a_shared_block_fails_only_its_own_job(monkeypatch)
     """The spoiling driver brings the whole block, once the other job is waiting for it."""
     from treefold._driver.run import Run
 
-    def serve(run, channel, request):
+    def serve(run, channel, request, encoders):
         if run is jobs.setdefault("spoiler", run):
             spoiled[0] += 1
             wait_until(lambda: states(node) == ["fetching", "fetching"] or failed.is_set())
         else:
             failed.wait()
-        real(run, channel, request)
+        real(run, channel, request, encoders)
 
     def spoil():
         with contextlib.suppress(treefold.InputChanged):

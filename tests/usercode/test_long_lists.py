@@ -124,6 +124,7 @@ def test_memory_that_many_items_use_is_sent_about_once(packed, views):
 
 def test_a_library_that_only_one_item_needs_is_compared_too(cluster, monkeypatch):
     pd = pytest.importorskip("pandas")
+    monkeypatch.setattr(cluster._session.builds, "ask", lambda *_: None)
     for link in cluster._session.links.by_node.values():
         monkeypatch.setitem(link.facts.versions, "pandas", "0.1")
     with pytest.raises(treefold.EnvironmentMismatch, match=r"pandas is 0\.1"):

@@ -33,7 +33,8 @@ KEYS = [(digest(block), len(block)) for block in BLOCKS]
 
 
 def serve_as_driver(channel, request):
-    serve_chunks(channel, request, BLOCKS, Encoder(), lambda _: None)
+    with Threads(3, "encode") as encoders:
+        serve_chunks(channel, request, BLOCKS, Encoder(), lambda _: None, encoders)
 
 
 class Site:

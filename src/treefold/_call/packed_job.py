@@ -24,7 +24,9 @@ from treefold._call.findings import (
     judge_changed_items,
     settle_changed,
 )
+from treefold._call.globals_at_submit import GlobalsAtSubmit
 from treefold._call.iterators import as_sequence
+from treefold._call.last_step import LastStep
 from treefold._call.pages import ItemPages
 from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
@@ -47,9 +49,17 @@ from treefold._pack.identity import Originals
 from treefold._pack.manifest import Imports, Manifest
 from treefold._pack.mapped_files import MappedFiles
 from treefold._pack.modules import catalogue
-from treefold._pack.packages import is_library_module, requirements
+from treefold._pack.moment import InThread, Moment
+from treefold._pack.packages import builds_for, installed, is_library_module, requirements
 from treefold._pack.packet import Packet, copy_memory, payload_for, to_message
-from treefold._pack.settings import apply_settings, capture_settings, capture_variables, current_folder
+from treefold._pack.reach import Owner
+from treefold._pack.settings import (
+    apply_in_thread,
+    capture_settings,
+    capture_variables,
+    current_folder,
+    inherited_variables,
+)
 from treefold._pack.snapshot import freeze
 from treefold._pack.variables import leaves
 from treefold._pack.working_folder import standpoint
@@ -65,8 +75,6 @@ _SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
 
 
 class PackedJob:
-    THREADS_OWN_SETTINGS = ("numpy", "decimal")
-
     def __init__(
         self,
         fn: Callable[[Any], Any],
@@ -79,6 +87,7 @@ class PackedJob:
         memory: int = sys.maxsize,
         stamps_on_nodes: Callable[[bytes], set[str]] = lambda path: set(),
         deadline: float | None = None,
+        in_callers_thread: InThread | None = None,
         passes: Passes | None = None,
         late: LateGlobals | None = None,
     ) -> None:
@@ -99,6 +108,8 @@ class PackedJob:
         """Each of the call's jobs adds its own."""
         self.items = items = as_sequence(items, {"fn": fn, "op": op, "on_error": self._on_error}, deadline)
         self.count = len(items)
+        self.moment = Moment(in_callers_thread)
+        """Other threads pickle and unpickle inside this."""
         self._fn, self._op, self._initial = fn, op, initial
         self._initials_ownership: Ownership | None = None
         self._frozen_op: Callable[[], Any] = lambda: op
@@ -116,6 +127,7 @@ class PackedJob:
             roots["initial"] = sketch
         if not isinstance(items, range | np.ndarray):
             roots["captured"] = []
+        self.imported = (late or LateGlobals()).packages
         late = late if late and not self._needs_copies else LateGlobals()
         parts = [shipment.add(roots), *late.send_ahead(shipment, memory)]
         self._pages = ItemPages(items, shipment, common, workers, memory, self._needs_copies)
@@ -127,9 +139,10 @@ class PackedJob:
 
         threads = options["threads_per_worker"]
         setups_name = getattr(setup, "__qualname__", setup is not None)  # Nothing undoes what it has set.
-        self.environment = f"{threads}:{catalogue.edits()}:{setups_name}".encode()
+        builds = builds_for([*shipment.reach.modules, *self.imported.copy()])
+        self.environment = f"{threads}:{catalogue.edits()}:{installed.upgrades}:{setups_name}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
-        self._variables = capture_variables(shipment.reach.strings)
+        self._variables = inherited_variables() | capture_variables(shipment.reach.strings)
         self.variables = pickle.dumps(self._variables)
         """They may be secrets, so they travel with the job's admission, and not among the inputs that nodes cache."""
         beside: list[Buffer] = []
@@ -142,6 +155,7 @@ class PackedJob:
             standpoint=standpoint(),
             parts=[Packet.of(*part, beside) for part in parts],
             inline_items=self._pages.inline,
+            builds=builds,
             page_items=self._pages.page_items,
             item_count=self.count,
             workers=workers,
@@ -170,9 +184,9 @@ class PackedJob:
 
     @property
     def requirements(self) -> dict[str, str]:
-        """The builds that a node must have. A page or a global that is pickled during the job can add to them."""
+        """The builds that a node must have. What is pickled or imported during the job can add to them."""
         with self._answers.lock:
-            return requirements(self._shipment.reach.modules)
+            return requirements([*self._shipment.reach.modules, *self.imported.copy()])
 
     def detach(self, copies: Copies) -> None:
         """Copy what could change while the job runs, and map the items to verify. Call it once the job fits."""
@@ -181,12 +195,20 @@ class PackedJob:
         self._pages.detach(copies)
         kept, self.digests = copies.keep(self.blocks)
         self.buffers, self.blocks = [], [*kept]
-        self._answers.freeze_namespaces()
+        at_submit = self._answers.at_submit = GlobalsAtSubmit(self._shipment.reach, self._scratch, self._named_by_op)
+        self._shipment.reach.read = at_submit.read
+        self._frozen_op = freeze(self._op, copies.keep_array)
         if self._initial is not NO_INITIAL:
-            self._frozen_op, self._initials_ownership = freeze(self._op, copies.keep_array), Ownership(self._op)
+            self._initials_ownership = Ownership(self._op)
             self._initial = self._initials_ownership.copy(self._initial)
         if self._manifest.verified:
             self._map_here()
+
+    def _named_by_op(self) -> set[tuple[Owner, str]]:
+        """And by the job's classes, whose methods `op` may call."""
+        inner = Shipment(self._shipment.left_behind, is_stamp=True)
+        inner.add({"op": self._op, "classes": [*self._shipment.reach.classes]}, lenient=True)
+        return set(inner.reach.sent)
 
     def _map_here(self) -> None:
         def expect(value: Any) -> None:  # It sees the value as a worker does, before shared parts are copied.
@@ -218,6 +240,8 @@ class PackedJob:
                 return to_message(lambda _: self._pages.note_writes(number, places))
             case ("changed", span, places):
                 return to_message(lambda _: self._changed_in_items.setdefault(span, {}).update(places))
+            case ("imported", packages):
+                return to_message(lambda _: self.imported.update(packages))
             case ("imports",):
                 names = [name for name in list(sys.modules) if name in self._loaded_modules and is_library_module(name)]
                 job = self._manifest
@@ -267,8 +291,19 @@ class PackedJob:
         """What the job's future gets. A caller that waits takes the last step itself, under its thread's settings."""
         if not self.is_submitted:
             return functools.partial(self._finish, root)
-        apply_settings(self._manifest.settings, self.THREADS_OWN_SETTINGS)
+        self.take_callers_settings()
         return self._finish(root)
+
+    def take_callers_settings(self) -> None:
+        """In a thread that is to decode or merge values."""
+        self.moment.enter()
+        apply_in_thread(self._manifest.settings)
+
+    def _as_at_the_call(self, step: Callable[[], Any], *, applies_op: bool) -> Any:
+        """For the user's code that runs in the caller once the job has begun."""
+        if not (self.is_submitted and (at_submit := self._answers.at_submit)):
+            return call_here(step)
+        return LastStep(at_submit, self._manifest.settings, applies_op=applies_op).run(lambda: call_here(step))
 
     def _finish(self, root: memoryview) -> Any:
         """The job's result. It keeps using the memory of `root` if that is writable."""
@@ -292,7 +327,9 @@ class PackedJob:
             folder.ownership = self._initials_ownership
         else:
             initial = folder.ownership.copy(initial)
-        return call_here(lambda: folder.finish(initial, load(folder.op)))
+        return self._as_at_the_call(
+            lambda: folder.finish(initial, load(folder.op)), applies_op=initial is not NO_INITIAL
+        )
 
     def _captured(self) -> list[tuple[str, Any]]:
         variables = [("fn", self._fn), ("op", self._op), *self._shipment.reach.variables()]

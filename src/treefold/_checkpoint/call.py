@@ -28,8 +28,6 @@ from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
 from treefold._options import CallOptions
 from treefold._pack.packet import copy_memory, payload_for, to_message
-from treefold._pack.settings import apply_settings
-from treefold._pack.snapshot import freeze
 from treefold._partials.encoding import encode
 from treefold._partials.plain_data import PlainData
 from treefold._python.containers import children_of, container_kind
@@ -77,8 +75,6 @@ class CheckpointedJob(PackedJob):
                 for run in _runs((0, self.count), self._run_items, self.count):
                     self._digest_of_run(run)
         super().detach(copies)
-        if self._needs_copies:
-            self._frozen_op = freeze(self._op, copies.keep_array)
 
     # Stages
 
@@ -130,11 +126,8 @@ class CheckpointedJob(PackedJob):
 
     def value_of(self, root: memoryview, span: Span) -> Any:
         stored = copy_memory(root) if root.readonly else root
-        return joins.load([stored], span, self._originals(), self._frozen_op())
-
-    def take_callers_settings(self) -> None:
-        """In a thread that is to decode or merge values."""
-        apply_settings(self._manifest.settings, self.THREADS_OWN_SETTINGS)
+        load = functools.partial(joins.load, [stored], span, self._originals(), self._frozen_op())
+        return self._as_at_the_call(load, applies_op=False)
 
     def merge_here(self, nodes_processor: str, operands: dict[Span, Any], span: Span) -> list[Any]:
         """It declines wherever a worker might do anything but the same arithmetic, such as raise."""

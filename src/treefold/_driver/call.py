@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from .. import _worker
+from .._pack.moment import InThread
 from .._python.frames import without_our_frames
 from .._report.report import Report
 from .._waiting import Readers
@@ -47,6 +48,7 @@ class Call:
         self.deadline: float | None = None
         self.report_file: Path | None = None
         self.readers = Readers()
+        self.in_callers_thread: InThread | None = None
         self.is_launched = False
         """Whether the loop has the job, and so will make its report."""
         self.stop: Callable[[], None] = lambda: None

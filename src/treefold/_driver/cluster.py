@@ -37,6 +37,8 @@ from .._launch.local import LocalNodes
 from .._machine import raise_descriptor_limit
 from .._ops.initial import empty_result
 from .._options import CallOptions, ProgressOption, item_bytes, name_of_job, run_serially, shows_options, with_defaults
+from .._pack.packages import added_folders
+from .._pack.settings import note_inheritance
 from .._report.notebook import text_html
 from .._report.output import logging_levels
 from .._report.progress import progress_sink
@@ -47,6 +49,7 @@ from .._waiting import seconds_until
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
 from .batch import ReportFiles, save_before_signals
+from .builds import mismatches
 from .call import Call, LastReport
 from .chunking import choose_chunk_bytes
 from .job import Job, UsersThreads
@@ -56,7 +59,7 @@ from .loop import CLOSED, LoopThread
 from .naming import name_blocks
 from .printing import BRIEF_S, IMPATIENT
 from .reporting import Tally, empty_report
-from .run import Run, mismatches
+from .run import Run
 from .saver import Saver
 from .session import Session
 from .stages import Stages
@@ -118,6 +121,7 @@ class Cluster:
     def local(cls, nodes: int = 1, workers: int | None = None, memory: int | str | None = None) -> Self:
         """Start nodes on this machine, which end with the cluster. By default they divide its cores and memory."""
         key = secrets.token_hex(32)
+        note_inheritance()
         with contextlib.ExitStack() as stack:
             started = stack.enter_context(contextlib.closing(LocalNodes(nodes, workers, memory, key)))
             cluster = cls(started.address, min_nodes=nodes, key=key)
@@ -186,6 +190,7 @@ class Cluster:
         self._last_report.note(job._reporter)
         with progress_sink(options.get("progress"), name_of_job(fn, options)) as sink:
             updates = Updates()
+            call.in_callers_thread = functools.partial(updates.ask, job)
             if sink is None:
                 job.add_done_callback(lambda _: updates.put(None))
             self._start(call, fn, op, items, with_defaults(options), None if sink is None else updates)
@@ -311,6 +316,7 @@ class Cluster:
             memory=memory,
             stamps_on_nodes=lambda path: self._await(self._session.stamps(answering, path)),
             deadline=call.deadline,
+            in_callers_thread=call.in_callers_thread,
             passes=self._passes,
             late=self._late_globals(kind_of_call(fn, None, 0)),
         )
@@ -322,7 +328,12 @@ class Cluster:
         if not packed.count:
             _finish_here(call, empty_result(given["initial"]), updates)
             return
+        if needed := packed.requirements:
+            self._await(self._session.builds.wait_for(links, added_folders(), needed, call.deadline))
+        else:  # its workers may yet import something
+            self._loop.post(self._session.builds.ask, links, added_folders())
         admit = _admit(packed, given, links, self._session.link_rate or ASSUMED_LINK_RATE)
+        admit.environment += b":%d" % self._session.builds.upgrades
         admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
         admit.kind = hash(kind_of_call(fn, None, 0))
         admit.name, admit.priority = name_of_job(fn, given), given["priority"]

@@ -21,8 +21,6 @@ from .._core.messages import DRIVER, End, Names, NodeId, Status
 from .._core.stand_ins import Makers
 from .._core.timings import ANSWER_S, DIAL_S, PATIENCE_S
 from .._core.tree import shifted
-from .._errors import EnvironmentMismatch
-from .._machine import core_versions, is_same_build
 from .._pack.buffers import Buffer
 from .._python.frames import without_our_frames
 from .._report.model import Progress
@@ -32,6 +30,7 @@ from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background
 from .._wire.protocol import AskStamp, PullAnswer, PullChunks, PullPage
 from .._wire.streams import send_value
 from . import reporting
+from .builds import check_nodes, mismatches
 from .chunking import serve_chunks
 from .collector import Collector
 from .job import Job, describe_error, fail
@@ -41,16 +40,6 @@ from .news import NodeNews
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
 PROGRESS_S, PROGRESS_S_PER_NODE = 0.1, 1e-3
 GLANCE_S = 0.5  # how old the progress that a job shows of itself may be
-
-
-def mismatches(link: Link, requirements: dict[str, str]) -> str:
-    ours = core_versions() | requirements
-    theirs = link.facts.versions
-    return ", ".join(
-        f"{name} is {theirs.get(name, 'missing')} there and {version} here"
-        for name, version in ours.items()
-        if not is_same_build(version, theirs.get(name, ""))
-    )
 
 
 class Run:
@@ -83,6 +72,8 @@ class Run:
         self._scope, self._encoder = Scope(), Encoder()
         self._collector = Collector(self.id, pool, self._finish, self._collection_broke, self.fail)
         self._processors: dict[NodeId, str] = {}
+        self._known_links: dict[NodeId, Link] = {}
+        """Also of nodes that have left, whose values may still count."""
         self._timer = self._loop.call_later(0, self._decide)
         self._last_update, self._glance_at = ("", 0.0), time.monotonic() + GLANCE_S
         self._yet_to_end: set[NodeId] | None = None
@@ -97,7 +88,7 @@ class Run:
     def connected(self, link: Link) -> None:
         if not self.ended:
             facts = link.facts
-            self._processors[facts.node] = facts.processor
+            self._processors[facts.node], self._known_links[facts.node] = facts.processor, link
             self.coordinator.node_connected(
                 facts.node,
                 facts.address,
@@ -191,10 +182,11 @@ class Run:
             elif packed:
                 try:
                     if isinstance(request, PullPage):
-                        parts = packed.page(request.page)
+                        parts = packed.moment.run(packed.page, request.page)
                         parts = [] if request.have and request.have == digest(*parts) else parts
                     else:
-                        parts = packed.answer(request.question, request.note)
+                        parts = packed.moment.run(packed.answer, request.question, request.note)
+                        self._check_builds(packed)
                 except Exception as error:
                     self.settle(functools.partial(_raise, error))
                     raise Cancelled from None
@@ -246,12 +238,14 @@ class Run:
             self._free_the_nodes()
 
     def _deliver(self, packed: PackedJob, root: memoryview) -> Any:
-        if (requirements := packed.requirements) != self._requirements:  # a late page or global has added to them
-            links = (self._links.by_node.get(m.id) for m in list(self.coordinator.members.values()) if m.work.items)
-            for link in filter(None, links):
-                if difference := mismatches(link, requirements):
-                    raise EnvironmentMismatch(f"node {link.facts.address} ran the job on other software: {difference}")
+        self._check_builds(packed)
         return packed.deliver(root)
+
+    def _check_builds(self, packed: PackedJob) -> None:
+        """A late page or global, or a worker's import, may have added to those that the job was admitted with."""
+        if (requirements := packed.requirements) != self._requirements or packed.imported:
+            members = [each for each in list(self.coordinator.members.values()) if each.work.items]
+            check_nodes([self._known_links[each.id] for each in members], requirements, packed.imported.copy())
 
     def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed

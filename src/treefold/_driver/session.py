@@ -35,9 +35,11 @@ from .._wire.protocol import (
     Request,
     Stamp,
     Undeliverable,
+    Versions,
     Warned,
 )
 from .._wire.streams import answer_requests, new_buffer
+from .builds import NodeBuilds
 from .collector import check_room_for
 from .dialling import dial_as_driver
 from .job import Job, fail
@@ -71,6 +73,7 @@ class Session:
         self._scope, self._encoders = Scope(), Threads(MOST_ENCODERS, "treefold-encode")
         self._overviews: dict[NodeId, asyncio.Future[Overview]] = {}
         self._stamps: dict[tuple[NodeId, bytes], asyncio.Future[str]] = {}
+        self.builds = NodeBuilds()
         self.printing = Printing()
         self.flush_output, self.is_closed = self.printing.flush, False
         self.news = NodeNews(self.warn)
@@ -259,6 +262,8 @@ class Session:
                     run.heard_of_path(link)
                 if (node, path) in self._stamps:
                     self._stamps.pop((node, path)).set_result(stamp)
+            case Versions():
+                self.builds.heard(link, message)
             case Overview() if node in self._overviews:
                 self._overviews.pop(node).set_result(message)
 

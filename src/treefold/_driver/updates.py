@@ -8,10 +8,22 @@ from .._errors import JobTimeout
 from .._report.model import Progress
 from .._report.progress import Sink
 from .job import Job
+from .outcome import Outcome
+
+_LOOK_S = 0.05
 
 
 class Updates(queue.SimpleQueue[Any]):
     """It takes each `Progress`, functions to call, and None at the job's end."""
+
+    def ask(self, job: Job[Any], function: Callable[[], Any]) -> Any:
+        """From another thread: what `function` gives in the one that follows the job."""
+        answer = Outcome[Any]()
+        self.put(lambda: answer.set_result(function()))
+        while not answer._ended.wait(_LOOK_S):
+            if job.done():
+                raise ConnectionAbortedError("the call is over")
+        return answer.result()
 
     def follow(self, job: Job[Any], sink: Sink | None) -> None:
         """Until the end. A slow `sink` gets only the newest update of each phase."""

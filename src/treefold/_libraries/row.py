@@ -48,6 +48,8 @@ class Library(NamedTuple):
     get: Callable[[Any], Any] = lambda module: None
     set: Callable[[Any, Any], object] | None = None
     """These two carry its settings from the caller to the workers. They take the module."""
+    set_in_thread: Callable[[Any, Any], object] | None = None
+    """It sets those of them that are a thread's own, and leaves the rest of the process as it is."""
     variables: str = "$"
     """A pattern for the environment variables that hold such settings."""
     reducers: Mapping[str, Reducer] = {}

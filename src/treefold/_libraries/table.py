@@ -1,5 +1,6 @@
 """`TABLE` has a row for each library that needs one, by its module's name. Longer code is in the files beside it."""
 
+import contextlib
 import functools
 import sys
 from collections.abc import Callable, Iterable
@@ -17,7 +18,14 @@ from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, r
 from treefold._libraries.numba import adapt_numba, recipe_of_numba_kernel, reduce_typed_dict, reduce_typed_list
 from treefold._libraries.open_files import reopen_hdf5, reopen_segy
 from treefold._libraries.row import Library, Recipe
-from treefold._libraries.torch import get_torch, mark_of_tensor, reduce_tensor, set_torch, torchs_generator
+from treefold._libraries.torch import (
+    get_torch,
+    mark_of_tensor,
+    reduce_tensor,
+    set_torch,
+    set_torch_in_thread,
+    torchs_generator,
+)
 
 _PLAIN = Library()
 
@@ -87,7 +95,7 @@ def _options(
             if name not in now or now[name] != value:
                 put(module, name, value)
 
-    return Library(lambda module: dict(getters(module)), update, variables)
+    return Library(lambda module: dict(getters(module)), update, variables=variables)
 
 
 def _get_pandas(pandas: Any) -> Iterable[tuple[str, Any]]:
@@ -95,6 +103,18 @@ def _get_pandas(pandas: Any) -> Iterable[tuple[str, Any]]:
     return (
         (f"{group}.{name}", value) for group in ("compute", "future", "mode") for name, value in groups[group].items()
     )
+
+
+def _set_sklearn(sklearn: Any, config: dict[str, Any]) -> None:
+    sklearn.set_config(**config)
+
+
+def _set_jax_in_thread(jax: Any, values: dict[str, Any]) -> None:
+    """Its public way is a context manager for each, under names that change between releases."""
+    for name, value in values.items():
+        with contextlib.suppress(AttributeError, LookupError):
+            if getattr(jax.config, name, None) != value:
+                jax._src.config.config_states[name].set_local(value)
 
 
 def _set_astropy_units(units: Any, equivalencies: list[Any]) -> None:
@@ -133,6 +153,7 @@ TABLE = {
     "torch": Library(
         get_torch,
         set_torch,
+        set_torch_in_thread,
         base_reducers={"Tensor": reduce_tensor},
         global_generator=torchs_generator,
         has_own_pool=True,
@@ -142,7 +163,7 @@ TABLE = {
     "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value))._replace(
         readers=("DataFrame.iterrows",)
     ),
-    "sklearn": Library(lambda sklearn: sklearn.get_config(), lambda sklearn, config: sklearn.set_config(**config)),
+    "sklearn": Library(lambda sklearn: sklearn.get_config(), _set_sklearn, _set_sklearn),
     "xarray": Library(
         lambda xr: dict(xr.get_options()),
         lambda xr, options: xr.core.options.OPTIONS.update(options),
@@ -153,6 +174,7 @@ TABLE = {
         lambda jax, name, value: jax.config.update(name, value),
         f"JAX_({_JAX.upper()})$",
     )._replace(
+        set_in_thread=_set_jax_in_thread,
         is_compiler=True,
         gpu_variables={"XLA_PYTHON_CLIENT_PREALLOCATE": "false"},  # Or the first worker takes 75% of a shared device.
     ),

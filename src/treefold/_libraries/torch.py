@@ -54,8 +54,13 @@ def _set_gpu_settings(torch: Any, wanted: dict[str, Any]) -> None:
 
 def set_torch(torch: Any, state: tuple[Any, ...]) -> None:
     torch.set_default_dtype(state[0])
-    torch.set_grad_enabled(state[1])
     torch.set_float32_matmul_precision(state[2])
+    _set_gpu_settings(torch, state[4])
+    set_torch_in_thread(torch, state)
+
+
+def set_torch_in_thread(torch: Any, state: tuple[Any, ...]) -> None:
+    torch.set_grad_enabled(state[1])
     if hasattr(torch, "get_autocast_dtype"):
         for device, (enabled, dtype) in state[3].items():
             torch.set_autocast_enabled(device, enabled)
@@ -66,7 +71,7 @@ def set_torch(torch: Any, state: tuple[Any, ...]) -> None:
         torch.set_autocast_enabled(state[3]["cuda"][0])
         torch.set_autocast_gpu_dtype(state[3]["cuda"][1])
     torch.clear_autocast_cache()
-    _set_gpu_settings(torch, state[4])
+    _set_gpu_settings(torch, {"device": state[4]["device"]})
 
 
 def reduce_tensor(tensor: Any) -> Any:

@@ -38,6 +38,7 @@ from .._wire.protocol import (
     AskMembers,
     AskOverview,
     AskStamp,
+    AskVersions,
     Busy,
     Cancel,
     ClearCache,
@@ -51,8 +52,10 @@ from .._wire.protocol import (
     Register,
     Request,
     Stamp,
+    Versions,
     Warned,
     Welcome,
+    checksum_of,
 )
 from .client import Client
 from .listener import Listener
@@ -257,6 +260,13 @@ class _Node:
             with contextlib.suppress(RuntimeError):  # the node has stopped
                 self._loop.call_soon_threadsafe(control.send, stamp)
 
+        def send_versions(question: AskVersions) -> None:
+            with self._scanning:
+                versions = installed_versions(map(os.fsdecode, question.folders))
+            answer = Versions(None if checksum_of(versions) == question.known else versions)
+            with contextlib.suppress(RuntimeError):  # the node has stopped
+                self._loop.call_soon_threadsafe(control.send, answer)
+
         def heard(message: DriverSays) -> None:
             if isinstance(message, AskMembers):
                 control.send(self._membership.everyone(message.known))
@@ -264,6 +274,8 @@ class _Node:
                 control.send(Overview(self._overview()))
             elif isinstance(message, AskStamp):
                 self._stampers.submit(send_stamp, message.path)
+            elif isinstance(message, AskVersions):
+                self._stampers.submit(send_versions, message)
             elif isinstance(message, ClearCache):
                 runtime.clear_cache(driver, message)
             elif isinstance(message, Drain):

@@ -2,6 +2,7 @@
 
 from typing import Literal, NamedTuple
 
+from treefold._pack.packages import Builds
 from treefold._pack.packet import Packet, Payload
 from treefold._pack.settings import Settings
 from treefold._pack.working_folder import Standpoint
@@ -18,6 +19,7 @@ class Manifest(NamedTuple):
     parts: list[Packet]
     inline_items: range | bytes | None
     """A range, or the one page of a job with a few tiny items."""
+    builds: Builds
     page_items: int
     item_count: int
     workers: int

@@ -7,18 +7,23 @@ import importlib.util
 import json
 import os
 import re
+import site
 import sys
 import sysconfig
 import types
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from importlib.machinery import ModuleSpec
 from pathlib import Path
 from typing import Any
 
 import cloudpickle
 
-from treefold._machine import ALWAYS_COMPARED, build_of, canonical
+from treefold._environment import STARTED_AT_NS
+from treefold._errors import EnvironmentMismatch
+from treefold._machine import ALWAYS_COMPARED, Installs, build_of, canonical, installs, is_same_build
 
+Builds = dict[str, tuple[str, str]]
+"""By distribution: a module that it provides, and its build."""
 SCRIPT = "__main__"
 SCRIPT_NAMES = (SCRIPT, "__mp_main__")
 """The second is its name in a process that `multiprocessing` has spawned."""
@@ -71,8 +76,8 @@ def _is_user_path(name: str, path: str) -> bool:
     top = top_of(name)
     if top in ALWAYS_COMPARED:
         return False
-    if site := re.match(r".*/(site|dist)-packages(?=/)", path):
-        return top in _installed_in(site[0], own=True)
+    if folder_of_site := re.match(r".*/(site|dist)-packages(?=/)", path):
+        return top in _installed_in(folder_of_site[0], own=True)
     # `pip install --target` and environment modules put libraries in folders of any name.
     folder = re.sub(rf"(.*)/{re.escape(top)}\b.*", r"\1", path)
     return not path.startswith(_STANDARD_LIBRARY) and top not in _installed_in(folder, own=False)
@@ -98,17 +103,27 @@ def _is_own(distribution: importlib.metadata.Distribution) -> bool:
 
 def requirements(modules: Iterable[str]) -> dict[str, str]:
     """The builds of the distributions that provide these modules, and of the loaded ones that those depend on."""
-    return _requirements(frozenset(map(top_of, modules)) - sys.stdlib_module_names, len(sys.modules))
+    return {name: build for name, (_, build) in builds_for(modules).items()}
+
+
+def builds_for(modules: Iterable[str]) -> Builds:
+    """Those that this process has loaded, or would load now."""
+    if not (tops := frozenset(map(top_of, modules)) - sys.stdlib_module_names - {*SCRIPT_NAMES, *ALWAYS_COMPARED}):
+        return {}
+    installed.look_again()
+    return _builds_for(tops, len(sys.modules))
 
 
 @functools.lru_cache(maxsize=64)
-def _requirements(tops: frozenset[str], modules_loaded: int) -> dict[str, str]:
-    found: dict[str, str] = {}
-    pending = [name for top in tops - {*SCRIPT_NAMES, *ALWAYS_COMPARED} for name in _providers(top)]
+def _builds_for(tops: frozenset[str], modules_loaded: int) -> Builds:
+    found: Builds = {}
+    pending = [(name, top) for top in sorted(tops) for name in _providers(top)]
     while pending:
-        if (name := pending.pop()) not in found:
-            found[name], needs = _describe(name)
-            pending += (need for need in needs if is_library_module(need.replace("-", "_")) and _providers(need))
+        name, top = pending.pop()
+        if name not in found:
+            found[name] = top, installed.build(name, top)
+            needs = ((need, need.replace("-", "_")) for need in _needs(name))
+            pending += (each for each in needs if is_library_module(each[1]) and _providers(each[0]))
     return found
 
 
@@ -125,11 +140,84 @@ def _providers(top: str) -> list[str]:
 
 
 @functools.cache
-def _describe(name: str) -> tuple[str, list[str]]:
-    """Its build, and those of its dependencies that are installed and not optional."""
-    distribution = importlib.metadata.distribution(name)
-    needs = [canonical(re.split(r"[^\w.-]", need)[0]) for need in distribution.requires or () if "extra" not in need]
-    return build_of(distribution), [need for need in needs if any(importlib.metadata.distributions(name=need))]
+def _needs(name: str) -> list[str]:
+    """Its dependencies that are installed and not optional."""
+    requires = importlib.metadata.distribution(name).requires or ()
+    needs = [canonical(re.split(r"[^\w.-]", need)[0]) for need in requires if "extra" not in need]
+    return [need for need in needs if any(importlib.metadata.distributions(name=need))]
 
 
 _distributions = functools.cache(importlib.metadata.packages_distributions)
+
+
+def added_folders() -> list[str]:
+    """Those on `sys.path` that are no part of this Python's own environment, as after `pip install --target`."""
+    own = tuple(os.path.join(each, "") for each in (sys.prefix, sys.base_prefix, site.USER_SITE) if each)
+    folders = (os.path.abspath(entry) for entry in sys.path if isinstance(entry, str))
+    return [folder for folder in folders if not os.path.join(folder, "").startswith(own)]
+
+
+class _Installed:
+    """The builds in use. pip may replace a distribution under a running process, which keeps what it has loaded."""
+
+    def __init__(self) -> None:
+        self._installs: Installs = ()
+        self._on_disk: dict[str, str] = {}
+        self._loaded: dict[str, tuple[object, str]] = {}
+        """By distribution, with its module's spec, which a reload replaces."""
+        self.upgrades = 0
+        """How often a build has turned out to be another than before."""
+        self._last: dict[str, str] = {}
+
+    def look_again(self) -> None:
+        if (now := installs([entry or "." for entry in sys.path])) != self._installs:
+            self._on_disk = {}
+            for cache in (_builds_for, _providers, _needs, _distributions, _installed_in, _is_user_path):
+                cache.cache_clear()
+            importlib.invalidate_caches()
+            self._installs = now
+
+    def build(self, name: str, top: str) -> str:
+        """That of a distribution, which provides the module `top`."""
+        spec = getattr(sys.modules.get(top), "__spec__", None)
+        if spec is None or self._loaded.get(name, (None,))[0] is not spec:
+            self._loaded[name] = spec, self._read(name, top)
+        build = self._loaded[name][1]
+        self.upgrades += self._last.get(name, build) != build
+        self._last[name] = build
+        return build
+
+    def _read(self, name: str, top: str) -> str:
+        if name not in self._on_disk:
+            self._on_disk[name] = next(map(build_of, importlib.metadata.distributions(name=name)), "missing")
+        on_disk, own = self._on_disk[name], getattr(sys.modules.get(top), "__dict__", {}).get("__version__")
+        # It may have been loaded before anything looked, and replaced since. Otherwise `__version__` is no guide.
+        is_other = isinstance(own, str) and not on_disk.startswith(own.partition("+")[0])
+        return str(own) if is_other and self._installed_at(name) > STARTED_AT_NS else on_disk
+
+    def _installed_at(self, name: str) -> int:
+        entries = (entry for _, found in self._installs for entry in found)
+        return next((at for folder, at in entries if canonical(folder.partition("-")[0]) == name), 0)
+
+
+installed = _Installed()
+
+
+def differences(ours: Mapping[str, str], theirs: Mapping[str, str]) -> str:
+    """Between the caller's builds and a node's."""
+    return ", ".join(
+        f"{name} is {theirs.get(name, 'missing')} there and {build} here"
+        for name, build in ours.items()
+        if not is_same_build(build, theirs.get(name, ""))
+    )
+
+
+def check_builds(callers: Builds) -> None:
+    """In a worker, which has the last word: it may have loaded a build that its node no longer has."""
+    if callers:
+        installed.look_again()
+    own = {name: installed.build(name, top) for name, (top, _) in callers.items()}
+    if difference := differences({name: build for name, (_, build) in callers.items()}, own):
+        raise EnvironmentMismatch(
+            f"a worker has other software than the caller: {difference}. If that was installed just now, call again."
+        )

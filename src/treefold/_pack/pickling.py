@@ -31,6 +31,7 @@ from treefold._libraries.c_libraries import recipe_of_c_type
 from treefold._pack import hints
 from treefold._pack.arrays import LARGE_BYTES
 from treefold._pack.classes import take_apart
+from treefold._pack.moment import held_by
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
 from treefold._python.collector import no_collections
 from treefold._python.mentions import mentions
@@ -370,7 +371,7 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = {
     contextvars.ContextVar: _reduce_context_variable,
     # Python 3.14 cannot pickle one.
     itertools.count: lambda count: (itertools.count, ast.literal_eval(f"{repr(count)[6:-1]},")),
-    threading.local: lambda local: (threading.local, (), vars(local), None, None, set_attributes),
+    threading.local: lambda local: (threading.local, (), held_by(local), None, None, set_attributes),
     weakref.WeakSet: _reduce_weak,
     weakref.WeakKeyDictionary: _reduce_weak,
     weakref.WeakValueDictionary: _reduce_weak,

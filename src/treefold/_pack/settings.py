@@ -14,6 +14,7 @@ from collections.abc import Iterable
 from typing import Any
 
 import cloudpickle
+from blake3 import blake3
 
 from treefold._cores import BINDING_VARIABLES
 from treefold._environment import VARIABLES_AT_START
@@ -21,6 +22,7 @@ from treefold._errors import EnvironmentMismatch
 from treefold._libraries import table as libraries
 from treefold._libraries.row import Library
 from treefold._machine import THREAD_VARIABLES
+from treefold._pack.moment import environment
 from treefold._pack.pickling import Call
 from treefold._python.notes import add_note
 
@@ -34,6 +36,7 @@ _NODES_OWN_VARIABLES = re.compile(
 NOWHERE = "/proc/self/task"
 """Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
 missing_folder: list[str] = []
+_inherited: set[bytes] = set()
 
 
 class _CategoryNamed(type):
@@ -58,10 +61,15 @@ def _set_warning_filters(_: Any, filters: list[tuple[Any, ...]]) -> None:
 
 
 def _set_numpy(np: Any, state: tuple[Any, ...]) -> None:
-    np.seterr(**state[0])
-    np.setbufsize(state[1])
+    _set_numpy_in_thread(np, state)
     if _print_options(np) != state[2]:
         np.set_printoptions(**state[2])
+
+
+def _set_numpy_in_thread(np: Any, state: tuple[Any, ...]) -> None:
+    """The print options are in a context variable or, before numpy 2.1, belong to the process."""
+    np.seterr(**state[0])
+    np.setbufsize(state[1])
 
 
 def _print_options(np: Any) -> dict[str, Any]:
@@ -112,7 +120,7 @@ LIBRARIES = {
         ],
         _set_warning_filters,
     ),
-    "numpy": Library(lambda np: (np.geterr(), np.getbufsize(), _print_options(np)), _set_numpy),
+    "numpy": Library(lambda np: (np.geterr(), np.getbufsize(), _print_options(np)), _set_numpy, _set_numpy_in_thread),
 } | {name: library for name, library in libraries.TABLE.items() if library.set}
 """Those that have settings."""
 _LIBRARY_VARIABLES = re.compile("|".join({library.variables for library in LIBRARIES.values()} | {"TZ$"}).encode())
@@ -141,6 +149,20 @@ def apply_settings(settings: Settings, names: Iterable[str]) -> None:
             put(sys.modules[name], pickle.loads(settings[name]))
 
 
+def apply_in_thread(settings: Settings) -> None:
+    """In the caller's process, whose other threads keep theirs."""
+    for name, state in settings.items():
+        if name in sys.modules and (put := LIBRARIES[name].set_in_thread):
+            with contextlib.suppress(EnvironmentMismatch):  # They could not be read.
+                put(sys.modules[name], pickle.loads(state))
+
+
+def changed_settings(settings: Settings) -> list[str]:
+    """The libraries of the table whose settings are no longer these, and "os" for the working folder."""
+    names = (name for name in settings if name in sys.modules and (name == "os" or name in libraries.TABLE))
+    return [name for name in names if _capture(name) != settings[name]]
+
+
 def _is_imported(name: str) -> bool:
     return name in sys.modules and not getattr(getattr(sys.modules[name], "__spec__", None), "_initializing", False)
 
@@ -157,14 +179,47 @@ def capture_variables(mentioned: Iterable[str]) -> dict[str, str | None]:
 
     The rest describe the caller's machine and may hold its secrets.
     """
-    now: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]  # os.environ decodes every entry.
-    names = {name for name, _ in now.items() ^ VARIABLES_AT_START.items()}
+    now = environment()
+    names = _set_or_removed(now)
     names.update(filter(_LIBRARY_VARIABLES.match, now), now.keys() & map(os.fsencode, mentioned))
-    return {
-        name: os.environ.get(name)
-        for name in sorted(map(os.fsdecode, names))
-        if not _NODES_OWN_VARIABLES.fullmatch(name)
-    }
+    return _values_of(names)
+
+
+def _set_or_removed(now: dict[bytes, bytes]) -> set[bytes]:
+    return {name for name, _ in now.items() ^ VARIABLES_AT_START.items()}
+
+
+def _values_of(names: Iterable[bytes]) -> dict[str, str | None]:
+    now = environment()
+    values = {os.fsdecode(name): os.fsdecode(now[name]) if name in now else None for name in sorted(names)}
+    return {name: value for name, value in values.items() if not is_the_nodes_own(name)}
+
+
+def is_the_nodes_own(variable: str) -> bool:
+    return bool(_NODES_OWN_VARIABLES.fullmatch(variable))
+
+
+def note_inheritance() -> None:
+    """Call it as this process starts nodes, which keep what it has set even once it has put that back."""
+    _inherited.update(_set_or_removed(environment()))
+
+
+def inherited_variables() -> dict[str, str | None]:
+    return _values_of(_inherited.copy())
+
+
+def with_absences(variables: dict[str, str | None]) -> dict[str, str | None]:
+    """In a worker: a job's variables, and None for those of the table that only the node has."""
+    return dict.fromkeys(map(os.fsdecode, filter(_LIBRARY_VARIABLES.match, VARIABLES_AT_START))) | variables
+
+
+def digests_of_variables() -> dict[str, bytes]:
+    values = _values_of(environment().copy()).items()
+    return {name: blake3(os.fsencode(value or "")).digest(8) for name, value in values}
+
+
+def differing_variables(digests: dict[str, bytes]) -> set[str]:
+    return {name for name, _ in digests_of_variables().items() ^ digests.items()}
 
 
 def swap_variables(variables: dict[str, str | None]) -> dict[str, str | None]:

@@ -12,7 +12,7 @@ from treefold._libraries.table import gpu_mark
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.caches import recipe_of
 from treefold._pack.identity import module_space
-from treefold._pack.packages import SCRIPT
+from treefold._pack.packages import is_library_module
 from treefold._pack.pickling import _NAN as NAN
 from treefold._pack.pickling import NEXT_BUFFER, Loader, Pickler, copy_of_globals, is_library_function
 from treefold._python.collector import no_collections
@@ -44,7 +44,7 @@ class Snapshot(Pickler):
         is_a_mark: bool = False,
         leave_out: Callable[[Any], int | None] | None = None,
     ) -> None:
-        """`with_globals` includes the globals that a script's functions name. `primed` objects are left out.
+        """`with_globals` includes the globals that the user's functions name. `primed` objects are left out.
 
         One that `is_a_mark` is only compared. So arrays on a GPU stay there, and a masked array's fill value, which is
         set when it is first read, is no change.
@@ -125,13 +125,16 @@ class Snapshot(Pickler):
         return _same, (NEXT_BUFFER,)
 
     def _reduce_function(self, function: types.FunctionType) -> Any:
-        is_scripts = self._namespaces is not None and module_space(function.__globals__) in (SCRIPT, None)
-        if is_scripts or function.__closure__ or function.__defaults__ or function.__kwdefaults__ or vars(function):
+        has_globals = self._copies_globals_of(function)
+        if has_globals or function.__closure__ or function.__defaults__ or function.__kwdefaults__ or vars(function):
             return self.reduce_function(function, with_hints=False)
         return self._itself(function)
 
+    def _copies_globals_of(self, function: types.FunctionType) -> bool:
+        return self._namespaces is not None and not is_library_module(module_space(function.__globals__))
+
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
-        if self._namespaces is not None and module_space(function.__globals__) in (SCRIPT, None):
+        if self._namespaces is not None and self._copies_globals_of(function):
             return copy_of_globals(function, self._namespaces.setdefault(id(function.__globals__), {}))
         return _Itself(function.__globals__), None
 
@@ -166,8 +169,27 @@ def keep_in_memory(array: Array) -> Callable[[], Array]:
     return functools.partial(_same, exact_copy(array))
 
 
-def freeze(value: Any, store: Callable[[Array], Callable[[], Array]] = keep_in_memory) -> Callable[[], Any]:
-    """A function that gives the value as it is now: the object itself, unless it has changed meanwhile."""
-    snapshot = Snapshot(value, with_globals=True)
-    digest, rebuild = snapshot.digest(), snapshot.save(store)
-    return lambda: value if Snapshot(value, with_globals=True).digest() == digest else rebuild()
+class Frozen:
+    """Calling it gives the value as it is now: the object itself, unless it has changed meanwhile."""
+
+    def __init__(
+        self,
+        value: Any,
+        snapshot: Snapshot,
+        store: Callable[[Array], Callable[[], Array]] = keep_in_memory,
+        *,
+        with_globals: bool = False,
+    ) -> None:
+        self.value, self._with_globals = value, with_globals
+        self._digest, self._rebuild = snapshot.digest(), snapshot.save(store)
+
+    def is_unchanged(self) -> bool:
+        return Snapshot(self.value, with_globals=self._with_globals).digest() == self._digest
+
+    def __call__(self) -> Any:
+        return self.value if self.is_unchanged() else self._rebuild()
+
+
+def freeze(value: Any, store: Callable[[Array], Callable[[], Array]] = keep_in_memory) -> Frozen:
+    """With the globals that its functions name."""
+    return Frozen(value, Snapshot(value, with_globals=True), store, with_globals=True)

@@ -1,5 +1,6 @@
 """The messages that the decisions never see: greetings, membership, and requests for bulk data."""
 
+import zlib
 from typing import Any, Literal
 
 from msgspec import field
@@ -67,6 +68,22 @@ class Stamp(Message):
     stamp: str
 
 
+class AskVersions(Message):
+    folders: list[bytes]
+    """Those that the caller's workers add to their path."""
+    known: int
+    """The `checksum_of` the versions that the asker has."""
+
+
+class Versions(Message):
+    versions: dict[str, str] | None
+    """None if the asker has these."""
+
+
+def checksum_of(versions: dict[str, str]) -> int:
+    return zlib.crc32(repr(sorted(versions.items())).encode())
+
+
 class Dial(Message):
     """The node needs one more connection on which to pull from the driver."""
 
@@ -114,8 +131,8 @@ class Undeliverable(Message):
     why: str
 
 
-DriverSays = ToNode | AskMembers | AskOverview | AskStamp | ClearCache | Drain | Cancel
-NodeSays = Status | Members | Overview | Stamp | Dial | Busy | Output | Logged | Warned | Undeliverable
+DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskVersions | ClearCache | Drain | Cancel
+NodeSays = Status | Members | Overview | Stamp | Versions | Dial | Busy | Output | Logged | Warned | Undeliverable
 
 
 # Bulk connections

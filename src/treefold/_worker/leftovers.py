@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from treefold._libraries.open_files import mappings
 from treefold._pack.settings import Settings, apply_settings, capture_settings, swap_variables
 from treefold._worker import import_guard
+from treefold._worker.environ import reads
 
 _handles: dict[int, os.stat_result] = {}
 has_changed_settings = False
@@ -62,13 +63,16 @@ class _ProcessState:
     def __init__(self, jobs: Settings) -> None:
         """A library that has yet to be imported will start with the job's settings."""
         self._settings, self._variables = jobs | capture_settings(), dict(os.environ)
+        self._had_come = set(reads.callers)
 
     def changed_settings(self) -> list[str]:
         now = capture_settings()
         return [name for name in now if name in self._settings and _differ(now[name], self._settings[name])]
 
     def changed_variables(self) -> dict[str, str | None]:
-        return {name: self._variables.get(name) for name, _ in os.environ.items() ^ self._variables.items()}
+        """One that has come from the caller meanwhile is no change."""
+        before = self._variables | {name: reads.callers[name] for name in reads.callers.keys() - self._had_come}
+        return {name: before.get(name) for name in {*os.environ, *before} if os.environ.get(name) != before.get(name)}
 
     def restore(self) -> None:
         swap_variables(self.changed_variables())

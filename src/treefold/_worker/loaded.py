@@ -28,15 +28,24 @@ from treefold._pack.identity import Originals, Space, globals_of
 from treefold._pack.keys import KeyCheck
 from treefold._pack.left_behind import Unavailable
 from treefold._pack.manifest import Manifest
+from treefold._pack.packages import check_builds, is_library_module, top_of
 from treefold._pack.packet import Packet, Page, Payload, copy_memory, from_message
 from treefold._pack.pickling import Loader, complete_classes
 from treefold._pack.reach import Setting, label
-from treefold._pack.settings import LIBRARIES, apply_settings, missing_folder, swap_variables
+from treefold._pack.settings import (
+    LIBRARIES,
+    apply_settings,
+    digests_of_variables,
+    missing_folder,
+    swap_variables,
+    with_absences,
+)
 from treefold._pack.tables import KeptTables
 from treefold._pack.variables import Variables, leaves
 from treefold._python.notes import note_place
 from treefold._values.arrays import Array
 from treefold._worker.caches import KeptCaches, State
+from treefold._worker.environ import reads
 from treefold._worker.handles import Handles
 from treefold._worker.importer import finder
 from treefold._worker.inputs import FileRange, Inputs
@@ -52,6 +61,9 @@ SHARED_MEMORY = f"memory {SHARED}"
 _FORKED = "No code names it, and only the worker can fetch it, so use it once before the fork."
 
 kept_caches, _kept_tables = KeptCaches(), KeptTables()
+
+packages_told = set(sys.stdlib_module_names)
+"""Those that the caller has been told of, or that every worker has."""
 
 
 class LoadedJob(Originals):
@@ -73,7 +85,9 @@ class LoadedJob(Originals):
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
         self.tables: list[tuple[bytes, Contents]] = []
-        self.environment: dict[str, str | None] = pickle.loads(variables) if variables else {}
+        self.environment = with_absences(pickle.loads(variables) if variables else {})
+        self._settled, self._other_variables = set(self.environment), set[str]()
+        self._builds, self._modules_checked = dict(manifest.builds), 0
         self._handles = Handles(EnvironmentMismatch if manifest.verified else NotSerializable)
         self._regions: list[memoryview] = []
         self._state = State(regions=self._regions)
@@ -92,6 +106,7 @@ class LoadedJob(Originals):
         try:
             size_thread_pools(manifest.threads)
             finder.callers_folders.add_to_search_path(manifest.search_path)
+            self._check_builds()
             finder.add(bytes(self._payload(manifest.files, self.inputs.read)))
             with self.namespaces.loading():
                 self.enter(with_warnings=False)
@@ -126,6 +141,7 @@ class LoadedJob(Originals):
         self.namespaces.enter()
         finder.settings, finder.variables, finder.fetch = self.manifest.settings, self.environment, self._fetch_file
         finder.before_fork = self._before_fork
+        reads.fetch, reads.settled, reads.callers = self._fetch_variable, self._settled, self.environment
         if LoadedJob._in_force is not self.manifest:
             swap_variables(LoadedJob._undo_variables)
             LoadedJob._in_force, LoadedJob._undo_variables = self.manifest, swap_variables(self.environment)
@@ -137,6 +153,23 @@ class LoadedJob(Originals):
         if not with_warnings:
             warnings.simplefilter("ignore")  # The caller's imports have shown theirs.
 
+    @classmethod
+    def undo_variables_of(cls, manifest: Manifest) -> None:
+        """They may be secrets."""
+        if cls._in_force is manifest:
+            swap_variables(cls._undo_variables)
+            cls._in_force, cls._undo_variables, reads.callers = None, {}, {}
+
+    def _check_builds(self, *, with_imports: bool = False) -> None:
+        """The caller compares the nodes' builds of what they turn out to import."""
+        if self._modules_checked != (count := len(sys.modules)):
+            check_builds(self._builds)
+            if with_imports:
+                if new := sorted(filter(is_library_module, {*map(top_of, list(sys.modules))} - packages_told)):
+                    self._ask("imported", new)
+                packages_told.update(new)
+                self._modules_checked = count
+
     def close(self) -> tuple[Inputs, list[Any]]:
         """Its inputs, and the cells and namespaces through which a function that something has kept could hold them."""
         # Its classes must still have their members.
@@ -144,6 +177,7 @@ class LoadedJob(Originals):
         self.namespaces.leave()
         self._handles.close()
         finder.fetch, finder.before_fork = lambda name: None, lambda: None
+        reads.fetch = lambda name: None
         _kept_tables.give_back(self.tables)
         left = self.inputs, [*self.cells, *self.spaces.values()]
         vars(self.namespaces).clear()
@@ -163,6 +197,7 @@ class LoadedJob(Originals):
         try:
             self._handles.check(has_setup=bool(self.roots["setup"]))
             value = fold(items)
+            self._check_builds(with_imports=True)
             self._handles.check(has_setup=bool(self.roots["setup"]))
             if contents and (changed := contents.changes()):
                 self._ask("changed", span, changed)
@@ -269,6 +304,20 @@ class LoadedJob(Originals):
             for space in list(self.namespaces.listed):
                 self._fetch_global(space, None)
             self._names = self._ask_once("names") or self._names
+            digests = tuple(digests_of_variables().items())
+            self._other_variables = self._ask_once("other_variables", digests) or self._other_variables
+
+    def _fetch_variable(self, name: str) -> None:
+        if os.getpid() != self._pid and name in self._other_variables:
+            raise NotSerializable(f"a forked child read ${name}. {_FORKED}")
+        if answer := self._ask_once("variable", name):
+            self._add_variables({name: answer[0]})
+
+    def _add_variables(self, variables: dict[str, str | None]) -> None:
+        new = {name: value for name, value in variables.items() if name not in self._settled}
+        self.environment |= new
+        self._settled |= new.keys()
+        LoadedJob._undo_variables = swap_variables(new) | LoadedJob._undo_variables
 
     def _fetch_file(self, module: str) -> None:
         if os.getpid() != self._pid and module in self._names:
@@ -296,11 +345,10 @@ class LoadedJob(Originals):
 
     def _load_later_parts(self, count: int) -> None:
         while self._parts < count:
-            (packet, bundle, variables), beside = self._ask("part", self._parts)
+            (packet, bundle, variables, builds), beside = self._ask("part", self._parts)
             finder.add(bundle)
-            new = {name: value for name, value in variables.items() if name not in self.environment}
-            self.environment |= new
-            LoadedJob._undo_variables = swap_variables(new) | LoadedJob._undo_variables
+            self._add_variables(variables)
+            self._builds, self._modules_checked = self._builds | builds, 0
             known = {name for name, _ in self.namespaces.variables()}
             self._load_part(packet, beside.__getitem__, beside.__getitem__)
             self._note_state()

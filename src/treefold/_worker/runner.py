@@ -162,6 +162,7 @@ class Runner:
         self._guard = None
         while self._jobs:
             self._discard(self._jobs[-1])
+        LoadedJob.undo_variables_of(self._manifest)
         libraries.let_go()
         # The heap's size does not show what a model with cycles holds on a GPU.
         first = collector.collect if gpu_arrays.has_own_gpus else collector.collect_if_due

@@ -1,0 +1,174 @@
+"""The user's globals and class attributes as they were at `submit`, whose caller goes on and may change them."""
+
+import functools
+import sys
+import types
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from typing import Any
+
+from treefold._errors import InputChanged
+from treefold._libraries.table import row_of
+from treefold._pack.arrays import LARGE_BYTES
+from treefold._pack.caches import recipe_of
+from treefold._pack.identity import Space, globals_of
+from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
+from treefold._pack.pickling import Call, receive
+from treefold._pack.reach import Owner, Reach, label
+from treefold._pack.snapshot import Frozen, Snapshot
+from treefold._python.mentions import mentions
+from treefold._python.objects import is_immutable, is_larger, referents, walk
+
+LARGEST_UNNAMED_BYTES = 4 * LARGE_BYTES
+"""A larger global is not copied for `submit`, nor sent for a look at all of a module."""
+_ABSENT: Any = object()
+_HOLD_DATA = (types.FunctionType, types.MethodType, functools.partial)
+_MOST_LOOKED_AT = 64
+
+
+class GlobalsAtSubmit:
+    """Those that have travelled have only a digest. The others are copied, since a worker may ask for them later."""
+
+    def __init__(self, reach: Reach, scratch: Sequence[Any], of_op: Callable[[], Collection[tuple[Owner, str]]]):
+        """`of_op` gives those that `op` and the job's classes name, which have a digest however large they are."""
+        self._scratch, self._sent, self._of_op = scratch, set(reach.sent), functools.cache(of_op)
+        self._bound: dict[Owner, dict[str, Any]] = {}
+        self._copies: dict[tuple[Owner, str], Frozen | Call] = {}
+        self._digests: dict[tuple[Owner, str], bytes] = {}
+        self._lent: dict[tuple[Owner, str], Frozen] = {}
+        """Unchanged ones that have been given as themselves, so that they are still what other objects hold."""
+        spaces = own_spaces() | {space: held for space, held in reach.spaces.items() if not is_library_module(space)}
+        self._spaces, classes = spaces, dict(reach.classes)
+        for space, held in spaces.items():
+            bound = self._bound[space] = dict(held)
+            own = [each for each in bound.values() if issubclass(type(each), type) and each.__module__ == space]
+            classes |= dict.fromkeys(own)
+            is_searched = space in reach.as_objects or not reach.names.isdisjoint(("globals", "eval", "exec"))
+            self._keep(space, bound if space != SCRIPT or is_searched else _named_by_functions(bound, own))
+        for kind in classes:
+            self._bound[kind] = dict(vars(kind))
+            self._keep(kind, self._bound[kind])
+        del self._of_op
+
+    def _keep(self, owner: Owner, named: Collection[str]) -> None:
+        for name, value in self._bound[owner].items():
+            if str(name).startswith("__") or not _may_change(value):
+                continue
+            if (key := (owner, name)) in self._sent:
+                if not is_larger(value, LARGEST_UNNAMED_BYTES) or key in self._of_op():
+                    self._digests[key] = self._digest(value)
+            elif name not in named or is_larger(value, LARGEST_UNNAMED_BYTES):
+                self._copies[key] = left_out(owner, name, is_large=name in named)
+            else:
+                held = Snapshot(value)
+                is_large = sum(each.nbytes for each in held.plain_arrays()) > LARGEST_UNNAMED_BYTES  # in a closure
+                self._copies[key] = left_out(owner, name) if is_large else Frozen(value, held)
+
+    def _digest(self, value: Any) -> bytes:
+        return Snapshot(value, self._scratch, is_a_mark=True).digest()
+
+    def read(self, owner: Owner, live: Any) -> Any:
+        """See `Reach.read`."""
+        return _View(self._bound[owner], functools.partial(self._value, owner)) if owner in self._bound else live
+
+    def _value(self, owner: Owner, name: str) -> Any:
+        if not isinstance(copy := self._copies.get((owner, name), self._bound[owner][name]), Frozen):
+            return copy
+        if (value := copy()) is copy.value:
+            self._lent[owner, name] = copy
+        return value
+
+    def check_loans(self) -> None:
+        """After pickling what `read` gave."""
+        while self._lent:
+            (owner, name), copy = self._lent.popitem()
+            if not copy.is_unchanged():
+                raise InputChanged(f"`{label(owner, name)}` changed just as a submitted job fetched it. Name it in fn.")
+
+    def changed(self, code: types.CodeType, namespace: dict[str, Any]) -> Iterator[str]:
+        """What that code may read, and is not as it was. A copy of a function has globals of its own."""
+        facts = mentions(code, False)
+        attributes = (facts.names | facts.strings | {code.co_name}).difference(facts.globals)
+        for owner, bound in self._bound.items():
+            live = vars(owner) if isinstance(owner, type) else self._spaces[owner]
+            names = {*facts.globals} if live is namespace else set()
+            if self._is_an_object(owner):
+                names |= attributes & bound.keys()
+            yield from (label(owner, name) for name in names if self._differs(owner, name, live.get(name, _ABSENT)))
+
+    def _is_an_object(self, owner: Owner) -> bool:
+        return isinstance(owner, type) or (isinstance(owner, str) and owner != SCRIPT)
+
+    def _differs(self, owner: Owner, name: str, now: Any) -> bool:
+        key, then = (owner, name), self._bound[owner].get(name, _ABSENT)
+        if key in self._digests:
+            return self._digest(now) != self._digests[key]
+        if isinstance(copy := self._copies.get(key), Frozen) and not any(then is each for each in self._scratch):
+            return now is not then or not copy.is_unchanged()
+        return now is not then and not (is_immutable(then) and self._digest(now) == self._digest(then))
+
+
+class _View(Mapping[str, Any]):
+    def __init__(self, names: Collection[str], get: Callable[[str], Any]) -> None:
+        self._names, self._get = names, get
+
+    def __getitem__(self, name: str) -> Any:
+        return self._get(name)
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._names
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._names)
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+
+def _may_change(value: Any) -> bool:
+    """Code counts only for the data that it holds."""
+    kind = type(value)
+    if kind is types.FunctionType:
+        has_data = value.__closure__ or vars(value) or not is_immutable(value.__defaults__)
+        return bool(has_data) and not is_library_module(value.__globals__.get("__name__"))
+    if is_immutable(value) or any(each.__name__ in row_of(each.__module__).fixed_classes for each in kind.__mro__):
+        return False
+    if kind in _HOLD_DATA or not (callable(value) or hasattr(kind, "__get__")):
+        return kind.__module__ not in ("typing", "_abc", "__future__")
+    return not (is_library_module(kind.__module__) or recipe_of(value))
+
+
+def _named_by_functions(held: dict[str, Any], classes: list[type]) -> set[str]:
+    """Code that a worker fetches later can use no other global of a script, and the rest may be many and large."""
+    members = [*held.values(), *(each for kind in classes for each in vars(kind).values())]
+    code = [each for each in members if not issubclass(type(each), type) and (callable(each) or _is_descriptor(each))]
+
+    def parts_of(each: Any) -> list[Any]:
+        if type(each) is types.FunctionType:
+            return [*(each.__closure__ or ()), *vars(each).values()]
+        return referents(each)[:_MOST_LOOKED_AT]
+
+    near = (
+        part for each in code for part in walk([each], parts_of, ends=(type, types.ModuleType), most=_MOST_LOOKED_AT)
+    )
+    functions = (each for each in near if type(each) is types.FunctionType and each.__module__ == SCRIPT)
+    return {name for each in functions for name in mentions(each.__code__).globals}
+
+
+def _is_descriptor(value: Any) -> bool:
+    return hasattr(type(value), "__get__")
+
+
+def left_out(owner: Owner, name: str, *, is_large: bool = True) -> Call:
+    """What a worker gets in the place of a global, and raises if it is used."""
+    why = "is large and no code that fn reaches names it" if is_large else "is named by no code that fn reaches"
+    return Call(receive, "unavailable", f"`{label(owner, name)}` {why}, so it did not travel. Name it in fn.")
+
+
+def own_spaces() -> dict[Space, dict[str, Any]]:
+    modules = ((name, sys.modules.get(name)) for name in _own_modules(tuple(sys.modules)))
+    return {name: globals_of(module) for name, module in modules if module is not None}
+
+
+@functools.lru_cache(maxsize=1)
+def _own_modules(loaded: tuple[str, ...]) -> list[str]:
+    return [SCRIPT, *filter(is_user_module, loaded)]

@@ -1,0 +1,65 @@
+"""Gives an environment variable the caller's value as the user's code first reads it by name.
+
+Most of the caller's variables describe its machine or hold its secrets, so listing or copying them fetches nothing.
+"""
+
+import os
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from treefold._pack.packages import is_library_module
+from treefold._pack.settings import is_the_nodes_own
+from treefold._python.frames import callers
+
+_PASS_THE_NAME_ON = ("collections", "_collections_abc", "collections.abc", "string")
+_WRITE_FOR_US = (*_PASS_THE_NAME_ON, "os")
+
+
+class _Reads:
+    def __init__(self) -> None:
+        self.fetch: Callable[[str], None] = lambda name: None
+        self.settled: set[str] = set()
+        self.callers: dict[str, str | None] = {}
+        """These three are the current job's. It has the caller's value of a settled name, or has set its own."""
+        self.listed: dict[Any, Any] = {}
+        """The very names that the last listing gave."""
+
+
+reads = _Reads()
+
+
+def install() -> None:
+    kind: Any = type(os.environ)
+    get, names = kind.__getitem__, kind.__iter__
+
+    def __getitem__(environ: Any, key: Any) -> Any:
+        name = os.fsdecode(key) if isinstance(key, str | bytes) else ""
+        is_new = name and name not in reads.settled and reads.listed.get(key) is not key
+        if is_new and not is_the_nodes_own(name):
+            asker = next((each for each in callers() if not _passes_it_on(*each)), ("os",))[0]
+            if not is_library_module(asker):
+                reads.fetch(name)
+        return get(environ, key)
+
+    def __iter__(environ: Any) -> Iterator[Any]:
+        reads.listed |= (listed := {name: reads.listed.get(name, name) for name in names(environ)})
+        return iter(listed.values())
+
+    def noting(write: Callable[..., None]) -> Callable[..., None]:
+        def write_and_note(environ: Any, key: Any, *value: Any) -> None:
+            write(environ, key, *value)
+            writer = next((module for module, _ in callers() if module not in _WRITE_FOR_US), "")
+            if not writer.startswith("treefold."):
+                reads.settled.add(os.fsdecode(key))
+
+        return write_and_note
+
+    kind.__getitem__, kind.__iter__ = __getitem__, __iter__
+    kind.__setitem__, kind.__delitem__ = noting(kind.__setitem__), noting(kind.__delitem__)
+
+
+def _passes_it_on(module: str, function: str) -> bool:
+    return module in _PASS_THE_NAME_ON or (module in ("os", "posixpath") and function in _BY_NAME)
+
+
+_BY_NAME = ("getenv", "getenvb", "expandvars", "repl", "setdefault")
