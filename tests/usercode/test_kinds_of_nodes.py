@@ -45,7 +45,7 @@ def unlike(request, tmp_path, monkeypatch):
     if request.param == "processor":
         if not DISPATCHED:
             pytest.skip("numpy has no choice on this processor")
-        return OLDER, lambda _: time.sleep(0.05) or {not os.getenv("NPY_DISABLE_CPU_FEATURES")}
+        return OLDER, lambda _: time.sleep(0.05) or {UMATH.__cpu_features__[DISPATCHED[0]]}
     return request.getfixturevalue("without_folder"), lambda _: time.sleep(0.05) or {os.getcwd().endswith("line7")}
 
 

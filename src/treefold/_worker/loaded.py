@@ -36,7 +36,6 @@ from treefold._pack.settings import (
     LIBRARIES,
     apply_settings,
     digests_of_variables,
-    missing_folder,
     swap_variables,
     with_absences,
 )
@@ -49,7 +48,6 @@ from treefold._worker.environ import reads
 from treefold._worker.handles import Handles
 from treefold._worker.importer import finder
 from treefold._worker.inputs import FileRange, Inputs
-from treefold._worker.missing_folder import guard_looks
 from treefold._worker.namespaces import Namespaces
 from treefold._worker.page_writes import PageWrites
 
@@ -146,8 +144,6 @@ class LoadedJob(Originals):
             swap_variables(LoadedJob._undo_variables)
             LoadedJob._in_force, LoadedJob._undo_variables = self.manifest, swap_variables(self.environment)
             apply_settings(self.manifest.settings, [name for name in LIBRARIES if with_warnings or name != "warnings"])
-            if missing_folder:
-                guard_looks()
             if with_warnings:
                 np.seterrcall(self.roots["error_callback"])
         if not with_warnings:

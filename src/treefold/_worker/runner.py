@@ -1,7 +1,6 @@
 """Computes one job's spans and merges, as the caller's own process would."""
 
 import functools
-import os
 import pickle
 import reprlib
 from collections.abc import Callable, Sequence
@@ -25,7 +24,6 @@ from treefold._pack.exceptions import capture, rebuild
 from treefold._pack.identity import Originals
 from treefold._pack.manifest import Manifest
 from treefold._pack.packet import copy_memory
-from treefold._pack.settings import missing_folder
 from treefold._partials.encoding import Encoded, encode
 from treefold._python import collector
 from treefold._python.objects import is_larger
@@ -34,6 +32,7 @@ from treefold._values.compare import digest
 from treefold._worker.inputs import FileRange, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
+from treefold._worker.looks import Looks
 from treefold._worker.purity import Guard, Pair
 from treefold._worker.replays import Replayer
 
@@ -89,6 +88,7 @@ class Runner:
         """`buffers` says where each of the job's is."""
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
+        self.looks = Looks(self._manifest.standpoint, ask)
         self._tell, self._variables = tell, variables
         self._replaced: ranges.Ranges = []
         """The items that the driver has found at fault."""
@@ -205,7 +205,7 @@ class Runner:
             return None
         exception, node, text = self._ask("verdict", index)[0]
         error = rebuild(exception, node, job) if exception else WorkerCrashed(text)
-        if missing_folder and isinstance(error, OSError) and not os.path.isabs(str(error.filename or "/")):
+        if isinstance(error, OSError) and self.looks.is_in_the_missing_folder(error.filename):
             raise error  # The item may be sound where the caller's folder is.
         vars(error)["item_index"] = index
         return error

@@ -1,0 +1,12 @@
+# A node with another folder at the caller's path gave another answer
+
+- **Found by:** an independent model tester, at b040fc4 (`same_named_folder_on_a_node`, `node_account_sees_no_files`, `k20_look_beside_the_script`).
+- **How it showed:** about 5,000 for 10,100, as the schedule fell. A node under its own account swallowed a refusal, and one without the folder swallowed a
+  failed open or a look by absolute path.
+- **Cause:** any folder of that name counted as the caller's, and only relative looks on a node with no such folder were guarded.
+- **Fix:** a job carries the folder's disk, inode and inner mounts, and the caller's rights. A worker that differs checks each look, listing and open that
+  Python makes beneath the folder against the caller's, by digest where a file is read, and any refusal too. A difference takes the node out of the job, even if
+  `fn` swallows it. What the job itself has made on the node is exempt, and so are imports and libraries' hidden files.
+- **Cost:** on such a node each new look is a question to the caller, and each file that is read is hashed on both sides, unless its inode and times agree.
+  Copies must be true ones: a listing that differs in any name is a difference. Compiled code and child processes are not seen.
+- **Test:** `tests/usercode/test_other_files.py`

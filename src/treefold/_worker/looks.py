@@ -1,0 +1,221 @@
+"""Unless a worker is proved to see the caller's files, what user code finds there is checked against the caller's."""
+
+import contextlib
+import functools
+import os
+import posix
+import secrets
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import Any, ClassVar
+
+from treefold._errors import EnvironmentMismatch
+from treefold._pack.packages import is_library_module, top_of
+from treefold._pack.settings import NOWHERE, missing_folder
+from treefold._pack.working_folder import Found, Look, Standpoint, find, standpoint
+from treefold._python.frames import callers
+
+_READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
+_MACHINES_OWN = ("/dev", "/etc", "/proc", "/run", "/sys", sys.prefix, sys.base_prefix)
+_ACCESS: dict[int, Look] = {os.R_OK: "read", os.W_OK: "write", os.X_OK: "run"}
+
+
+class OtherFiles(EnvironmentMismatch):
+    """This node has to sit the job out."""
+
+
+class Looks:
+    _in_force: ClassVar["Looks | None"] = None
+    _inside = threading.local()
+
+    def __init__(self, callers_own: Standpoint, ask: Callable[..., tuple[Any, Any]]) -> None:
+        own = standpoint(callers_own.folder)
+        self._folder, self._ask, self._pid = callers_own.folder, ask, os.getpid()
+        self._is_proved = own.place == callers_own.place
+        self._is_needed = bool(self._folder) and own != callers_own
+        machines_own = (*_MACHINES_OWN, os.path.dirname(tempfile.gettempdir()))
+        self._not_ours = [each for each in machines_own if not _is_within(self._folder, each)]
+        self._passed: dict[tuple[str, Look], Found] = {}
+        self._difference = ""
+
+    @contextlib.contextmanager
+    def checking(self) -> Iterator[None]:
+        """A difference ends the task, even if user code has swallowed the error."""
+        if self._is_needed:
+            _install()
+        Looks._in_force, self._difference = self if self._is_needed else None, ""
+        try:
+            yield
+        except BaseException as error:
+            if not self._difference or (missing_folder and isinstance(error, OSError)):
+                raise
+        finally:
+            Looks._in_force = None
+        if self._difference:
+            raise OtherFiles(self._difference)
+
+    def is_in_the_missing_folder(self, path: Any) -> bool:
+        return bool(missing_folder) and isinstance(path, str | bytes) and self._for_the_caller(os.fsdecode(path))[1]
+
+    @classmethod
+    @contextlib.contextmanager
+    def unnoticed(cls) -> Iterator[None]:
+        before, cls._inside.is_set = getattr(cls._inside, "is_set", False), True
+        try:
+            yield
+        finally:
+            cls._inside.is_set = before
+
+    @classmethod
+    def notice(cls, path: Any, look: Look, *, is_opening: bool = False) -> None:
+        self = cls._in_force
+        if self is None or isinstance(path, int) or getattr(cls._inside, "is_set", False):
+            return
+        with cls.unnoticed():
+            difference = self._compare(os.fsdecode(path or "."), look)
+        if difference:
+            self._difference = self._difference or difference
+            if not (missing_folder and is_opening):  # That fails by itself, and the error names the folder.
+                raise OtherFiles(difference)
+
+    def _compare(self, path: str, look: Look) -> str:
+        theirs, is_in_the_folder = self._for_the_caller(path)
+        if not theirs:
+            return ""
+        if look == "write" and not os.path.lexists(path):
+            path, theirs = os.path.dirname(path) or ".", os.path.dirname(theirs)
+        is_lost = is_in_the_folder and bool(missing_folder)
+        found = Found("nothing") if is_lost else find(path, look)
+        if found.kind == "no permission":
+            is_checked = is_in_the_folder or look != "write"
+        else:
+            is_checked = is_in_the_folder and not self._is_proved and (look != "write" or found.kind == "nothing")
+        if not is_checked or self._passed.get((theirs, look)) == found:
+            return ""
+        if not _is_the_users(theirs.removeprefix(self._folder)):
+            return ""
+        if os.getpid() != self._pid:  # A fork cannot ask.
+            return self._describe(theirs, "this node lacks") if is_lost else ""
+        # The node repeats an earlier answer, and on a shared disk other items may have changed the file since.
+        for token in ("", *(secrets.token_hex(8) for _ in range(2))):
+            if not (how := self._how_it_differs(path, theirs, look, found, token)):
+                self._passed[theirs, look] = found
+                return ""
+            found = found if is_lost else find(path, look)
+        return self._describe(theirs, how)
+
+    def _how_it_differs(self, path: str, theirs: str, look: Look, found: Found, token: str) -> str:
+        expected: Found = self._ask("find", theirs, look, token)[0]
+        if found.kind in ("nothing", "no permission") or expected.kind == "no permission":
+            is_alike = expected.kind in (found.kind, "no permission")
+            return "" if is_alike else f"is {expected.kind} for the caller, and gives {found.kind} on this node"
+        if look == "list" and found.kind == expected.kind == "a folder":
+            extra = {name for name in found.detail - expected.detail if not self._is_the_jobs(f"{path}/{name}")}
+            names = extra | (expected.detail - found.detail)
+            return f"has {min(names)!r} only for the caller or only on this node" if names else ""
+        if found == expected or self._is_the_jobs(path):
+            return ""
+        if found.kind != expected.kind:
+            return f"is {expected.kind} for the caller, and {found.kind} on this node"
+        if found.detail == expected.detail and (
+            look != "read" or find(path, "digest") == self._ask("find", theirs, "digest", token or expected.version)[0]
+        ):
+            return ""
+        return "has other contents on this node"
+
+    def _is_the_jobs(self, path: str) -> bool:
+        """Whether it was made or changed here during the job, as an item's own work files are."""
+        try:
+            return os.lstat(path).st_ctime > self._began_at
+        except OSError:
+            return True
+
+    @functools.cached_property
+    def _began_at(self) -> float:
+        """By this machine's clock, and never too early."""
+        age_s: float = self._ask("age", secrets.token_hex(8))[0]
+        return time.time() - age_s
+
+    def _for_the_caller(self, path: str) -> tuple[str, bool]:
+        """The caller's name for the path, unless it is the machine's own, and whether it belongs to the folder."""
+        nowhere = NOWHERE.replace("self", str(os.getpid()))
+        try:
+            start = "/" if os.path.isabs(path) else os.getcwd()
+        except OSError:
+            return "", False
+        whole = os.path.join(start, path)
+        if whole.startswith(nowhere):
+            return os.path.normpath(self._folder + whole.removeprefix(nowhere)), True
+        if any(_is_within(os.path.normpath(whole), each) for each in self._not_ours):
+            return "", False
+        if start == self._folder and not os.path.isabs(path):
+            return whole, True
+        is_beneath = _is_within(whole, self._folder) or _is_within(os.path.realpath(whole), self._folder)
+        return whole, is_beneath and self._folder != "/"  # A container's working folder often is that.
+
+    def _describe(self, path: str, how: str) -> str:
+        cause = "lacks" if missing_folder else "has other files or rights in"
+        return (
+            f"fn or op looked at {path!r}, which {how}: it {cause} the caller's working folder, {self._folder}. "
+            "Run from a folder that the nodes share, or pass what the files hold."
+        )
+
+
+def _is_within(path: str, folder: str) -> bool:
+    return f"{path}/".startswith(f"{folder.rstrip('/')}/")
+
+
+def _is_the_users(path: str) -> bool:
+    """What an import finds is replaced by the caller's, and libraries keep settings and caches of their own."""
+    stack = [(module, name) for module, name in callers() if module != __name__]
+    if any(module.startswith("importlib") and name == "_find_and_load" for module, name in stack):
+        return False
+    for module, name in stack:
+        if top_of(module) not in sys.stdlib_module_names:
+            if top_of(module) == "treefold" and not module.startswith(("treefold._ops", "treefold._libraries")):
+                continue
+            is_its_own = "/." in path.replace("/./", "/").replace("/../", "/") or "__pycache__" in path
+            return not (is_library_module(module) and (is_its_own or path.endswith(".py")))
+        if module in _READS_SOURCES or name in ("makedirs", "mkdir"):
+            return False
+    return False
+
+
+@functools.cache
+def _install() -> None:
+    sys.addaudithook(_audit)
+    for name in ("access", "lstat", "stat", "open"):  # They raise no audit event, or one that leaves out `dir_fd`.
+        vars(os)[name] = vars(posix)[name] = _Noticed(getattr(os, name))
+
+
+def _audit(event: str, arguments: tuple[Any, ...]) -> None:
+    if event == "open":
+        path, _, flags = arguments
+        if not flags & (os.O_DIRECTORY | os.O_PATH):
+            Looks.notice(path, "write" if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL) else "read", is_opening=True)
+    elif event in ("os.listdir", "os.scandir"):
+        Looks.notice(arguments[0], "list")
+
+
+class _Noticed:
+    """An object, because a function would become a method if a class kept it."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self._function = function
+        functools.update_wrapper(self, function)
+        for supported in (os.supports_dir_fd, os.supports_effective_ids, os.supports_fd, os.supports_follow_symlinks):
+            supported.update([self] * (function in supported))
+
+    def __call__(self, path: Any, *arguments: Any, **options: Any) -> Any:
+        if options.get("dir_fd") is not None:
+            with Looks.unnoticed():
+                return self._function(path, *arguments, **options)
+        if Looks._in_force and self._function.__name__ != "open":
+            follows = self._function.__name__ != "lstat" and options.get("follow_symlinks", True)
+            mode = arguments[0] if arguments else options.get("mode", 0)
+            for look in [each for bit, each in _ACCESS.items() if mode & bit] or ["stat" if follows else "lstat"]:
+                Looks.notice(path, look)
+        return self._function(path, *arguments, **options)

@@ -1,0 +1,116 @@
+"""A node whose folder of the caller's name is not the caller's gives the loop's answer, or sits out."""
+
+import configparser
+import contextlib
+import glob
+import operator
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import treefold
+from tests.usercode.test_kinds_of_nodes import nodes
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch):
+    (folder := tmp_path / "disk" / "line7" / "statics").mkdir(parents=True)
+    monkeypatch.chdir(folder.parent)
+    Path("statics/0.txt").write_text("100")
+    Path("survey.ini").write_text("[survey]\ngain = 100\n")
+    shutil.copytree(tmp_path / "disk", tmp_path / "copy")
+    if subprocess.call(["unshare", "-r", "--mount", "true"]):
+        pytest.skip("it needs mount namespaces")
+    return folder.parent
+
+
+def seeing(other, folder):
+    return ["unshare", "-r", "--mount", "sh", "-c", f'mount --bind "{other}" "{folder}" && exec "$@"', "sh"]
+
+
+def with_the_copy(folder):
+    return seeing(folder.parents[1] / "copy", folder.parent), folder.parents[1] / "copy" / folder.name
+
+
+def from_settings():
+    settings = configparser.ConfigParser()
+    settings.read("survey.ini")
+    return settings.getint("survey", "gain", fallback=0)
+
+
+def swallowing():
+    with contextlib.suppress(BaseException):
+        return int(np.loadtxt("statics/0.txt"))
+    return 0
+
+
+def looks_at(folder):
+    return [
+        lambda: os.path.exists("statics/0.txt"),
+        lambda: (folder / "statics" / "0.txt").exists(),
+        lambda: len(glob.glob("statics/*.txt")),
+        lambda: int(Path("statics/0.txt").read_text()),
+        from_settings,
+        swallowing,
+    ]
+
+
+@pytest.mark.parametrize("how", ["empty", "missing", "not mounted"])
+def test_no_look_gives_what_the_caller_would_not_find(folder, how):
+    wrapper, copy = with_the_copy(folder)
+    shutil.rmtree(copy)
+    if how != "missing":
+        copy.mkdir()
+    with nodes(seeing(copy, folder / "statics") if how == "not mounted" else wrapper) as (cluster, _):
+        assert cluster.map_reduce(abs, operator.add, range(4)) == 6
+        for look in looks_at(folder):
+            if not (how == "not mounted" and look is from_settings):
+                with pytest.raises((treefold.EnvironmentMismatch, OSError), match="line7"):
+                    cluster.map_reduce(lambda _, look=look: look(), max, range(2), on_error=lambda *_: 0)
+        assert cluster.map_reduce(lambda _: os.path.exists("nowhere.txt"), max, range(2)) is False
+
+
+def test_a_true_copy_runs_the_job_and_a_stale_one_does_not(folder):
+    def fn(shot):
+        os.makedirs("work", exist_ok=True)
+        Path(f"work/{shot}").write_text("1")
+        return sum(look() for look in looks_at(folder)) + len(glob.glob(f"work/{shot}")) + len(os.listdir(".")) // 3
+
+    wrapper, copy = with_the_copy(folder)
+    with nodes(wrapper) as (cluster, _):
+        assert cluster.map_reduce(fn, operator.add, range(4)) == 4 * 305
+        (copy / "statics/0.txt").write_text("999")
+        with pytest.raises(treefold.EnvironmentMismatch, match=r"0\.txt.*other contents"):
+            cluster.map_reduce(lambda _: swallowing(), max, range(2))
+
+
+def test_a_node_with_a_namesake_sits_out_and_another_finishes(folder):
+    def fn(shot):
+        Path(begun, str(os.stat("/proc/self/ns/mnt").st_ino)).touch()
+        while len(os.listdir(begun)) < 2:
+            time.sleep(0.01)
+        return 100 if os.path.exists("statics/0.txt") else 1
+
+    wrapper, copy = with_the_copy(folder)
+    (copy / "statics/0.txt").unlink()
+    (begun := folder.parents[1] / "begun").mkdir()
+    with nodes(wrapper, []) as (cluster, _):
+        assert cluster.map_reduce(fn, operator.add, range(16), timeout=120) == 1600
+        assert sorted(node.outcome for node in cluster.last_report.nodes) == ["ok", "sat out"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs another user's files")
+def test_a_refusal_that_the_caller_would_not_meet_is_not_swallowed(folder):
+    os.chown("statics", 54321, 54321)
+    os.chmod("statics", 0o750)
+    with nodes(["setpriv", "--bounding-set=-all", "--inh-caps=-all"]) as (cluster, _):
+        assert cluster.map_reduce(lambda _: from_settings(), max, range(2)) == 100
+        for look in looks_at(folder):
+            if look is not from_settings:
+                with pytest.raises(treefold.EnvironmentMismatch, match="no permission"):
+                    cluster.map_reduce(lambda _, look=look: look(), max, range(2), on_error=lambda *_: 0)
