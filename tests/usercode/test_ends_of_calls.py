@@ -187,6 +187,16 @@ def test_the_last_report_is_the_threads_own(cluster):
     assert (treefold.last_report().items, cluster.last_report.items) == (3, 3)
 
 
+def test_a_generator_may_make_calls_and_read_the_last_report(cluster):
+    def items():
+        yield treefold.last_report().items, cluster.last_report.items
+        yield treefold.map_reduce(abs, max, range(5), cluster=cluster), 0
+
+    treefold.map_reduce(abs, max, range(3), cluster=cluster)
+    assert treefold.map_reduce(list, operator.add, items(), cluster=cluster) == [3, 3, 4, 0]
+    assert (treefold.last_report().items, cluster.last_report.items) == (2, 2)
+
+
 def test_run_saves_the_reports_of_refused_calls_and_of_forked_children(tmp_path):
     text = """
         child = multiprocessing.get_context("fork").Process(target=lambda: treefold.map_reduce(abs, max, range(7)))

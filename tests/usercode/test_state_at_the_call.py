@@ -17,6 +17,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._pack.packet import from_message
 
 NAME = "SURVEY_" + "GAIN"
 
@@ -233,7 +234,40 @@ def test_a_late_global_that_changes_after_another_was_fetched(cluster, module, g
     assert job.result() == [[1], [1]]
 
 
+def test_every_node_gets_one_text_of_a_module_that_is_edited(packed, write_module):
+    write_module("kernel.py", "GAIN = 1")
+    write_module("solver.py", "import kernel")
+    job = packed(abs, max, range(2))
+
+    def text(module):
+        bundle, _ = from_message(memoryview(b"".join(job.answer(pickle.dumps(("file", module)), b""))))
+        return pickle.loads(bundle)["kernel"].content
+
+    assert text("kernel") == b"GAIN = 1"
+    write_module("kernel.py", "GAIN = 1000")
+    assert text("kernel") == text("solver") == b"GAIN = 1"
+
+
 # The last step of a submitted job
+
+
+@pytest.mark.parametrize("timeout", [None, 5])
+def test_the_nodes_are_free_during_the_last_step(cluster, gate, tmp_path, timeout):
+    def slow_on_initial(a, b):
+        if a is None:
+            (tmp_path / "begun").touch()
+            gate.wait()
+        return b + (a or 0)
+
+    job = cluster.submit(abs, slow_on_initial, range(4), initial=None, check_op=False, timeout=timeout)
+    while not job.done() and (not (tmp_path / "begun").exists() or cluster.status()[0]["jobs"]):
+        time.sleep(0.01)
+    if timeout:
+        assert isinstance(job.exception(), treefold.JobTimeout)
+    else:
+        gate.open()
+        assert job.result() == 6
+
 
 RANKING = """
     import os, ranking

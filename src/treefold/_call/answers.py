@@ -50,6 +50,9 @@ class Answers:
         self._shipment, self._first_later_part = shipment, parts
         self._known = len(shipment.reach.modules), len(shipment.reach.strings)
         self._later_parts: list[list[memoryview]] = []
+        self.first_files = pickle.dumps({})
+        self._files: dict[str, Any] = {}
+        self._bundles: dict[str, bytes] = {}
         self.at_submit: GlobalsAtSubmit | None = None
         self._called_at = time.monotonic()
         self.lock = threading.RLock()
@@ -69,7 +72,14 @@ class Answers:
         return time.monotonic() - self._called_at
 
     def file(self, module: str) -> bytes:
-        return catalogue.look_again(module)
+        if module not in self._bundles:
+            self._bundles[module] = self._as_first_sent(catalogue.look_again(module))
+        return self._bundles[module]
+
+    def _as_first_sent(self, bundle: bytes) -> bytes:
+        """Every node and stage gets one text of a module, although its file may be edited meanwhile."""
+        self._files = self._files or pickle.loads(self.first_files)
+        return pickle.dumps({name: self._files.setdefault(name, file) for name, file in pickle.loads(bundle).items()})
 
     def variable(self, name: str) -> tuple[str | None]:
         self._shipment.reach.strings.add(name)  # A checkpoint then depends on it.
@@ -98,7 +108,8 @@ class Answers:
             part = self._shipment.add({}, lenient=True, reopens=reopens)
             reach = self._shipment.reach
             self._known = len(reach.modules), len(reach.strings)
-            extras = catalogue.bundle(reach.modules), capture_variables(reach.strings), builds_for(reach.modules)
+            files = self._as_first_sent(catalogue.bundle(reach.modules))
+            extras = files, capture_variables(reach.strings), builds_for(reach.modules)
             self._later_parts.append(
                 [memoryview(b"".join(to_message(lambda beside: LaterPart(Packet.of(*part, beside), *extras))))]
             )

@@ -97,7 +97,7 @@ class PackedJob:
         self._on_error = options["on_error"]
         check_arguments(fn, op, setup, self._on_error)
         self._source, self._passes, self._writers = items, passes or Passes(), dict[int, int]()
-        self._deadline, self.readers = deadline, Readers()
+        self.deadline, self.readers = deadline, Readers()
         """Any thread but the caller's is among these while it uses the inputs."""
         self._warnings: list[str] = []
         self._changed_in_items: dict[Span, dict[int, bool]] = {}
@@ -146,7 +146,7 @@ class PackedJob:
         self.variables = pickle.dumps(self._variables)
         """They may be secrets, so they travel with the job's admission, and not among the inputs that nodes cache."""
         beside: list[Buffer] = []
-        files = catalogue.bundle(shipment.reach.modules)
+        files = self._answers.first_files = catalogue.bundle(shipment.reach.modules)
         manifest = Manifest(
             threads=threads,
             files=payload_for(files, beside),
@@ -217,7 +217,7 @@ class PackedJob:
         bad_items = BadItems(self._on_error) if self._on_error is not None else None
         with default_float_state(), one_thread():
             for index in self._manifest.verified:
-                if self._deadline is not None and time.monotonic() > self._deadline:
+                if self.deadline is not None and time.monotonic() > self.deadline:
                     raise JobTimeout("the job timed out before it began, while the caller mapped items for verify=")
                 folder = Folder(self._fn, self._op, self._initial, bad_items=bad_items)
                 call_here(folder.fold, [Ownership().copy(self.items[index])], index, {index: expect})

@@ -25,16 +25,22 @@ class LastReport:
 
     def __init__(self) -> None:
         self._own = threading.local()
-        self._any: tuple[int, Reporter] | None = None
+        self._any: tuple[int, int, Reporter] | None = None
 
-    def note(self, reporter: Reporter) -> None:
-        self._own.last = self._any = os.getpid(), reporter
+    def begin(self, reporter: Reporter) -> None:
+        """Other threads wait for it from now on. Its own may still be drawing items, or showing progress."""
+        self._any = os.getpid(), threading.get_ident(), reporter
+
+    def end(self, reporter: Reporter) -> None:
+        """As the call returns, so that it comes after any that its generator has made."""
+        self._own.last = self._any = os.getpid(), 0, reporter
 
     def get(self) -> Report | None:
         if (last := getattr(self._own, "last", self._any)) is None:
             return None
-        pid, reporter = last
-        return reporter.report() if pid == os.getpid() or reporter.done() else None  # a fork would wait for ever
+        pid, thread, reporter = last
+        would_wait_for_ever = pid != os.getpid() or thread == threading.get_ident()
+        return None if would_wait_for_ever and not reporter.done() else reporter.report()
 
 
 last_blocking = LastReport()
@@ -49,6 +55,8 @@ class Call:
         self.report_file: Path | None = None
         self.readers = Readers()
         self.in_callers_thread: InThread | None = None
+        self.last_reports = [] if self.is_submitted else [last_blocking]
+        """Those that are to have its report."""
         self.is_launched = False
         """Whether the loop has the job, and so will make its report."""
         self.stop: Callable[[], None] = lambda: None
@@ -60,8 +68,6 @@ class Call:
     def run(self, work: Callable[["Call"], Result]) -> Result:
         is_going_on = False
         try:
-            if not self.is_submitted:
-                last_blocking.note(self.job._reporter)
             self.report_file = None if _worker.inside else next_report_file()
             if self._timeout is not None:
                 if not self._timeout >= 0:
@@ -78,12 +84,15 @@ class Call:
             try:
                 if not is_going_on:
                     self._end()
+                for each in self.last_reports if is_going_on else ():
+                    each.end(self.job._reporter)
             except BaseException:  # Ctrl-C, perhaps for the second time
                 self._end()
                 raise
 
     def again(self) -> "Call":
         """Another try, with the same deadline."""
+        self.last_reports = []
         return Call(self._timeout, called_at=self.tally.called_at)
 
     def _end(self) -> None:
@@ -95,6 +104,8 @@ class Call:
         if not (self.is_launched or reporter.done()):
             reporter.set_result(empty_report)
             self.unless_launched()
+        for each in self.last_reports:
+            each.end(reporter)
         self.readers.close()
         self.let_go()
         if self.report_file:  # here, since a forked child ends without waiting for anything

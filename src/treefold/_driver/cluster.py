@@ -187,7 +187,7 @@ class Cluster:
         options: CallOptions,
     ) -> Result:
         job: Job[Callable[[], Result]] = call.job
-        self._last_report.note(job._reporter)
+        call.last_reports.append(self._last_report)
         with progress_sink(options.get("progress"), name_of_job(fn, options)) as sink:
             updates = Updates()
             call.in_callers_thread = functools.partial(updates.ask, job)
@@ -215,7 +215,7 @@ class Cluster:
         updates = Updates() if options.get("progress", False) is not False else None
 
         def start(call: Call) -> Job[Result]:
-            self._last_report.note(job._reporter)
+            call.last_reports.append(self._last_report)
             self._start(call, fn, op, items, with_defaults(options), updates)
             return job
 
@@ -344,6 +344,8 @@ class Cluster:
             policy = dataclasses.replace(policy, costs=known)
         packed.detach(self._copies)
         job._threads = self._threads if is_submitted else None
+        for each in call.last_reports:
+            each.begin(job._reporter)
         call.stop = functools.partial(self._loop.call, self._session.end, admit.job)
         if folder and isinstance(packed, CheckpointedJob):
             saver = Saver.resuming(folder, packed, {link.facts.processor for link in links})

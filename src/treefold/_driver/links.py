@@ -46,6 +46,9 @@ class Link:
     silent: bool = False
     """A job has given up waiting for it, and nothing has come since."""
     is_leaving: bool = False
+    last_output: int = 0
+    unconfirmed_bytes: int = 0
+    """Of the output up to that number."""
     wants_redial: asyncio.Event = field(default_factory=asyncio.Event)
     has_path: dict[bytes, bool] = field(default_factory=dict)
     """What the node has last said of each path that it was asked about."""

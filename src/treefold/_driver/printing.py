@@ -15,8 +15,10 @@ from .._errors import JobTimeout
 from .._report.output import OutputPrinter
 from .._waiting import Latch
 from .._wire.pool import in_background
+from .._wire.protocol import Logged, Output, size_of
 
 BRIEF_S = 1.0
+MOST_WAITING_BYTES = 16 << 20
 IMPATIENT = (KeyboardInterrupt, JobTimeout)
 """After these, the caller waits only briefly for a reader."""
 
@@ -26,15 +28,28 @@ class Printing:
         self._printer, self._pid, self._has_printed = OutputPrinter(), os.getpid(), False
         self._actions: queue.SimpleQueue[Callable[[], None] | Latch | None] = queue.SimpleQueue()
         self._ended = Latch()
+        self._taken_bytes = self._shown_bytes = 0
         self._flushes: set[Latch] = set()
         atexit.register(self._flush_at_exit)
         self._thread = in_background(self._print)
 
-    def write(self, node: str, stream: int, text: str) -> None:
-        self._put(functools.partial(self._printer.write, node, stream, text))
+    def show(self, node: str, output: Output | Logged) -> None:
+        def show_it() -> None:
+            self._shown_bytes += size_of(output)
+            if isinstance(output, Output):
+                self._printer.write(node, output.stream, output.text)
+            else:
+                self._printer.log(node, output.record)
 
-    def log(self, node: str, record: bytes) -> None:
-        self._put(functools.partial(self._printer.log, node, record))
+        self._taken_bytes += size_of(output)
+        self._put(show_it)
+
+    def when_it_has_room(self, go_on: Callable[[], None]) -> None:
+        """With so much waiting for the reader, workers wait too, as a loop would."""
+        if self._taken_bytes - self._shown_bytes < MOST_WAITING_BYTES:
+            go_on()
+        else:
+            self._put(go_on)
 
     def warn(self, text: str) -> None:
         self._put(functools.partial(logging.getLogger("treefold").warning, "treefold: %s", text))

@@ -21,6 +21,7 @@ from .._core.messages import DRIVER, End, Names, NodeId, Status
 from .._core.stand_ins import Makers
 from .._core.timings import ANSWER_S, DIAL_S, PATIENCE_S
 from .._core.tree import shifted
+from .._errors import JobTimeout
 from .._pack.buffers import Buffer
 from .._python.frames import without_our_frames
 from .._report.model import Progress
@@ -62,7 +63,7 @@ class Run:
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
-        self._readers = packed.readers
+        self._readers, self._deadline = packed.readers, packed.deadline
         self._blocks, self._requirements = blocks, packed.requirements
         packed.verdicts.maps.append(coordinator.attempts.verdicts)
         self._folder, self._processor, self._kinds_warning = packed.folder, packed.processor, ""
@@ -146,7 +147,7 @@ class Run:
         self._timer.cancel()
         self._timer = self._loop.call_later(ANSWER_S if self._yet_to_end else 0, self.close)
 
-    def _free_the_nodes(self) -> None:
+    def _free_the_nodes(self, outcome: str = "") -> None:
         if self.ended:
             return
         self.tally.ended_at = self.tally.ended_at or time.monotonic()
@@ -158,7 +159,7 @@ class Run:
         self._yet_to_end = {member.id for member in members if member.live}
         for member in members:
             if link := self._links.by_node.get(member.id):
-                link.send(End(self.id, _outcome_of(self.job)))
+                link.send(End(self.id, outcome or _outcome_of(self.job)))
 
     def close(self) -> None:
         self.end()
@@ -228,6 +229,9 @@ class Run:
                 packed.note_bad_items(shifted((0, admit.count), admit.first), errors)
             self.tally.result_bytes, self.tally.bad_items = len(root), packed.bad_items()
             packed.add_warning(self._kinds_warning)
+            if packed.is_submitted:  # its last step may take long, and the round would seem to stand still
+                with contextlib.suppress(RuntimeError):  # the cluster has been closed
+                    self._loop.call_soon_threadsafe(self._free_the_nodes, "succeeded")
             self.settle(functools.partial(self._deliver, packed, root))
 
     def _finish_at_once(self, root: bytes, makers: Makers) -> None:
@@ -267,6 +271,8 @@ class Run:
                 self._command(now)
             except Exception as error:  # left to the loop's handler, it would end the other jobs too
                 self.fail(error)
+        elif self._deadline is not None and now >= self._deadline:
+            self.fail(JobTimeout("the job timed out in its last step, in the calling process"))
         if reassessed := self.coordinator.reassessed:
             self._news.tell(reassessed, now)
             reassessed.clear()

@@ -19,6 +19,7 @@ from .._wire.frames import BadFrame
 from .._wire.handshake import Credentials
 from .._wire.pool import Cancelled, Pool, Scope, channel_to, in_background, in_background_for
 from .._wire.protocol import (
+    OUTPUT_WINDOW_BYTES,
     AskOverview,
     AskStamp,
     Busy,
@@ -31,12 +32,14 @@ from .._wire.protocol import (
     PullAnswer,
     PullChunks,
     PullPage,
+    Received,
     Relay,
     Request,
     Stamp,
     Undeliverable,
     Versions,
     Warned,
+    size_of,
 )
 from .._wire.streams import answer_requests, new_buffer
 from .builds import NodeBuilds
@@ -244,7 +247,7 @@ class Session:
             case Undeliverable(job, why) if job in self.runs:
                 self.runs[job].fail(NotSerializable(f"between the caller and node {address}, {why}"))
             case Undeliverable("", why):
-                self.heard(link, Output(2, f"treefold: {why}\n"))
+                self.printing.show(address, Output(2, f"treefold: {why}\n"))
             case Busy(lag_s):
                 for run in self.runs.values():
                     run.coordinator.lags(node, lag_s)
@@ -252,10 +255,8 @@ class Session:
                 self.save_now()
             case Dial():
                 self._dials.put(link.reached)
-            case Output(stream, text):
-                self.printing.write(address, stream, text)
-            case Logged(record):
-                self.printing.log(address, record)
+            case Output() | Logged():
+                self._take_output(link, message)
             case Stamp(path, stamp):
                 had, link.has_path[path] = link.has_path.get(path), bool(stamp)
                 for run in self.runs.values() if had != bool(stamp) else ():
@@ -266,6 +267,19 @@ class Session:
                 self.builds.heard(link, message)
             case Overview() if node in self._overviews:
                 self._overviews.pop(node).set_result(message)
+
+    def _take_output(self, link: Link, output: Output | Logged) -> None:
+        def confirm() -> None:
+            with contextlib.suppress(RuntimeError):  # the cluster has been closed
+                self._loop.call_soon_threadsafe(link.send, Received(output.number))
+
+        if output.number > link.last_output:
+            link.last_output = output.number
+            self.printing.show(link.facts.address, output)
+        link.unconfirmed_bytes += size_of(output)
+        if link.unconfirmed_bytes > OUTPUT_WINDOW_BYTES // 8:
+            link.unconfirmed_bytes = 0
+            self.printing.when_it_has_room(confirm)
 
     def warn(self, text: str) -> None:
         self.printing.warn(text)

@@ -9,14 +9,14 @@ from collections.abc import Callable
 from concurrent.futures import Executor
 
 from .._core.messages import DRIVER, DriverId, Message, Peer, Status
+from .._core.timings import PATIENCE_S
 from .._wire.channel import Channel
 from .._wire.control import Control
 from .._wire.pool import Cancelled, Pool, Scope
 from .._wire.protocol import Dial, Logged, Output, Relay
 from .arena import Storage
+from .outbox import Outbox
 
-OUTPUT_RATE = 256 << 10  # bytes a second
-OUTPUT_BURST = 1 << 20
 MOST_ERRORS, FETCH_AGAIN_S = 100, 0.1
 
 
@@ -44,8 +44,9 @@ class Client:
         self._dial_changed = threading.Condition()
         self._waiting = self._asked = 0
         self._closed = False
-        self._output_paid_at = 0.0
-        self._dropping = False
+        self.outbox = Outbox(
+            self._send_output, lambda: not self.control or self._loop.time() > self.heard_at + PATIENCE_S
+        )
 
     @functools.cached_property
     def storage(self) -> Storage:
@@ -62,6 +63,7 @@ class Client:
         earlier, self.control = self.control, control
         if earlier:
             earlier.abort()
+        self.outbox.send_again()
         with self._dial_changed:
             self._asked = 0  # what was asked on the earlier connection may be lost
             self._ask_for_channels()
@@ -73,16 +75,9 @@ class Client:
         if self.control and not self.control.backed_up:
             self.control.send(message)
 
-    def forward(self, message: Output | Logged) -> None:
-        now = time.monotonic()
-        was_dropping = self._dropping
-        self._dropping = self._output_paid_at - now > OUTPUT_BURST / OUTPUT_RATE / (2 if was_dropping else 1)
-        if not self._dropping:
-            nbytes = len(message.text if isinstance(message, Output) else message.record)
-            self._output_paid_at = max(self._output_paid_at, now) + nbytes / OUTPUT_RATE
-            self.send(message)
-        elif not was_dropping:
-            self.send(Output(2, "treefold: workers are printing too fast, so some of their output is dropped\n"))
+    def _send_output(self, message: Output | Logged) -> None:
+        if self.control:
+            self.control.send(message)
 
     def keep_trying(self, fetch: Callable[[], object], scope: Scope, on_error: Callable[[], None]) -> None:
         """Silence is waited out, and the driver judges it. Errors from a driver that is there end in an exception."""

@@ -49,6 +49,7 @@ from .._wire.protocol import (
     PullChunks,
     PullPiece,
     PullStripes,
+    Received,
     Register,
     Request,
     Stamp,
@@ -284,7 +285,10 @@ class _Node:
                 runtime.cancel(message.call, hello.owner)
             elif client := runtime.clients.get(driver):
                 client.heard_at = self._loop.time()
-                runtime.heard(driver, message)
+                if isinstance(message, Received):
+                    client.outbox.received(message.number)
+                else:
+                    runtime.heard(driver, message)
 
         def closed(by_driver: bool) -> None:
             if (client := runtime.clients.get(driver)) and client.control is control:

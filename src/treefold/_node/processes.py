@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import math
 import os
@@ -117,10 +118,26 @@ class WorkerProcess:
         self._received, self._unsent, self._tail = bytearray(), bytearray(), b""
         for each, read in ((self._socket, self._read), (self._logs, self._read_logs)):
             each.setblocking(False)
-            self._loop.add_reader(each, read)
+            self._watch(each.fileno(), read)
         for stream, pipe in self._pipes.items():
             os.set_blocking(pipe, False)
-            self._loop.add_reader(pipe, self._read_output, stream)
+            self._watch(pipe, functools.partial(self._read_output, stream))
+
+    def _watch(self, fd: int, read: Callable[[], None]) -> None:
+        """A worker waits while its driver's output is backed up. So does its result, or quick tasks would not."""
+
+        def read_if_there_is_room() -> None:
+            if self.client.outbox.is_full:
+                self._loop.remove_reader(fd)
+                self.client.outbox.when_it_has_room(go_on)
+            else:
+                read()
+
+        def go_on() -> None:
+            if self._socket.fileno() >= 0 and not self._offence:
+                self._loop.add_reader(fd, read_if_there_is_room)
+
+        self._loop.add_reader(fd, read_if_there_is_room)
 
     def private_bytes(self) -> int:
         """The pages that a fork has copied look like those it shares, so they are allowed for and not measured."""
@@ -275,7 +292,7 @@ class WorkerProcess:
             with contextlib.suppress(ValueError, TypeError, LookupError, RecursionError):
                 fields = json.loads(record)
                 if all(isinstance(fields[name], kind) for name, kind in _RECORD_FIELDS.items()):
-                    self.client.forward(Logged(record))
+                    self.client.outbox.add(Logged(record))
 
     def _read_output(self, stream: int, flush: bool = False) -> None:
         data = b""
@@ -288,4 +305,4 @@ class WorkerProcess:
         cut = len(data) if flush or len(data) > LONGEST_LINE else data.rfind(b"\n") + 1
         self._unfinished_lines[stream] = data[cut:]
         if lines := _NOT_THE_USERS.sub(b"", data[:cut]):
-            self.client.forward(Output(stream, lines.decode(errors="replace").removesuffix("\n") + "\n"))
+            self.client.outbox.add(Output(stream, lines.decode(errors="replace").removesuffix("\n") + "\n"))

@@ -11,6 +11,8 @@ from .._core.stand_ins import Makers
 from .._core.tree import Span
 
 VERSION = 5
+OUTPUT_WINDOW_BYTES = 256 << 10
+"""So much of its workers' output may be on its way from a node."""
 
 
 class Hello(Message):
@@ -97,10 +99,23 @@ class Busy(Message):
 class Output(Message):
     stream: int
     text: str
+    number: int = 0
+    """Numbers rise, so that what is sent again on a new connection is shown once."""
 
 
 class Logged(Message):
     record: bytes
+    number: int = 0
+
+
+class Received(Message):
+    """The driver has all output up to this."""
+
+    number: int
+
+
+def size_of(output: Output | Logged) -> int:
+    return 64 + len(output.text if isinstance(output, Output) else output.record)
 
 
 class ClearCache(Message):
@@ -131,7 +146,7 @@ class Undeliverable(Message):
     why: str
 
 
-DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskVersions | ClearCache | Drain | Cancel
+DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskVersions | ClearCache | Drain | Cancel | Received
 NodeSays = Status | Members | Overview | Stamp | Versions | Dial | Busy | Output | Logged | Warned | Undeliverable
 
 

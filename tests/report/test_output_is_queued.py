@@ -1,0 +1,62 @@
+"""Workers' output is queued, and dropped only while the caller is silent."""
+
+import logging
+import operator
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+import treefold
+
+
+@pytest.mark.parametrize("is_cut", [False, True], ids=["steady", "connections break"])
+def test_a_flood_arrives_whole_and_once(capfd, caplog, is_cut):
+    def fn(item):
+        print("line", item, "." * 1000)
+        if item % 10 == 0:
+            logging.getLogger("survey").error("record %d", item)
+        time.sleep(0.001 * is_cut)
+        return item
+
+    with treefold.Cluster.local(1, 2) as cluster:
+        (link,) = cluster._session.links.by_node.values()
+
+        def cut(progress):
+            if is_cut and 0 < progress.items_done < 3000:
+                cluster._loop.post(link.wants_redial.set)
+
+        assert cluster.map_reduce(fn, operator.add, range(4000), progress=cut) == sum(range(4000))
+    assert sorted(map(int, re.findall(r"line (\d+) \.{1000}\n", capfd.readouterr().out))) == [*range(4000)]
+    assert sum("record" in each.message for each in caplog.records) == 400
+
+
+PAUSED = """
+import os, pathlib, signal, treefold
+
+def fn(_, caller=os.getpid()):
+    os.kill(caller, signal.SIGSTOP)
+    for line in range(10_000):
+        print("line", line, "." * 1000)
+    pathlib.Path("printed").touch()
+
+with treefold.Cluster.local(1, 1) as cluster:
+    cluster.map_reduce(fn, max, range(1))
+"""
+
+
+def test_a_silent_caller_holds_no_worker_and_is_told_what_it_lost(tmp_path):
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", PAUSED], cwd=tmp_path, text=True, **pipes) as caller:
+        try:
+            while not (tmp_path / "printed").exists() and caller.poll() is None:
+                time.sleep(0.05)
+        finally:
+            os.kill(caller.pid, signal.SIGCONT)
+        out, errors = caller.communicate(timeout=100)
+    dropped = [int(each.replace(",", "")) for each in re.findall(r"([\d,]+) lines of output were dropped", errors)]
+    assert sum(dropped) > 0 and out.count("line") + sum(dropped) == 10_000
