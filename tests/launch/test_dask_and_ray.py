@@ -5,6 +5,7 @@ import functools
 import operator
 import secrets
 import socket
+import sys
 import time
 
 import numpy as np
@@ -14,7 +15,11 @@ import pytest
 import treefold
 from benchmarks.systems import fresh_site, on_dask, on_ray
 from testbed.driver import kept
+from tests.nodes.test_connections import free_address
+from treefold._launch.group import NodeGroup
 from treefold._launch.hosted import checked_request
+from treefold._launch.launch import Launch
+from treefold._launch.supervised import LOOPBACK, NodeOptions
 
 KEY = "0123456789abcdef" * 4
 
@@ -94,6 +99,7 @@ def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system):
     pytest.importorskip(system.module)
     with fresh_site(3) as site:
         bed = site.bed
+        site.env["CUDA_VISIBLE_DEVICES"] = "0,1"  # Ray is told of none, and so gives none out.
         system.start(site)
         caller, other = site.driver(), site.driver()
         for joining in [driver.submit(system.join) for driver in (caller, other)]:
@@ -102,6 +108,7 @@ def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system):
         assert caller.run(open_cluster, system) == [4, 4]
         nodes = [node for host in range(3) for node in nodes_on(bed, host)]
         assert len(nodes) == 2
+        assert {node.environ()["CUDA_VISIBLE_DEVICES"] for node in nodes} == {"" if system.module == "ray" else "0,1"}
         assert caller.run(run_a_job) == {bed.hostname(1), bed.hostname(2)}
         assert not any(KEY in str((node.cmdline(), node.environ())) for node in nodes)
         assert not other.run(system.runs_a_task, 1)
@@ -131,6 +138,44 @@ def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system):
 
         logs = [path for path in site.scratch.rglob("*") if path.is_file()]
         assert logs and not [path for path in logs if KEY.encode() in path.read_bytes()]
+
+
+def occupy_the_first_worker_of_each_host():
+    client = kept()["client"]
+    firsts = {address.rpartition(":")[0]: address for address in sorted(client.nthreads(), reverse=True)}.values()
+    kept()["tasks"] = [client.submit(time.sleep, 600, workers=[address], pure=False) for address in firsts]
+    while sum(map(len, client.processing().values())) < len(firsts):
+        time.sleep(0.01)
+
+
+def take_a_turn(system):
+    with system.cluster(connect_timeout=120) as cluster:
+        return cluster.map_reduce(abs, operator.add, range(10))
+
+
+def test_dask_gives_what_is_free_to_one_caller_at_a_time():
+    pytest.importorskip("distributed")
+    with fresh_site(3) as site:
+        (system := Dask()).start(site)
+        callers = site.driver(), site.driver()
+        for joining in [driver.submit(system.join) for driver in callers]:
+            joining.result()
+        for _ in range(3):
+            assert [turn.result() for turn in [each.submit(take_a_turn, system) for each in callers]] == [45, 45]
+
+        callers[0].run(occupy_the_first_worker_of_each_host)
+        assert callers[0].run(open_cluster, system, workers=2) == [2, 2]
+        callers[0].run(leave_the_block)
+
+        site.bed.pause(2)
+        assert callers[0].run(open_cluster, system, workers=1, connect_timeout=10) == [1]
+
+
+def test_a_machine_that_is_lost_after_its_node_has_started_costs_only_itself():
+    with contextlib.closing(NodeGroup([Launch("node", NodeOptions(sys.executable, 1).command(LOOPBACK))], KEY)) as one:
+        started = contextlib.nullcontext([*one.addresses, free_address()])
+        with treefold.Cluster._owning(started, KEY, 20) as cluster:
+            assert cluster.map_reduce(abs, operator.add, range(10)) == 45
 
 
 @pytest.mark.parametrize(

@@ -163,8 +163,9 @@ class Cluster:
     def _owning(cls, nodes: contextlib.AbstractContextManager[list[str]], key: str, connect_timeout: float) -> Self:
         with contextlib.ExitStack() as stack:
             addresses = stack.enter_context(nodes)
-            cluster = cls(addresses, min_nodes=len(addresses), key=key, connect_timeout=connect_timeout)
+            cluster = cls(addresses, min_nodes=1, key=key, connect_timeout=connect_timeout)
             cluster._resources.push(stack.pop_all())
+        cluster._await(cluster._session.links.wait_until_all_are_tried())  # One may have been lost since it started.
         return cluster
 
     @shows_options()

@@ -133,6 +133,10 @@ class Links:
             self.ask_for_members()
             await asyncio.sleep(pause_s)
 
+    async def wait_until_all_are_tried(self) -> None:
+        while not self._tried.issuperset(self._seeds):
+            await asyncio.sleep(0.02)
+
     def ask_for_members(self) -> None:
         """A seed has the freshest list. Others are asked in turn, in case the seeds are lost."""
         if links := [link for link in self.connected() if not link.silent]:

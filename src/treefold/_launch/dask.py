@@ -3,7 +3,11 @@
 They end when Dask cancels them, as it does when the caller lets go of their futures, or dies.
 """
 
+import asyncio
 import contextlib
+import functools
+import itertools
+import random
 import secrets
 import time
 from collections.abc import Callable, Hashable, Iterator
@@ -13,93 +17,120 @@ from typing import Any
 from distributed import Client, Status, get_worker
 from distributed.comm import get_address_host
 
-from treefold._core.timings import STOP_S
+from treefold._core.timings import QUESTION_S, STOP_S
 from treefold._cores import own_cores
-from treefold._errors import ClusterUnreachable
 from treefold._launch.hosted import STILL_BUSY, NodeRequest, Outcome, started_addresses
 from treefold._launch.supervised import LOOPBACK
 
-_POLL_S = 0.05
+_POLL_S, _FIRST_TRY_S = 0.05, 1.0
+_RANDOM = random.SystemRandom()  # The global one is the user's, and two callers may have seeded it alike.
 _PRIORITY = 10**9  # ahead of the tasks that are waiting already
 
-_holding: dict[str, Outcome] = {}
-"""In a Dask worker, by task."""
+_holding: dict[str, Outcome | None] = {}
+"""In a Dask worker, by task. It is None while the node starts."""
+
+
+class _Machine:
+    """Its threads are held all or not at all. Two callers that each kept some would wait for each other."""
+
+    def __init__(self, client: Client, prefix: str, workers: dict[str, tuple[int, int]], request: NodeRequest) -> None:
+        self.name, self.workers = next(iter(workers)), workers
+        self._client, self._keys = client, (f"{prefix}-{number}" for number in itertools.count())
+        limits = [limit for _, limit in workers.values()]
+        host = LOOPBACK if self.name.startswith("inproc:") else get_address_host(self.name)
+        self._node = request.on(host, sum(count for count, _ in workers.values()), sum(limits) if all(limits) else 0)
+        self._tasks: list[Any] = []
+        self._patience_s, self._due_at = _FIRST_TRY_S, 0.0
+        self.outcome = STILL_BUSY
+
+    def advance(self, holding: dict[str, Outcome | None], busy: Callable[[], dict[str, Any]]) -> None:
+        if errors := [task.exception() for task in self._tasks if task.status == "error"]:
+            self.outcome = Outcome(failure=repr(errors[0]))
+        elif self._tasks and all(task.key in holding for task in self._tasks):
+            self.outcome = holding[self._tasks[0].key] or STILL_BUSY
+        elif (now := time.monotonic()) >= self._due_at and self._tasks:
+            self.release()
+            self._due_at = now + _RANDOM.uniform(0, _FIRST_TRY_S)
+        elif now >= self._due_at:
+            self._ask_for_threads(busy())
+            self._due_at, self._patience_s = now + self._patience_s * _RANDOM.uniform(1, 2), 2 * self._patience_s
+
+    def release(self) -> None:
+        while self._tasks:
+            self._tasks.pop().release()
+
+    def _ask_for_threads(self, tasks_on: dict[str, Any]) -> None:
+        by_freedom = sorted(
+            (len(tasks_on.get(address, ())) + thread >= count, thread, address)
+            for address, (count, _) in self.workers.items()
+            for thread in range(count)
+        )
+        for *_, address in by_freedom[: self._node.workers]:
+            node = None if self._tasks else self._node
+            self._tasks += [
+                self._client.submit(_hold, node, key=next(self._keys), workers=[address], priority=_PRIORITY)
+            ]
 
 
 @contextlib.contextmanager
 def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterator[list[str]]:
     if not isinstance(client, Client) or client.asynchronous:
         raise TypeError(f"from_dask needs a distributed.Client that is not asynchronous, not {client!r}")
-    prefix = f"treefold-{secrets.token_hex(8)}"
-    machines: dict[str, list[Any]] = {}
+    prefix, everyone = f"treefold-{secrets.token_hex(8)}", [*client.nthreads()]
+    sizes = _ask_each(client, everyone, max(timeout_s, STOP_S), _describe)
+    machines = [_Machine(client, f"{prefix}-{at}", each, request) for at, each in enumerate(_by_machine(sizes))]
     try:
-        for workers in _workers_by_machine(client, timeout_s):
-            threads = [address for address, (count, _) in workers.items() for _ in range(count)]
-            limits = [limit for _, limit in workers.values()]
-            host = LOOPBACK if threads[0].startswith("inproc:") else get_address_host(threads[0])
-            node = request.on(host, len(threads), sum(limits) if all(limits) else 0)
-            machines[threads[0]] = [
-                client.submit(
-                    _hold,
-                    None if index else node,
-                    key=f"{prefix}-{len(machines)}-{index}",
-                    workers=[address],
-                    priority=_PRIORITY,
-                )
-                for index, address in enumerate(threads[: node.workers])
-            ]
-
-        def outcomes(holding: dict[str, Outcome]) -> dict[str, Outcome]:
-            return {name: _outcome(tasks, holding) for name, tasks in machines.items()}
-
-        found = outcomes(_wait(client, prefix, lambda holding: STILL_BUSY not in outcomes(holding).values(), timeout_s))
-        _release([task for name, tasks in machines.items() if not found[name].address for task in tasks])
-        yield started_addresses("Dask", found)
+        for holding in _polls(client, [*sizes], prefix, timeout_s):
+            busy = functools.cache(client.processing)
+            for machine in machines:
+                if machine.outcome is STILL_BUSY:
+                    machine.advance(holding, busy)
+            if not any(machine.outcome is STILL_BUSY for machine in machines):
+                break
+        for machine in machines:
+            if not machine.outcome.address:
+                machine.release()
+        silent = {address: Outcome(failure="it does not answer") for address in everyone if address not in sizes}
+        yield started_addresses("Dask", silent | {machine.name: machine.outcome for machine in machines})
     finally:
-        _release([task for tasks in machines.values() for task in tasks])
+        for machine in machines:
+            machine.release()
         if client.status == "running" and not client.asynchronous:  # it is in Dask's own thread, if collected there
-            with contextlib.suppress(OSError):  # what cannot answer stops its node when it can
-                _wait(client, prefix, lambda holding: not holding, STOP_S)
+            all(_polls(client, [*sizes], prefix, STOP_S))  # what cannot answer stops its node when it can
 
 
-def _workers_by_machine(client: Client, timeout_s: float) -> list[dict[str, tuple[int, int]]]:
+def _by_machine(sizes: dict[str, Any]) -> list[dict[str, tuple[int, int]]]:
     """Each one's threads and memory. Two batch jobs on one machine stay apart, since each has its own cores."""
     machines: dict[Hashable, dict[str, tuple[int, int]]] = {}
-    for address, (confinement, size) in sorted(_ask_all(client, timeout_s, _describe).items()):
+    for address, (confinement, size) in sorted(sizes.items()):
         machines.setdefault((get_address_host(address), confinement), {})[address] = tuple(size)
     return [*machines.values()]
 
 
-def _outcome(tasks: list[Any], holding: dict[str, Outcome]) -> Outcome:
-    for task in tasks:
-        if task.status == "error":
-            return Outcome(failure=repr(task.exception()))
-    return holding[tasks[0].key] if all(task.key in holding for task in tasks) else STILL_BUSY
-
-
-def _wait(
-    client: Client, prefix: str, is_over: Callable[[dict[str, Outcome]], bool], timeout_s: float
-) -> dict[str, Outcome]:
-    began = time.monotonic()
+def _polls(client: Client, workers: list[str], prefix: str, timeout_s: float) -> Iterator[dict[str, Outcome | None]]:
+    """The tasks that hold a thread, until the time is up."""
+    began, answers = time.monotonic(), dict[str, Any]()
     while True:
-        answers = _ask_all(client, timeout_s, _held, prefix, on_error="ignore").values()
-        holding = {key: Outcome(*outcome) for answer in answers for key, outcome in answer.items()}
-        if is_over(holding) or (waited_s := time.monotonic() - began) > timeout_s:
-            return holding
-        time.sleep(min(_POLL_S + waited_s / 4, timeout_s - waited_s))  # each question is a line in every worker's log
+        answers |= _ask_each(client, workers, QUESTION_S, _held, prefix)
+        yield {key: outcome and Outcome(*outcome) for answer in answers.values() for key, outcome in answer.items()}
+        if (waited_s := time.monotonic() - began) > timeout_s:
+            return
+        # Each question is a line in a worker's log.
+        time.sleep(min(_POLL_S + waited_s / 4, _FIRST_TRY_S, timeout_s - waited_s))
 
 
-def _ask_all(client: Client, timeout_s: float, *call: Any, **options: Any) -> Any:
-    """`client.run` by itself would wait for a frozen worker until Dask gives it up, after five minutes."""
-    try:
-        return client.sync(client.run, *call, callback_timeout=max(timeout_s, STOP_S), **options)
-    except TimeoutError:
-        raise ClusterUnreachable("a worker of the Dask cluster does not answer") from None
+def _ask_each(client: Client, workers: list[str], timeout_s: float, *call: Any) -> dict[str, Any]:
+    """Of those that answer. One `client.run` for all would wait for a frozen worker until Dask gives it up."""
 
+    async def ask(address: str) -> Any:
+        with contextlib.suppress(OSError, KeyError):
+            return await asyncio.wait_for(client.run(*call, workers=[address]), timeout_s)
+        return {}
 
-def _release(tasks: list[Any]) -> None:
-    for task in tasks:
-        task.release()
+    async def ask_all() -> dict[str, Any]:
+        return {key: each for answer in await asyncio.gather(*map(ask, workers)) for key, each in answer.items()}
+
+    return dict(client.sync(ask_all))
 
 
 def _describe(dask_worker: Any) -> tuple[str, tuple[int, int]]:
@@ -107,15 +138,16 @@ def _describe(dask_worker: Any) -> tuple[str, tuple[int, int]]:
     return confinement, (dask_worker.state.nthreads, dask_worker.memory_manager.memory_limit or 0)
 
 
-def _held(prefix: str) -> dict[str, tuple[str, ...]]:
-    return {key: tuple(outcome) for key, outcome in _holding.copy().items() if key.startswith(prefix)}
+def _held(prefix: str) -> dict[str, tuple[str, ...] | None]:
+    return {key: outcome and tuple(outcome) for key, outcome in _holding.copy().items() if key.startswith(prefix)}
 
 
 def _hold(node: NodeRequest | None) -> None:
     worker = get_worker()
     task = worker.state.tasks[worker.get_current_task()]
-    group, _holding[task.key] = node.start() if node else (None, Outcome())
+    group = _holding[task.key] = None
     try:
+        group, _holding[task.key] = node.start() if node else (None, Outcome())
         # Dask cannot interrupt a task that it cancels, and only marks it.
         while task.state == "executing" and worker.status in (Status.running, Status.paused):
             time.sleep(_POLL_S)

@@ -1,6 +1,7 @@
 """A node on each machine of a Ray cluster, held by an actor that has its cores. Ray ends actors with their caller."""
 
 import contextlib
+import os
 from collections.abc import Iterator
 from typing import Any
 
@@ -9,6 +10,7 @@ from ray.exceptions import RayError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from treefold._core.timings import STOP_S
+from treefold._gpus import VISIBLE_GPUS
 from treefold._launch.hosted import STILL_BUSY, NodeRequest, Outcome, started_addresses
 
 
@@ -56,6 +58,7 @@ class TreefoldNode:
     """Ray shows this name in its dashboard and its list of processes."""
 
     def start(self, node: NodeRequest) -> Outcome:
+        os.environ[VISIBLE_GPUS] = ",".join(map(str, ray.get_gpu_ids()))  # If there are none, Ray leaves all in sight.
         self._group, outcome = node.start()
         return outcome
 
