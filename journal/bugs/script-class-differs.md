@@ -7,5 +7,6 @@
 - **Cause:** cloudpickle sorts a class's members, drops those that a base has too, builds an enum from its values alone, and runs the metaclass again.
 - **Fix:** `_pack/classes` takes the class apart itself: all its own members in order, an enum's aliases and each member's own number, and no second run of the
   user's metaclass unless that registers with a library.
+  The first version lost an enum's further values and failed on `np.float64` (`script_enum_loses_its_other_values`), so each member is now made by its built-in base.
 - **Cost:** none known.
 - **Test:** `tests/answers/test_classes_by_value.py::test_a_class_is_the_callers`

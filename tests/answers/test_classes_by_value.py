@@ -53,6 +53,38 @@ CLASSES = {
             P, S = (1, 0.5), (2, 2.0)
         fn = lambda i: [Phase((2, 2.0)).weight, Phase.P.name]
     """,
+    "an enum with several values for a member": """
+        import enum
+        class Phase(enum.Enum):
+            def __new__(cls, first, *others):
+                member = object.__new__(cls)
+                member._value_ = first
+                cls._value2member_map_.update(dict.fromkeys(others, member))
+                return member
+            P, S = ("P", "Pn"), ("S", "Sn")
+        fn = lambda i: [Phase("Sn").name]
+    """,
+    "enums with other types mixed in": """
+        import datetime, decimal, enum
+        @dataclasses.dataclass
+        class Size:
+            legs: int
+        class Rig(Size, enum.Enum):
+            JACK_UP = 3
+        class Day(datetime.date, enum.Enum):
+            FIRST = 2020, 1, 2
+        class Gain(np.float64, enum.Enum):
+            LOW = 0.5
+        class Step(decimal.Decimal, enum.Enum):
+            FINE = "0.25"
+        class Part:
+            __slots__ = ("of",)
+            def __init__(self, of): self.of = of
+        class Share(Part, enum.Enum):
+            HALF = 2
+        rig = Rig.JACK_UP
+        fn = lambda i: [rig.legs, repr(rig.value), Day.FIRST.day, 2 * Gain.LOW, 2 * Step.FINE, Share.HALF.of]
+    """,
     "a metaclass with a registry": """
         FILTERS = []
         class Registered(type):

@@ -8,6 +8,7 @@ import enum
 import inspect
 from typing import Any, NamedTuple
 
+import numpy as np
 from cloudpickle.cloudpickle import (
     _DYNAMIC_CLASS_TRACKER_BY_ID,
     _class_getnewargs,
@@ -18,12 +19,13 @@ from cloudpickle.cloudpickle import (
 )
 
 from treefold._pack.packages import is_library_module
+from treefold._python.containers import attributes
 from treefold._python.mentions import own_names
-from treefold._python.reductions import PLAIN_VALUES
+from treefold._python.reductions import PLAIN_VALUES, set_attributes
 
 _C_LAYOUT = ("_fields_", "_pack_", "_align_", "_layout_", "_anonymous_")
 _HOOK = "__init_subclass__"
-_MADE_WITH_AN_ENUM = ("_generate_next_value_", "_member_names_", "_member_map_", "_member_type_", "_value2member_map_")
+_MADE_WITH_AN_ENUM = ("_generate_next_value_", "_member_names_", "_member_map_", "_member_type_")
 
 
 def take_apart(kind: Any) -> tuple[Any, tuple[Any, ...], dict[str, Any]]:
@@ -32,14 +34,13 @@ def take_apart(kind: Any) -> tuple[Any, tuple[Any, ...], dict[str, Any]]:
     if issubclass(kind, enum.Enum):
         made = {*_MADE_WITH_AN_ENUM, *kind.__members__}
         members = {name: each for name, each in members.items() if name not in made}
-        plain = next((base for base in PLAIN_VALUES if issubclass(kind, base)), None)
-        values = {name: (each.value, plain and PLAIN_VALUES[plain](each)) for name, each in kind.__members__.items()}
+        by_value = kind._value2member_map_.items()
+        members["_value2member_map_"] = {value: each for value, each in by_value if each.name in kind.__members__}
+        built_in = next(base for base in kind.__mro__ if inspect.isbuiltin(vars(base).get("__new__")))
+        parts = {name: _parts_of(each, built_in) for name, each in kind.__members__.items()}
         names = {"__module__": kind.__module__, "__qualname__": kind.__qualname__}
-        return (
-            _empty_enum,
-            (kind.__name__, kind.__bases__, names, plain, values, _get_or_create_tracker_id(kind)),
-            members,
-        )
+        token = _get_or_create_tracker_id(kind)
+        return _empty_enum, (kind.__name__, kind.__bases__, names, built_in, parts, token), members
     meta, name, bases, first, *rest = _class_getnewargs(kind)
     first["__qualname__"] = kind.__qualname__
     if members.get("__slots__"):  # Slots would have no effect if they were set later.
@@ -105,29 +106,37 @@ def _empty_class(spent: list[type], *arguments: Any) -> Any:
             type.__setattr__(base, _HOOK, hook)
 
 
-def _empty_enum(
-    name: str, bases: tuple[type, ...], names: dict[str, str], plain: Any, values: dict[str, Any], token: str
-) -> Any:
-    """Each member has a value, and the number or text that it is, if `plain` is such a type. The two may differ."""
+def _parts_of(member: Any, built_in: Any) -> tuple[Any, tuple[Any, ...], dict[str, Any]]:
+    """Its value, what makes it the number, text or date that it is, and its slots. The first two may differ."""
+    arguments: tuple[Any, ...]
+    if plain := next((base for base in PLAIN_VALUES if issubclass(built_in, base)), None):
+        arguments = (PLAIN_VALUES[plain](member),)
+    elif issubclass(built_in, np.generic):
+        arguments = (member.item(),)
+    else:
+        arguments = () if built_in is object else built_in.__reduce__(member)[1]
+    slots = {name: each for name, each in attributes(member).items() if name not in vars(member)}
+    return member._value_, arguments, slots
 
-    def new_member(kind: type, *pair: Any) -> Any:
-        value, content = pair if len(pair) == 2 else pair[0]  # The metaclass wraps it again for a tuple's subclass.
-        member = plain.__new__(kind, content) if plain else object.__new__(kind)
-        member._value_ = value
+
+def _empty_enum(
+    name: str, bases: tuple[type, ...], names: dict[str, str], built_in: Any, parts: dict[str, Any], token: str
+) -> Any:
+    in_order = iter(parts.values())
+
+    def new_member(kind: type, *_: Any) -> Any:
+        value, arguments, slots = next(in_order)
+        set_attributes(member := built_in.__new__(kind, *arguments), slots | {"_value_": value})
         return member
 
     if (known := _DYNAMIC_CLASS_TRACKER_BY_ID.get(token)) is not None:
         return known
     meta: Any = type(bases[-1])
     body = meta.__prepare__(name, bases)
-    mixed_in = meta._get_mixins_(name, bases)[0]
-    is_ours = plain or mixed_in is object
-    hooks = {"__new__": new_member, "__init__": lambda *_: None} if is_ours else {}
-    for key, each in (names | hooks).items():
+    for key, each in (names | {"__new__": new_member, "__init__": lambda *_: None}).items():
         body[key] = each
-    for key, pair in values.items():
-        body[key] = pair if is_ours else pair[0]
+    for key, (value, *_) in parts.items():
+        body[key] = value if type(value) is int else 0  # A Flag's metaclass looks at these.
     kind = enum.EnumType.__new__(meta, name, bases, body) if _is_spent_metaclass(meta) else meta(name, bases, body)
-    if is_ours:
-        type.__delattr__(kind, "__init__")
+    type.__delattr__(kind, "__init__")
     return _lookup_class_or_track(token, kind)
