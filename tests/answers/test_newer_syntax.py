@@ -85,6 +85,16 @@ FUNCTIONS = {
     "alias": (12, "type Vector = list[float]\ndef fn(x: Vector):\n    return [x, str(Vector.__value__)]"),
     "recursive alias": (12, "type Tree = int | list[Tree]\ndef fn(x: Tree):\n    return [x, str(Tree.__value__)]"),
     "aliases of each other": (12, "type A = list[B]\ntype B = list[A] | int\ndef fn(x: A) -> B:\n    return x"),
+    "alias of aliases": (
+        12,
+        "type Land = int\ntype Tree = Land | list[Tree]\ntype Pair[T] = tuple[T, Land]\n"
+        "fn = lambda i: [Tree.__value__ == Land | list[Tree], typing.get_args(Pair.__value__)[1].__value__ is int]",
+    ),
+    "sentinel": (
+        15,
+        "DEAD = sentinel('DEAD')\n"
+        "program = lambda run: [x is DEAD for x in run(lambda i: [DEAD if i % 2 else i], operator.add, range(4))]",
+    ),
     "generic alias": (12, "type Pair[T] = tuple[T, T]\ndef fn(x: Pair[int]):\n    return [str(Pair[int])]"),
     "alias of an unimported name": (12, "type Table = DataFrame\ndef fn(x: Table):\n    return x"),
     "generic function": (12, "def fn[T, **P](x: T) -> T:\n    return [x, T.__name__]"),

@@ -2,7 +2,9 @@
 
 import array
 import ctypes
+import enum
 import functools
+import operator
 import types
 import weakref
 from collections.abc import Sequence
@@ -19,8 +21,10 @@ from treefold._pack import caches
 from treefold._pack.arrays import MOST_KEPT_BYTES, ArrayLayout, SentMemory, array_at, extent_of
 from treefold._pack.buffers import memory_of
 from treefold._pack.bundles import LEAST_ARRAYS, Bundles
+from treefold._pack.hooks import has_hooks, in_order
 from treefold._pack.identity import globals_of, module_space
-from treefold._pack.left_behind import Culprit, culprits, refusal, reopener_for
+from treefold._pack.left_behind import Culprit, culprits, refusal, reopener_for, stand_in
+from treefold._pack.members import base_of, has_a_reloaded_base
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, requirements
 from treefold._pack.pickling import (
@@ -44,6 +48,8 @@ from treefold._python.containers import attributes
 from treefold._python.mentions import mentions
 from treefold._python.objects import (
     CONSTANTS,
+    HEAP_TYPE,
+    SENTINEL,
     compares_by_identity,
     needs_a_token,
     reachable,
@@ -61,7 +67,7 @@ class InputPickler(Pickler):
 
     def __init__(self, reach: Reach, primed: Sequence[Any] | Pickler = (), shipment: "Shipment | None" = None) -> None:
         super().__init__(primed)
-        self._shipment, self._caches_begun = shipment, set[int]()
+        self._shipment, self._caches_begun, self._looked_at = shipment, set[int](), set[type]()
         self._ordinary: dict[type, bool] = {}
         """Types whose instances need nothing of ours, and whether they compare by identity."""
         self._forms: dict[object, object] = {}
@@ -70,6 +76,8 @@ class InputPickler(Pickler):
         self._needs: dict[types.FunctionType, Any] = {}
         self.noted: dict[int, Any] = {}
         """The objects here that compare by identity, by token."""
+        self.has_met_hooks = False
+        """Whether loading it runs the user's code."""
         self.reductions = 0
         """How many objects have been pickled by their own methods, which is what takes time."""
         self._buffer_owners = shipment.buffer_owners if shipment else ()
@@ -94,13 +102,22 @@ class InputPickler(Pickler):
                 return receive, ("reopened", kind, *obj)
             if not self._shipment and (reopen := reopener_for(kind)):
                 return reopen(obj)
-            if needs_a_token(obj) and (libraries.reducer_for(kind) or reducer_of_subclass(kind)):
+            if kind not in self._looked_at:
+                self._note_hooks(kind)
+            if needs_a_token(obj) and (libraries.reducer_for(kind) or reducer_of_subclass(kind) or kind is SENTINEL):
                 self.noted[id(obj)] = obj
             return NotImplemented if obj is array_at or obj is np.dtype else super().reducer_override(obj)
         self.reductions += 1
         if by_identity:
             self.noted[id(obj)] = obj
         return NotImplemented
+
+    def _note_hooks(self, kind: type) -> None:
+        self._looked_at.add(kind)
+        if kind.__flags__ & HEAP_TYPE and not issubclass(kind, type | enum.Enum) and has_hooks(kind):
+            self.has_met_hooks = True
+            if is_user_module(kind.__module__) and is_importable(kind):  # Its `__reduce__` may not name it.
+                self.reach.pending += [(None, "", kind)] * (kind not in self.reach.classes)
 
     def reduce_array(self, array: Array) -> Any:
         dtype, shape, is_writable = array.dtype, array.shape, array.flags.writeable
@@ -140,9 +157,16 @@ class InputPickler(Pickler):
         return Call(receive, "namespace", space), self._needs.setdefault(function, needs)
 
     def reduce_class(self, kind: type) -> Any:
+        if kind in self.reach.unnamed_bases:
+            self.reach.add_class(kind)
+            return base_of, self.reach.unnamed_bases[kind]
         if not (is_user_module(kind.__module__) and is_importable(kind)) and (recipe := caches.recipe_of(kind)):
             return self.reduce_cache(kind, recipe)
-        if is_user_module(kind.__module__) and is_importable(kind) and catalogue.no_longer_defines(kind):
+        if (
+            is_user_module(kind.__module__)
+            and is_importable(kind)
+            and (catalogue.no_longer_defines(kind) or has_a_reloaded_base(kind))
+        ):
             return self.reduce_class_by_value(kind)
         if is_importable(kind):
             self.reach.add_class(kind)
@@ -206,7 +230,7 @@ class InputPickler(Pickler):
         if culprit.place and obj is culprit.value:
             self.reach.add_module(culprit.place[0])
             return by_name, culprit.place
-        return recipe_for(obj) or (receive, ("unavailable", culprit.refusal()))
+        return recipe_for(obj) or stand_in(culprit.refusal(), obj).reduction
 
 
 def _refer(tables: TableFinder, bundles: Bundles | None, pickler: Any, obj: Any) -> Any:
@@ -258,19 +282,24 @@ class Shipment:
 
         `reopens` is False for globals that may never be used, since a node may lack a handle's file.
         """
+        first: tuple[Call, ...] = ()
         while True:
-            pickler = InputPickler(self.reach.copy(), shipment=self)
+            pickler, settings = InputPickler(self.reach.copy(), shipment=self), list[Setting]()
             batch: list[Setting] = [(None, name, value) for name, value in roots.items()]
             try:
                 with no_collections():
-                    pickler.dump(roots)
+                    pickler.dump(Call(operator.getitem, (*first, roots), -1) if first else roots)
                     while batch := pickler.reach.take_pending():
+                        settings += batch
                         pickler.dump(batch)
                     captured = _add_captured(pickler, roots) if "captured" in roots else []
                     if not self.is_stamp:
                         pickler.dump(pickler.noted.copy())
             except Exception as error:
                 self._leave_behind(batch, error, lenient, reopens)
+                continue
+            if pickler.has_met_hooks and settings and not (first or self.is_stamp):
+                first = in_order(settings, pickler.reach)
                 continue
             if not (owners := _pickled_owners(pickler) - self.buffer_owners):
                 break
@@ -280,7 +309,7 @@ class Shipment:
         self.captured += captured
         self.table_bytes += pickler.tables.nbytes
         frames, arrays = pickler.frames, pickler.arrays
-        del pickler  # The layout asks what else holds each array.
+        del pickler, settings, first  # The layout asks what else holds each array.
         layout = ArrayLayout(arrays, *self.sent, kept=self._kept)
         self.sent = [*self.sent, SentMemory(layout, self._region_count)] if arrays else self.sent
         self._region_count += len(layout.sizes)

@@ -1,5 +1,7 @@
 """Pickles type hints. From Python 3.14 they are code that runs on demand, and may name what is never imported."""
 
+import ast
+import contextlib
 import functools
 import sys
 import types
@@ -7,6 +9,11 @@ import typing
 from collections.abc import Callable
 from typing import Any
 
+from treefold._errors import NotSerializable
+from treefold._pack.packages import is_library_module
+from treefold._python.objects import SENTINEL
+
+_STARS = {typing.TypeVarTuple: "*", typing.ParamSpec: "**"}
 _VALUE = 1
 """`annotationlib.Format.VALUE`"""
 
@@ -40,26 +47,64 @@ def with_evaluated_hints(kind: type, members: dict[str, Any]) -> dict[str, Any]:
 
 
 def _reduce_alias(alias: Any) -> Any:
-    """An alias that refers to itself cannot be made by a call, so one whose value holds another alias becomes text."""
+    """One that is lazy, as the statement makes it, can be given its value later, and so can refer to itself."""
+    names, cell = (alias.__name__, alias.__module__), dict[str, Any]()
+    parameters = ", ".join(_STARS.get(type(each), "") + each.__name__ for each in alias.__type_params__)
     try:
         value = alias.__value__
-    except Exception:
-        value = alias.__name__
-    return _alias, (alias.__name__, _without_aliases(value), alias.__type_params__, alias.__module__)
+    except Exception as error:
+        return _lazy_alias, (*names, parameters, {"error": (type(error), str(error))})
+    if not parameters:
+        return _lazy_alias, (*names, "", cell), (cell, value), None, None, _fill_alias
+    if not _leads_to(alias, value, set()):
+        return _alias, (*names, value, alias.__type_params__)
+    message = f"the value of `{alias.__name__}` does not travel, since it is generic and refers to itself"
+    return _lazy_alias, (*names, parameters, {"error": (NotSerializable, message)})
 
 
-def _without_aliases(hint: Any) -> Any:
-    def holds_one(part: Any) -> bool:
-        parts = part if type(part) is list else [*filter(None, [typing.get_origin(part)]), *typing.get_args(part)]
-        return type(part) in _ALIASES or any(map(holds_one, parts))
+def _leads_to(alias: Any, hint: Any, seen: set[int]) -> bool:
+    if hint is alias or id(hint) in seen:
+        return hint is alias
+    parts = hint if type(hint) is list else [*filter(None, [typing.get_origin(hint)]), *typing.get_args(hint)]
+    if type(hint) in _ALIASES:
+        seen.add(id(hint))
+        with contextlib.suppress(Exception):
+            parts = [hint.__value__]
+    return any(_leads_to(alias, each, seen) for each in parts)
 
-    return str(hint) if holds_one(hint) else hint
+
+def _lazy_alias(name: str, module: str, parameters: str, cell: dict[str, Any]) -> Any:
+    def value() -> Any:
+        if "error" in cell:
+            raise cell["error"][0](cell["error"][1])
+        return cell["value"]
+
+    namespace, statement = {"__name__": module, "_give_value": value}, f"type Alias[{parameters}] = _give_value()"
+    tree: Any = ast.parse(statement.replace("[]", ""))
+    tree.body[0].name.id = name
+    exec(compile(tree, "<alias>", "exec"), namespace)
+    return namespace[name]
 
 
-def _alias(name: str, value: Any, parameters: Any, module: str) -> Any:
+def _fill_alias(_: Any, state: tuple[dict[str, Any], Any]) -> None:
+    state[0]["value"] = state[1]
+
+
+def _alias(name: str, module: str, value: Any, parameters: Any) -> Any:
     """An alias takes its module from the code that makes it."""
     make = types.FunctionType((lambda kind, *parts, **options: kind(*parts, **options)).__code__, {"__name__": module})
     return make(_ALIASES[0], name, value, type_params=parameters)
+
+
+def _reduce_sentinel(marker: Any) -> Any:
+    """Its own pickle is only a name. Like any `object()`, a copy has its identity by a token."""
+    is_a_librarys = is_library_module(marker.__module__) and hasattr(sys.modules[marker.__module__], marker.__name__)
+    return NotImplemented if is_a_librarys else (_sentinel, (marker.__name__, repr(marker), marker.__module__))
+
+
+def _sentinel(name: str, text: str, module: str) -> Any:
+    (marker := SENTINEL(name, repr=text)).__module__ = module
+    return marker
 
 
 def _reduce_type_variable(variable: Any) -> Any:
@@ -78,4 +123,5 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
     typing.ParamSpec: lambda hint: (typing.ParamSpec, (hint.__name__,)),
     typing.TypeVarTuple: lambda hint: (typing.TypeVarTuple, (hint.__name__,)),
     **dict.fromkeys(_ALIASES, _reduce_alias),
+    **dict.fromkeys(filter(None, [SENTINEL]), _reduce_sentinel),
 }

@@ -12,8 +12,10 @@ from treefold._libraries.row import Reducer
 from treefold._libraries.table import row_of
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
+from treefold._pack.pickling import Call, by_name, receive
 from treefold._pack.variables import extend_name, named_parts
 from treefold._python.collector import instances_of
+from treefold._python.frames import callers
 from treefold._python.mentions import mentions
 from treefold._python.objects import ATOMS
 
@@ -118,12 +120,33 @@ def _global_holding(value: Any, is_wanted: Callable[[str], bool]) -> tuple[str, 
     return None
 
 
+def stand_in(message: str, value: Any) -> Call:
+    """It loads as an `Unavailable`."""
+    return Call(_of_class, Call(receive, "unavailable", message), type(value).__module__, type(value).__qualname__)
+
+
+def _of_class(unavailable: "Unavailable", module: str, qualname: str) -> "Unavailable":
+    unavailable._callers_class = module, qualname
+    return unavailable
+
+
 class Unavailable:
     """Takes the place of a global that a worker cannot have. Any use of it raises."""
 
     def __init__(self, message: str, uses: list[str], kind: type[Exception] = NotSerializable) -> None:
         """Each use is also added to `uses`, since `fn` might catch the exception."""
         self._message, self._uses, self._kind = message, uses, kind
+        self._callers_class: tuple[str, str] | None = None
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """`isinstance` asks for it. Code that picks globals by their type must not pass over this one."""
+        if not self._callers_class or next(name for name, _ in callers() if name != "abc").startswith("treefold."):
+            return Unavailable
+        try:
+            return by_name(*self._callers_class)
+        except (AttributeError, ImportError):
+            return self._refuse()
 
     def __getattr__(self, name: str) -> Any:
         if name in ("_message", "__name__", "__qualname__", "__wrapped__"):

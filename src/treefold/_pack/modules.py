@@ -1,5 +1,6 @@
 """The files of the user's modules."""
 
+import ast
 import contextlib
 import importlib.util
 import os
@@ -15,6 +16,7 @@ from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
 from pathlib import Path
 from typing import NamedTuple
 
+from treefold._libraries.open_files import mappings
 from treefold._pack.packages import SCRIPT_NAMES, is_library_module, is_user_module, is_user_spec
 from treefold._python.mentions import all_code, mentions
 from treefold._waiting import renew_after_fork
@@ -47,6 +49,8 @@ class _Entry(NamedTuple):
     loaded_spec: ModuleSpec | None
     """The caller runs the text that it read, until a reload makes a new spec."""
     stamp: object
+    registered: tuple[str, ...]
+    """The classes that it hands to a `register...` function."""
 
     def is_current(self, name: str) -> bool:
         spec = getattr(sys.modules.get(name), "__spec__", None)
@@ -66,10 +70,12 @@ class _Catalogue:
         with self._lock:
             for name, sent in list(self._sent.items()):
                 if not sent.is_current(name):
-                    del self._sent[name]
                     self._bundles.clear()
-                    now = self._look_up(name)
-                    self._edits += now is None or now.file != sent.file
+                    if (now := self._look_up(name, is_sent=False)) and now.file == sent.file:
+                        self._sent[name] = now  # Workers still have it.
+                    else:
+                        del self._sent[name]
+                        self._edits += 1
             return self._edits
 
     def bundle(self, roots: Iterable[str]) -> bytes:
@@ -122,11 +128,18 @@ class _Catalogue:
             known = self._look_up(kind.__module__)
         return bool(known and known.classes is not None and kind.__name__ not in known.classes)
 
-    def _look_up(self, name: str) -> _Entry | None:
+    def registered_classes(self, name: str) -> list[type]:
+        """A library may hand these to `fn`, as pandas does an accessor, though no code names them."""
+        with self._lock:
+            known = self._look_up(name) if is_user_module(name) else None
+        found = [vars(sys.modules[name]).get(each) for each in known.registered] if known else []
+        return [each for each in found if isinstance(each, type)]
+
+    def _look_up(self, name: str, *, is_sent: bool = True) -> _Entry | None:
         known = self._known.get(name)
         if not (known and known.is_current(name)):
             spec = _find_spec(name)
-            if spec is None and known and not known.loaded_spec and name not in self._sent:
+            if spec is None and known and not known.loaded_spec and not (is_sent and name in self._sent):
                 return known  # Its file has gone since it was read.
             if not (known := _read(name, spec) if spec and is_user_spec(spec) else None):
                 return None
@@ -172,20 +185,36 @@ def _read(name: str, spec: ModuleSpec) -> _Entry:
     file, stamp = ModuleFile(path, folders, b"", name in sys.modules, False), _stamp(path)
     imports: set[str] = set()
     defined: set[types.CodeType] = set()
+    registered: tuple[str, ...] = ()
     try:
         if path:
             file = file._replace(content=getattr(spec.loader, "get_data", lambda path: Path(path).read_bytes())(path))
         if path and file.is_compiled and re.search(rb"\$\{?ORIGIN", file.content):
             file = file._replace(libraries=_libraries_beside(path))
+        if path and file.is_compiled and file.is_loaded:  # A reload does not load a new build.
+            file = file._replace(is_edited=f"{os.path.realpath(path)} (deleted)" in {each[2] for each in mappings()})
         if path and not file.is_compiled:
             code = compile(file.content, path, "exec", dont_inherit=True)
             imports, defined = mentions(code, False).absolute_imports(spec.parent), set(all_code(code))
+            registered = _registered_in(file.content) if b"register" in file.content else ()
             if file.is_loaded:
                 file = file._replace(is_edited=not defined.issuperset(_loaded_code(sys.modules[name], path)))
     except (OSError, SyntaxError, ValueError):  # A worker's import reports these, if the caller's would.
         file = file._replace(is_edited=file.is_loaded)
     classes = frozenset(name for code in defined for name in mentions(code, False).names) if file.is_edited else None
-    return _Entry(file, frozenset(imports), classes, getattr(sys.modules.get(name), "__spec__", None), stamp)
+    return _Entry(
+        file, frozenset(imports), classes, getattr(sys.modules.get(name), "__spec__", None), stamp, registered
+    )
+
+
+def _registered_in(text: bytes) -> tuple[str, ...]:
+    found = []
+    for node in ast.walk(ast.parse(text)):
+        if isinstance(node, ast.ClassDef) and any("register" in ast.unparse(each) for each in node.decorator_list):
+            found.append(node.name)
+        elif isinstance(node, ast.Call) and "register" in ast.unparse(node.func):
+            found += (each.id for each in node.args if isinstance(each, ast.Name))
+    return tuple(found)
 
 
 def _libraries_beside(path: str) -> tuple[tuple[str, bytes], ...]:

@@ -1,5 +1,6 @@
 """What a job's code mentions in the user's modules. That travels with the job, and the rest only if a worker asks."""
 
+import abc
 import builtins
 import copy
 import enum
@@ -13,12 +14,13 @@ from typing import Any
 from treefold._pack.arrays import LARGE_BYTES
 from treefold._pack.identity import Space, globals_of, module_space
 from treefold._pack.left_behind import Unavailable
+from treefold._pack.members import check_shape, is_users_member, order_subclasses, shape_of, virtual_subclasses
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._pack.pickling import Call, receive
 from treefold._pack.variables import Variables, leaves
 from treefold._python.mentions import mentions
-from treefold._python.objects import ATOMS, CONSTANTS, is_larger, reachable, referents
+from treefold._python.objects import ATOMS, CONSTANTS, is_immutable, is_larger, reachable, referents
 from treefold._values.arrays import Array
 
 MADE_BY_IMPORT = frozenset(
@@ -30,9 +32,7 @@ Setting = tuple[Owner | enum.Enum | None, str, Any]
 """A global or an attribute, with its value. Without an owner, the value only has to be loaded."""
 
 _LAZY_IMPORT = getattr(types, "LazyImportType", None)
-_MOST_DECORATORS = 20
-_SET_BY_PYTHON = ("__module__", "__doc__", "__firstlineno__", "__hash__", "__slots__")
-_WRAPPED = ("fget", "func", "__func__", "__wrapped__")
+_MADE_WITH_A_MEMBER = ("__objclass__", "_sort_order_", "_inverted_")
 _LONGEST_NAME = 64
 _DRAWING_METHODS = ("__init__", "__iter__", "__next__")
 
@@ -50,6 +50,9 @@ class Reach:
         """These two are the names in code that builds objects or draws items, and those in all other code."""
         self.spaces: dict[Space, dict[str, Any]] = {}
         self.classes: dict[type, None] = {}
+        self.unnamed_bases: dict[type, tuple[type, int]] = {}
+        """Of classes that a worker imports. It finds each by its subclass."""
+        self._ordered: set[type] = set()
         self.sent: dict[tuple[Owner, str], None] = {}
         self.originals: dict[int, Any] = {}
         self.pending: list[Setting] = []
@@ -77,6 +80,7 @@ class Reach:
                 self.pending += self.unsent(self.add_space(held), data)
             elif catalogue.is_replaced(name):
                 self.pending.append((None, "", Call(receive, "put_module", name, sys.modules[name])))
+            self.pending += [(None, "", each) for each in catalogue.registered_classes(name)]
             name = name.rpartition(".")[0]
 
     def add_space(self, namespace: dict[str, Any], *, as_object: bool = False) -> Space:
@@ -126,21 +130,29 @@ class Reach:
             self.classes[kind] = None
             space = self.add_space(globals_of(sys.modules[kind.__module__]))
             self.pending += self.unsent(space, kind.__qualname__.split(".")[:1])
-            self.pending += [(None, "", each) for each in (*kind.__bases__, *{type(kind)} - {type(kind.__base__)})]
+            for index, base in enumerate(kind.__bases__):
+                if not is_importable(base) and base not in self.classes:
+                    self.unnamed_bases.setdefault(base, (kind, index))
             members = self.read(kind, vars(kind))
-            wanted = (
+            wanted = [
                 name for name, each in members.items() if is_users_member(kind, name, each) or _holds_copied(each)
-            )
-            self.pending += self.unsent(kind, list(wanted))
+            ]
+            left = [name for name in members if name not in wanted]
+            self.pending.append((None, "", Call(check_shape, kind, left, shape_of(kind, left))))
+            self.pending += [(None, "", each) for each in (*kind.__bases__, *{type(kind)} - {type(kind.__base__)})]
+            self.pending += self.unsent(kind, wanted)
             self.pending.append((None, "", Call(receive, "keep_only", kind, list(members))))
+            for each in sorted(virtual_subclasses(kind), key=lambda each: (each.__module__, each.__qualname__)):
+                self.pending.append((None, "", Call(abc.ABCMeta.register, kind, each)))
             self.add_enum(kind)
 
     def add_enum(self, kind: type) -> None:
         """A worker makes an enum's members once, so each job brings what they hold."""
-        for member in kind if issubclass(kind, enum.Enum) else ():
-            own = ((member, name, value) for name, value in vars(member).items())
-            self.pending += (each for each in own if not each[1].startswith("_") or _holds_copied([each[2]]))
-            self.pending += self.unsent(kind, ["_value2member_map_"] * _holds_copied([member.value]))
+        for member in dict.fromkeys(kind.__members__.values()) if issubclass(kind, enum.Enum) else ():
+            is_fixed = is_immutable(member._value_) and not _holds_copied([member._value_])
+            skipped = _MADE_WITH_A_MEMBER + ("_value_",) * is_fixed
+            self.pending += [(member, name, value) for name, value in vars(member).items() if name not in skipped]
+            self.pending += self.unsent(kind, ["_value2member_map_"] * (not is_fixed))
 
     def unsent(self, owner: Owner, names: Any) -> list[Setting]:
         """Those of the names that exist, and have not been asked for before."""
@@ -170,11 +182,9 @@ class Reach:
             elif not is_user_module(space) or can_be_emptied(sys.modules[str(space)]):
                 yield from self.unsent(space, names)
         for kind in list(self.classes) if "__subclasses__" in self.names else ():
-            subclasses: list[type] = type.__subclasses__(kind)
-            yield from ((None, "", each) for each in subclasses if self._is_new_class(each))
-
-    def _is_new_class(self, kind: type) -> bool:
-        return kind not in self.classes and not (is_importable(kind) and is_library_module(kind.__module__))
+            if kind not in self._ordered and not issubclass(kind, type):
+                self._ordered.add(kind)
+                yield None, "", Call(order_subclasses, kind, type.__subclasses__(kind))
 
     def variables(self) -> Variables:
         """The current values of the globals and class attributes in reach."""
@@ -224,21 +234,3 @@ def label(owner: Owner | enum.Enum | None, name: str) -> str:
 def class_variables(classes: Any) -> Variables:
     members = ((kind, name, value) for kind in classes for name, value in list(vars(kind).items()))
     return ((label(kind, name), value) for kind, name, value in members if is_users_member(kind, name, value))
-
-
-def is_users_member(kind: type, name: str, value: Any) -> bool:
-    """False for what Python or a library made when the class was defined."""
-    inner = value
-    for _ in range(_MOST_DECORATORS):
-        wrapped = (getattr(inner, each, None) for each in _WRAPPED if hasattr(type(inner), "__get__"))
-        if (found := next(filter(callable, wrapped), None)) is None:
-            break
-        inner = found
-    is_special = name.startswith("_") and name.endswith("_") and (type(value) not in ATOMS or name in _SET_BY_PYTHON)
-    if type(inner) is types.FunctionType:
-        is_generated = is_library_module(inner.__globals__.get("__name__")) or inner.__code__.co_filename[:1] == "<"
-        # A record's defaults are those of its fields.
-        has_defaults = name in ("__init__", "__new__") and inner.__defaults__
-        return not (name.startswith("__annotate") or (is_generated and name.startswith("_") and not has_defaults))
-    is_descriptor = hasattr(type(value), "__get__") and is_library_module(type(value).__module__)
-    return not (is_special or is_descriptor or name == "_abc_impl" or issubclass(kind, enum.Enum))

@@ -1,5 +1,6 @@
 """The kinds of Python object that copying, comparing and shipping all need to tell apart."""
 
+import builtins
 import collections
 import datetime
 import decimal
@@ -33,13 +34,15 @@ CONSTANTS = (type, enum.Enum, np.dtype, pathlib.PurePath, types.FunctionType, ty
 
 _TRANSPARENT = {object, dict, list, tuple, set, frozenset, bytearray, types.SimpleNamespace, collections.deque}
 _TRANSPARENT |= {collections.defaultdict, collections.OrderedDict}
+SENTINEL: Any = getattr(builtins, "sentinel", None)
+"""Python 3.15 has this class."""
 HEAP_TYPE = 1 << 9
 _PARTS_LOOKED_AT = 32
 
 
 def compares_by_identity(value: Any) -> bool:
     kind: Any = type(value)
-    return kind.__eq__ is object.__eq__
+    return kind is SENTINEL or (kind.__eq__ is object.__eq__)
 
 
 def needs_a_token(value: Any) -> bool:

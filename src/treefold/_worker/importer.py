@@ -13,6 +13,7 @@ from importlib.machinery import ExtensionFileLoader, ModuleSpec, SourceFileLoade
 from pathlib import Path
 from typing import Any
 
+from treefold._errors import NotSerializable
 from treefold._libraries.row import Library, WorkerFacts
 from treefold._libraries.table import TABLE
 from treefold._pack.modules import ModuleFile
@@ -38,6 +39,10 @@ class _SentTextLoader(importlib.abc.SourceLoader):
         return SourceFileLoader(name, self._path).get_resource_reader(name)
 
     def create_module(self, spec: ModuleSpec) -> types.ModuleType | None:
+        if self._file.is_compiled and self._file.is_edited:
+            raise NotSerializable(
+                f"`{spec.name}` has been built again since the caller loaded it. Restart that process."
+            )
         return ExtensionFileLoader(spec.name, self._path).create_module(spec) if self._file.is_compiled else None
 
     def exec_module(self, module: types.ModuleType) -> None:

@@ -14,14 +14,19 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any, ClassVar
 
+import numpy as np
+
 from treefold._errors import NotSerializable
 from treefold._libraries.table import TABLE
 from treefold._pack.identity import Space, globals_of
-from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_user_module
-from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, is_users_member, label
+from treefold._pack.members import is_users_member
+from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_library_module, is_user_module
+from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, label
 from treefold._pack.variables import Variables
 from treefold._python.frames import callers, callers_globals
 from treefold._python.mentions import mentions, nested_code
+from treefold._python.objects import ATOMS
+from treefold._values.sameness import are_same
 
 ABSENT: Any = object()
 _WANT_NO_VALUES = (
@@ -83,8 +88,17 @@ def _missing(module: types.ModuleType, name: str | None) -> Any:
         if job and not job.is_loading and (not (name or "").startswith("__") or name in as_imported):
             job.fetch(space, name)
             as_imported = {}
+        elif job and not _importing and name and name not in held and _is_data(name, as_imported.get(name, _missing)):
+            job.read_early[space, name] = as_imported[name]
         value = held.get(name or "", as_imported.get(name or "", sys.modules.get(f"{space}.{name}", ABSENT)))
         return value.resolve() if type(value).__name__ == "lazy_import" else value
+
+
+def _is_data(name: str, value: Any) -> bool:
+    is_plain = type(value) in (*ATOMS, dict, list, tuple, set, np.ndarray, types.SimpleNamespace)
+    return not (name.startswith("__") or callable(value)) and (
+        is_plain or not is_library_module(type(value).__module__)
+    )
 
 
 def adopt_script() -> None:
@@ -185,6 +199,8 @@ class Namespaces:
         """Those whose code calls `globals()`."""
         self._provisional: set[tuple[Space, str]] = set()
         """The globals that have the import's value until the job's own has loaded."""
+        self.read_early: dict[tuple[Space, str], Any] = {}
+        """The import's values that code has looked up by a computed name while the job was loading."""
 
     def enter(self) -> None:
         if Namespaces.current is not self:
@@ -221,6 +237,13 @@ class Namespaces:
             while self._provisional and not was_loading:  # The caller has deleted it.
                 space, name = self._provisional.pop()
                 globals_of(self.module(space)).pop(name, None)
+        while self.read_early and not was_loading:
+            (space, name), read = self.read_early.popitem()
+            if not are_same(read, getattr(self.module(space), name, ABSENT)):
+                raise NotSerializable(
+                    f"`{label(space, name)}` was read while the job was loading, as by a `__setstate__`, and the "
+                    "caller's value was not there yet. Name it in that method, or keep it in the object's state."
+                )
 
     def module(self, space: Space) -> types.ModuleType:
         if isinstance(space, str):

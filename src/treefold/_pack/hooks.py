@@ -1,0 +1,58 @@
+"""The user's code may run while a job loads, as a `__setstate__` does. What it reads must be there first."""
+
+import copyreg
+import functools
+import sys
+import types
+from collections.abc import Iterable
+from typing import Any
+
+from treefold._pack.packages import is_library_module
+from treefold._pack.pickling import Call, receive
+from treefold._pack.reach import Reach, Setting
+from treefold._pack.variables import named_parts
+from treefold._python.objects import referents, walk
+
+_HOOKS = "__setstate__ __reduce__ __reduce_ex__ __new__ __hash__ __setattr__ __setitem__".split()  # noqa: SIM905
+_LIST_HOOKS = ["append", "extend"]
+
+
+def has_hooks(kind: type) -> bool:
+    own = (vars(each) for each in kind.__mro__ if not is_library_module(each.__module__))
+    names = _HOOKS + _LIST_HOOKS * issubclass(kind, list)
+    hooks = [copyreg.dispatch_table.get(kind), *(held.get(name) for held in own for name in names)]
+    return any(map(_is_written_by_the_user, hooks))
+
+
+def _is_written_by_the_user(hook: Any) -> bool:
+    """A record's own methods read no globals."""
+    if type(function := getattr(hook, "__func__", hook)) is not types.FunctionType:
+        return False
+    home, code = str(function.__globals__.get("__name__")), function.__code__
+    is_generated = code.co_qualname.startswith("__create_fn__") or code.co_filename.startswith("<attrs")
+    return not (is_generated or home.startswith("namedtuple_") or is_library_module(home))
+
+
+def in_order(settings: list[Setting], reach: Reach) -> tuple[Call, ...]:
+    """Calls that assign them. Those that run a hook come last, one by one, in the order in which they were defined."""
+    is_hooked, plain, hooked = functools.cache(has_hooks), list[Setting](), list[Setting]()
+    for setting in (each for each in settings if each[0] is not None):
+        parts = walk([setting[2]], _parts_of, ends=(type, types.ModuleType))
+        (hooked if any(map(is_hooked, map(type, parts))) else plain).append(setting)
+    modules = {name: index for index, name in enumerate(list(sys.modules))}  # Each is moved as its import ends.
+
+    def place(setting: Setting) -> tuple[int, int]:
+        owner: Any = setting[0]
+        if not isinstance(owner, str | int):
+            owner = owner if isinstance(owner, type) else type(owner)
+            owner, name = owner.__module__, owner.__name__
+        else:
+            name = setting[1]
+        names = list(reach.spaces.get(owner, ()))
+        return modules.get(owner, len(modules)) if owner != "__main__" else len(modules), [*names, name].index(name)
+
+    return tuple(Call(receive, "assign", each) for each in (plain, *([each] for each in sorted(hooked, key=place))))
+
+
+def _parts_of(value: Any) -> Iterable[Any]:
+    return (part for _, part in named_parts(value) or ()) if type(value) is types.FunctionType else referents(value)

@@ -1,0 +1,237 @@
+"""Nothing that a worker's import has made stands in for the caller's, unless it is the same."""
+
+import textwrap
+
+from program_tables import table
+
+import treefold
+
+
+def program(module, script):
+    return f"# file: physics.py\nimport abc, enum, typing\n{textwrap.dedent(module)}\n# main\nimport physics\n" + (
+        textwrap.dedent(script)
+    )
+
+
+ROCK = """
+SPACING = 10
+class Rock(enum.Enum):
+    SALT = {"density": 2200}
+    def __init__(self, value):
+        self._speed = 4500
+    @functools.cached_property
+    def cell(self):
+        return SPACING**3
+Rock.colours = {Rock.SALT: "white"}
+"""
+
+MEMBERS = {
+    "static ufunc": program(
+        "class Misfit:\n    norm = staticmethod(np.square)",
+        "physics.Misfit.norm = staticmethod(np.abs)\nfn = lambda i: physics.Misfit.norm(i)",
+    ),
+    "table with a special name": program(
+        "class Misfit:\n    __weights__ = {'p': 1}",
+        "physics.Misfit.__weights__['p'] = 10\nfn = lambda i: physics.Misfit.__weights__['p']",
+    ),
+    "keyword default": program(
+        """
+        class Settings:
+            def __init__(self):
+                self.gain = 1
+        SETTINGS = Settings()
+        @dataclasses.dataclass(kw_only=True)
+        class Shot:
+            settings: Settings = SETTINGS
+        """,
+        "physics.SETTINGS.gain = 10\nfn = lambda i: physics.Shot().settings.gain",
+    ),
+    "enum": program(
+        ROCK,
+        """
+        salt = physics.Rock.SALT
+        salt._speed, salt.value["density"], physics.Rock.colours[salt] = 4700, 2100, "pink"
+        fn = lambda i: [salt._speed, salt.value, salt.colours[salt], physics.Rock({"density": 2100}) is salt]
+        """,
+    ),
+    "what an earlier job left on an enum's member": program(
+        ROCK,
+        """
+        def program(run):
+            run(lambda i: physics.Rock.SALT.cell, max, range(COUNT))
+            vars(physics.Rock.SALT).pop("cell", None)
+            physics.SPACING = 5
+            return run(lambda i: physics.Rock.SALT.cell, max, range(COUNT))
+        """,
+    ),
+    "virtual subclass": program(
+        "class Point(abc.ABC):\n    pass", "physics.Point.register(tuple)\nfn = lambda i: isinstance((), physics.Point)"
+    ),
+    "accessor": program(
+        """
+        # needs: pandas
+        import pandas as pd
+        import warnings
+        with warnings.catch_warnings(action="ignore"):
+            @pd.api.extensions.register_series_accessor("well")
+            class Well:
+                datum = 0
+                def __init__(self, series):
+                    self.depth = int(series.sum()) - self.datum
+        depth = lambda i: pd.Series([i]).well.depth
+        """,
+        "physics.Well.datum = 250\nfn = physics.depth",
+    ),
+    "base with no name": program(
+        """
+        def stencil():
+            class Stencil:
+                order = 2
+                def weight(self):
+                    return self.order
+            return Stencil
+        class Solver(stencil()):
+            pass
+        """,
+        "physics.Solver.__base__.order = 8\nfn = lambda i: physics.Solver().weight()",
+    ),
+    "reloaded base": program(
+        "import base\nclass Acoustic(base.Solver):\n    pass\n# file: base.py\nclass Solver:\n    gain = 1",
+        """
+        import base
+        pathlib.Path(base.__file__).write_text("class Solver:\\n    gain = 100")
+        importlib.reload(base)
+        fn = lambda i: physics.Acoustic().gain + base.Solver.gain
+        """,
+    ),
+    "reloaded twice, with another job between": program(
+        "class Speed(enum.Enum):\n    WATER = 1500",
+        """
+        def program(run):
+            speeds = [run(lambda i: physics.Speed.WATER.value, max, range(COUNT))]
+            importlib.reload(physics)
+            run(abs, max, range(COUNT))
+            source = pathlib.Path(physics.__file__)
+            source.write_text(source.read_text().replace("1500", "1480.5"))
+            importlib.reload(physics)
+            return speeds, run(lambda i: physics.Speed.WATER.value, max, range(COUNT))
+        """,
+    ),
+    "order of subclasses": program(
+        """
+        class Filter:
+            pass
+        names = lambda i: [each.__name__ for each in Filter.__subclasses__()]
+        # file: gain.py
+        import physics
+        class Gain(physics.Filter): ...
+        # file: shift.py
+        import physics
+        class Shift(physics.Filter): ...
+        """,
+        """
+        import gain, shift
+        def program(run):
+            run(lambda i: len(shift.Shift.__name__), max, range(COUNT))
+            return run(physics.names, max, range(COUNT))
+        """,
+    ),
+}
+
+CONFIG = "import config\n{}\n# file: config.py\nORDER, AXES = 2, ['x', 'z']"
+SHAPES = {
+    "bases": ("class Two: ...\nclass Four: ...\nclass Solver(Four if config.ORDER == 4 else Two): ...", "bases"),
+    "enum": ("class Solver(enum.IntEnum):\n    ORDER = config.ORDER", "members"),
+    "namedtuple": ("Solver = collections.namedtuple('Solver', config.AXES)", "fields"),
+    "dataclass": ("Solver = dataclasses.make_dataclass('Solver', config.AXES)\nSolver.__module__ = __name__", "fields"),
+    "pydantic": (
+        "# needs: pydantic\nimport pydantic\nclass Solver(pydantic.BaseModel):\n    n: int = config.ORDER",
+        "4",
+    ),
+}
+
+SOLVER = """
+import config
+class Solver:
+    damping = 1
+    def __init__(self):
+        self.factorise()
+    def factorise(self):
+        self.factors = {}
+    {}
+# file: config.py
+FREQUENCY = 1
+class Grid:
+    def __init__(self, cells):
+        self.cells = cells
+    def __reduce__(self):
+        return Grid, (self.cells,)
+    def size(self):
+        return self.cells * FREQUENCY
+GRID = Grid(1)
+"""
+SETSTATE = "def __setstate__(self, state):\n        self.factorise()"
+CHANGES = "import config\nconfig.FREQUENCY, config.GRID, physics.Solver.damping = 3, config.Grid(5), 7\n"
+HOOKS = {
+    f"{hook} reads {read}, {holder}": program(SOLVER.format(value, method), CHANGES + use)
+    for hook, method in {"setstate": SETSTATE, "reduce": "def __reduce__(self):\n        return Solver, ()"}.items()
+    for read, value in {"data": "config.FREQUENCY * self.damping", "an object": "config.GRID.size()"}.items()
+    for holder, use in {
+        "captured": "fn = lambda i, solver=physics.Solver(): solver.factors",
+        "global": "physics.solver = physics.Solver()\nfn = lambda i: physics.solver.factors",
+    }.items()
+} | {
+    "hash": program(
+        "SCALE = 1\nclass Key:\n    def __hash__(self):\n        return SCALE",
+        "physics.SCALE, key = 12345, physics.Key()\ntable = {key: 10}\nfn = lambda i: table.get(key, 1)",
+    )
+}
+
+
+def refused_in_a_script(check, program, words):
+    """A worker repeats what a module has done, and so comes to the caller's state."""
+    check.refused(program, treefold.NotSerializable, words) if check.home == "script" else check.same(program)
+
+
+@table(MEMBERS)
+def test_a_modules_class_is_as_the_caller_has_it(check, program):
+    check.same(program)
+
+
+@table(
+    {
+        name: (
+            "import config\nconfig.ORDER, config.AXES = 4, ['z', 'x']\n"
+            + program(CONFIG.format(text), "fn = lambda i: physics.Solver.__name__"),
+            word,
+        )
+        for name, (text, word) in SHAPES.items()
+    },
+    "program, word",
+)
+def test_a_class_that_the_import_makes_otherwise_is_refused(check, program, word):
+    refused_in_a_script(check, program, f"`physics.Solver` has other .*{word}")
+
+
+@table(HOOKS)
+def test_code_that_runs_as_a_job_loads_reads_the_callers_globals(check, program):
+    check.same(program)
+
+
+@table({"setstate": program(SOLVER.format("getattr(config, 'frequency'.upper())", SETSTATE), CHANGES)})
+def test_it_is_refused_if_it_has_read_the_imports_by_a_computed_name(check, program):
+    text = program.text + "fn = lambda i, solver=physics.Solver(): solver.factors"
+    refused_in_a_script(check, program._replace(text=text), "`config.FREQUENCY` was read")
+
+
+@table(
+    {
+        "handle": program(
+            "import io\nfile = open(__file__)\ndef fn(i):\n"
+            "    return [each.name for each in globals().values() if isinstance(each, io.IOBase)]",
+            "fn = physics.fn",
+        ),
+    }
+)
+def test_a_global_that_has_not_travelled_is_not_passed_over_by_its_type(check, program):
+    check.refused(program, treefold.NotSerializable)
