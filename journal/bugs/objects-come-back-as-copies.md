@@ -5,4 +5,4 @@
 - **Cause:** The token travelled around a copy of the object, which fails if the object holds itself or cannot be copied. Origins were kept under weak references. Only objects with `object`'s own hash had tokens.
 - **Fix:** The token comes first and the state follows, so the graph does not matter. Origins are kept by id. Any object with `object`'s `==`, and any tensor, has a token.
 - **Cost:** Tensors among the items put their ids into pages, so a node's kept page is of no use if the tensors are made anew.
-- **Test:** `tests/answers/test_identity.py::test_an_object_is_itself`, `tests/answers/test_identity.py::test_tensors_as_keys`
+- **Test:** `tests/answers/test_identity.py::test_an_object_is_itself`, `tests/answers/test_identity.py::test_a_librarys_objects_as_keys`

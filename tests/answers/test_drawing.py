@@ -64,6 +64,29 @@ fn, items = lambda header: [gains[header["station"]] * header.pop("line")], read
                 return 1
         fn, items = lambda shot: shot.fold(), map(Shot.read, range(COUNT))
     """,
+    "the same, under a callable that is no function": """
+        READ = []
+        class Shot:
+            fold = 1
+            @classmethod
+            def read(cls, number):
+                READ.append(number)
+                return cls()
+        fn, items = operator.attrgetter("fold"), map(Shot.read, range(COUNT))
+    """,
+    "changed object on two paths": STATIONS
+    + """
+def read():
+    for stations[0].gain in range(COUNT):
+        yield stations[0], {"active": [stations[0]]}
+fn, items = lambda item: [(item[0].gain, item[0] is item[1]["active"][0])], read()
+""",
+    "cached property that the iterator sets": """
+        class Survey:
+            frequency = functools.cached_property(lambda self: 0)
+        survey = Survey()
+        fn, items = lambda each: [each.frequency], (survey for survey.frequency in range(COUNT))
+    """,
     "decimal arithmetic, and a folder that is left before each item": """
         import contextlib, decimal
         def read():
@@ -102,6 +125,13 @@ REFUSED = {
             def frequency(self):
                 return [SETTINGS["frequency"]]
         fn, items = lambda shot: shot.migrate(), (Shot() for SETTINGS["frequency"] in range(COUNT))
+    """,
+    "global that a method reads, which is called by its name": """
+        SETTINGS = {}
+        class Shot:
+            def migrate(self):
+                return [SETTINGS["frequency"]]
+        fn, items = operator.methodcaller("migrate"), (Shot() for SETTINGS["frequency"] in range(COUNT))
     """,
     "global that a yielded function reads": """
         def wavelets():

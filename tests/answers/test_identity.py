@@ -104,6 +104,30 @@ ITSELF = {
     + "class Station(Shot):\n    gain = functools.cached_property(lambda self: [2])\n"
     + "stations = [*map(Station, range(COUNT))]\n"
     + "program = lambda run: [*map(run(lambda s: {s: s.gain[0]}, treefold.add, stations).get, stations)]",
+    "in a list and as a key of one value": SHOT
+    + "def fn(i):\n    found = [Shot(i), Shot(i)]\n    return [(found, dict.fromkeys(found, 2))]\n"
+    + "program = lambda run: [[*map(b.get, a)] for a, b in run(fn, operator.add, range(COUNT))]",
+    "in the closure of its own function": """
+        class Stack:
+            def __init__(self, shot):
+                self.trace = trace = np.full(3, shot)
+                self.first, self.last, self.log = lambda: self.trace[0], lambda: trace[-1], []
+                self.note = self.log.append
+        def op(total, other):
+            total.trace += other.trace
+            return total
+        def program(run):
+            total = run(Stack, op, range(COUNT), check_op=False)
+            return total.first(), total.last(), total.note(1), total.log
+    """,
+    "not with a changed cached property": """
+        class Shot:
+            samples = functools.cached_property(lambda self: 1)
+        def fn(shot):
+            shot.samples *= 10
+            return [shot]
+        program = lambda run: [shot.samples for shot in run(fn, operator.add, [Shot() for _ in range(COUNT)])]
+    """,
     "new keys that nothing else holds": SHOT
     + "def fn(i):\n    shot = Shot(i)\n    shot.peak = Shot([shot])\n    return {shot: i, float('nan'): i}\n"
     + "program = lambda run: [*run(fn, treefold.add, range(COUNT)).values()]",
@@ -156,10 +180,31 @@ def test_a_changed_key_is_refused(check, program):
             def program(run):
                 captured = run(lambda i: dict.fromkeys(keys, 1), treefold.add, range(COUNT))
                 return [*map(captured.get, keys)]
-        """
+        """,
+        "network with its gradients and its optimizer": """
+            # needs: torch
+            import torch
+            def train(seed):
+                net = torch.nn.Linear(2, 1)
+                optimizer = torch.optim.Adam(net.parameters())
+                net(torch.ones(2)).sum().backward()
+                optimizer.step()
+                return [(net, optimizer)]
+            def program(run):
+                pairs = run(train, operator.add, range(2), scratch=True)
+                return [(net.bias in optimizer.state, net.bias.grad.item()) for net, optimizer in pairs]
+        """,
+        "figure with shared axes": """
+            # needs: matplotlib
+            from matplotlib.figure import Figure
+            def plot(shot):
+                (figure := Figure()).subplots(2, sharex=True)
+                return [figure]
+            program = lambda run: [len(figure.axes) for figure in run(plot, operator.add, range(2))]
+        """,
     }
 )
-def test_tensors_as_keys(script, program):
+def test_a_librarys_objects_as_keys(script, program):
     script(program)
 
 

@@ -71,3 +71,44 @@ def test_only_an_arrays_own_elements_decide_its_blocks():
     assert blocks() == before
     current[-1, -1] = 2
     assert blocks() != before
+
+
+@table(
+    {
+        "record of an array": """
+            geometry = np.zeros(3, [("x", "f8"), ("z", "f8")])
+            source = geometry[0]
+            fn, options = lambda i: source.__setitem__("x", i) or [geometry["x"][0]], {"scratch": True}
+        """,
+        "ctypes arrays over an array": """
+            import ctypes
+            work = np.zeros(4)
+            first, second = (ctypes.c_double * 2).from_buffer(work, 16), np.ctypeslib.as_ctypes(work)
+            def fn(i):
+                first[0] = second[0] = i
+                return [work.tolist()]
+            options = {"scratch": True}
+        """,
+    }
+)
+def test_a_captured_view_writes_through(check, program):
+    check.same(program)
+
+
+@table(
+    {
+        "tensors": """
+            # needs: torch
+            import torch
+            def fn(shot):
+                flat = torch.ones(6)
+                return {"bias": flat[4:], "flat": flat}
+            def op(total, part):
+                total["flat"] += part["flat"]
+                return total
+            program = lambda run: run(fn, op, range(COUNT))["bias"].tolist()
+        """
+    }
+)
+def test_a_librarys_views_stay_together(script, program):
+    script(program)

@@ -10,7 +10,6 @@ import numpy as np
 
 from treefold._call.common import objects_in
 from treefold._pack.arrays import LARGE_BYTES
-from treefold._pack.contents import Containers
 from treefold._pack.snapshot import Snapshot
 from treefold._python.objects import ATOMS, CONSTANTS, referents, walk
 from treefold._python.references import other_references
@@ -107,12 +106,14 @@ def restore(items: list[Any], saved: dict[int, Saved], changed: list[int], refus
     rebuilt |= {
         index: each.load() for index, each in saved.items() if index not in rebuilt and each.holds_any(refilled)
     }
-    verdicts: dict[int, bool] = {}
+    intact: dict[int, Any] = {}
 
     def is_intact(live: Any) -> bool:
-        if (key := id(live)) not in verdicts:
-            verdicts[key] = key not in refilled and refilled.keys().isdisjoint(Containers([live]).ids)
-        return verdicts[key]
+        """Whether nothing that it reaches is replaced by a copy."""
+        reached = {id(each): each for each in walk([live], lambda part: () if id(part) in intact else referents(part))}
+        if answer := id(live) not in refilled and refilled.keys().isdisjoint(reached):
+            intact.update(reached)
+        return answer
 
     for index, each in rebuilt.items():
         items[index] = each.item(is_intact)

@@ -2,10 +2,11 @@
 
 import contextlib
 import decimal
-import functools
 import mmap
+import operator
 import os
 import pickle
+import re
 import sys
 import types
 import weakref
@@ -101,19 +102,22 @@ class Surroundings:
     def _items_may_read(self, variable: str) -> bool:
         """False if only methods that nothing calls name it, such as those that read an item from its file."""
         reach, named = self._shipment.reach, {*self._fns_own[1]}
-        if type(next(iter(self._code.values()))) not in (types.FunctionType, types.MethodType, functools.partial):
-            return True
+        for _, part in (leaf for each in self._code.items() for leaf in leaves(*each, ())):
+            if type(part) in (operator.attrgetter, operator.methodcaller):
+                named.update(re.findall(r"\w+", repr(part))[2:])
         members = (
             (name, getattr(each, "__func__", each)) for kind in reach.classes for name, each in vars(kind).items()
         )
         waiting = {each: name for name, each in members if type(each) is types.FunctionType}
         called = [each for each in reach.originals.values() if type(each) is types.FunctionType and each not in waiting]
-        while called:
+        called += (each for each, name in waiting.items() if _is_special(name))
+        while True:
             for code in (each.__code__ for each in called):
                 named.update(mentions(code).names, mentions(code).strings, code.co_freevars, code.co_varnames)
-            called = [each for each, name in waiting.items() if name in named or _is_special(name)]
+            if not (called := [each for each, name in waiting.items() if name in named]):
+                break
             waiting = {each: name for each, name in waiting.items() if each not in called}
-        return not named.isdisjoint([*variable.split("."), "getattr", "methodcaller"])
+        return not named.isdisjoint([*variable.split("."), "getattr", "attrgetter", "methodcaller"])
 
     def _suspects(self) -> list[tuple[str, Any]]:
         """A mark for each variable that the iterator's code may set. These are looked at for every item."""

@@ -168,8 +168,22 @@ def numbers_of(tensor: Any) -> tuple[np.ndarray, bool]:
     return (dense.float() if is_short else dense).numpy(), is_short
 
 
+def is_torchs(value: Any) -> bool:
+    return any(base.__module__.startswith("torch.") for base in type(value).__mro__)
+
+
+def memory_of_tensor(tensor: Any) -> np.ndarray | None:
+    """As integers of the same width. None unless it is a tensor in this process's memory, and nothing more."""
+    if not (is_tensor(tensor) and _is_plain(tensor)) or tensor.is_cuda or tensor.requires_grad or vars(tensor):
+        return None
+    array: np.ndarray = tensor.view(getattr(sys.modules["torch"], _SAME_WIDTH[tensor.element_size()])).numpy()
+    return array
+
+
 def plain_copy(tensor: Any) -> Any:
     """None if `deepcopy` is needed. That would take all the storage behind a view, and fail on a loss's graph."""
+    if tensor.is_leaf and tensor.grad is not None:
+        return None
     return None if vars(tensor) or (tensor.is_leaf and tensor.requires_grad) else tensor.detach().clone()
 
 

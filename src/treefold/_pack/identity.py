@@ -5,6 +5,7 @@ process that has the object uses its own, if that state proves to be the same.
 """
 
 import enum
+import functools
 import itertools
 import pickle
 import sys
@@ -189,10 +190,10 @@ class _Arrivals:
                 code, namespace, closure = sent.arguments
                 fill(duplicate := types.FunctionType(code, namespace, closure=closure), *sent[2:])
                 found |= set() if are_same(known, duplicate) else {number}
-            elif not (pickler and (own := pickler.reduction(known)) and have_same_parts(type(known), own, sent)):
+            elif not (pickler and (own := pickler.reduction(known)) and have_same_parts(own, sent)):
                 if role is not _Role.KEY:
                     found.add(number)
-                elif not self._originals.keys_may_differ():
+                elif not (_has_only_cached(pickler, known, sent) or self._originals.keys_may_differ()):
                     raise ImpureFunction(
                         f"fn changed an item's {type(known).__qualname__} and used it as a key. A key comes back as "
                         "your own object, so the change would be lost. Return it in a list, or return the new values. "
@@ -212,6 +213,16 @@ class _Arrivals:
     def _known(self, token: int) -> Any:
         tables = self._originals.local, self._new, self._originals.objects
         return next((table[token] for table in tables if token in table), None)
+
+
+def _has_only_cached(pickler: Any, known: Any, sent: Reduction) -> bool:
+    """Whether all that a key has gained is values of a `cached_property`, which the caller's object will work out."""
+    if not (own := pickler.reduction(known)) or type(sent.state) is not dict:
+        return False
+    new = sent.state.keys() - (own.state if type(own.state) is dict else ())
+    cached = {name for name in new if isinstance(getattr(type(known), str(name), None), functools.cached_property)}
+    state = {name: part for name, part in sent.state.items() if name not in cached}
+    return have_same_parts(own, sent._replace(state=state or None))
 
 
 def _end(obj: Any, state: tuple[Any, ...]) -> None:

@@ -5,12 +5,14 @@ One that a worker has made is another key in each partial. That is right only if
 
 import collections
 import itertools
+import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._pack.packages import is_library_module
 from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, referents, shows_all_its_state, walk
 from treefold._python.references import is_private
 
@@ -97,14 +99,19 @@ def _has_an_identity(part: Any) -> bool:
 
 
 def _keys_in(value: Any) -> Iterator[Any]:
-    """But for plain ones. The insides of keys, and of what an extension has made, are their own affair."""
+    """But for plain ones. The insides of keys, and of a library's objects, are their own affair."""
     for part in walk([value], _contents):
         if isinstance(part, _KEYED) and not _LITERALS.issuperset(map(type, part)):
             yield from filter(_is_unusual, part)
 
 
+def _is_open(part: Any) -> bool:
+    is_a_container = isinstance(part, list | tuple | types.SimpleNamespace)
+    return is_a_container or (shows_all_its_state(part) and not is_library_module(type(part).__module__))
+
+
 def _contents(part: Any) -> Any:
     if type(part) is np.ndarray or isinstance(part, set | frozenset):
         return ()
-    parts = dict.values(part) if isinstance(part, dict) else referents(part) if shows_all_its_state(part) else ()
+    parts = dict.values(part) if isinstance(part, dict) else referents(part) if _is_open(part) else ()
     return () if ATOMS.issuperset(map(type, parts)) else parts

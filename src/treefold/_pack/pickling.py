@@ -45,8 +45,9 @@ NAMED_NANS = {-1: np.nan, -2: math.nan}
 """A NaN is equal only to itself, so it keeps its identity as other such objects do."""
 
 # The pattern starts at a byte that no text has, because each false start is slow.
-_NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")
+NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")
 _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
+_VIEWS = (np.void, ctypes.Array, ctypes.Structure, ctypes.Union)
 _GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it.
 
 complete_classes: weakref.WeakSet[type] = weakref.WeakSet()
@@ -107,6 +108,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self.reduce_class(obj)
         if reduce := _REDUCERS.get(kind) or hints.REDUCERS.get(kind) or libraries.reducer_for(kind):
             return reduce(obj)
+        if issubclass(kind, _VIEWS) and (reduction := _reduce_view(obj)):
+            return reduction
         if reduce := reducer_of_subclass(kind):
             return reduce(obj)
         if issubclass(type(obj), enum.Enum) and kind.__members__.get(obj.name) is obj:
@@ -171,7 +174,7 @@ def dump(make: Callable[[], _P], value: Any) -> _P:
     """A pickler that has written `value`."""
     with no_collections():
         (pickler := make()).dump(value)
-        if any(map(_NAN.search, pickler.frames)):
+        if any(map(NAN.search, pickler.frames)):
             # Only `persistent_id` sees floats. It costs a call for every object, so it is not the first attempt.
             pickler = make()
             pickler.persistent_id = functools.partial(name_a_nan, weakref.proxy(pickler))
@@ -296,6 +299,23 @@ def _reduce_context_variable(variable: contextvars.ContextVar[Any]) -> Any:
         return functools.partial(contextvars.ContextVar, default=variable.get()), (variable.name,)
     except LookupError:
         return contextvars.ContextVar, (variable.name,)
+
+
+def _reduce_view(obj: Any) -> Any:
+    """For what is no array and may write through to one: a record, or a ctypes object over another's memory."""
+    if isinstance(obj, np.void):
+        is_a_view = obj.base is not None and obj.dtype.names and not obj.dtype.hasobject
+        return (operator.getitem, (np.asarray(obj), ())) if is_a_view else None
+    if obj._b_needsfree_ or not ctypes.sizeof(obj):
+        return None
+    obj.__reduce__()  # It refuses one that holds pointers.
+    memory: Any = (ctypes.c_char * ctypes.sizeof(obj)).from_address(ctypes.addressof(obj))
+    memory.owner = obj
+    return _c_object_over, (type(obj), np.frombuffer(memory, np.uint8)), vars(obj) or None, None, None, set_attributes
+
+
+def _c_object_over(kind: Any, memory: Array) -> Any:
+    return kind.from_buffer(memory)
 
 
 def _reduce_handle(handle: Any) -> Any:

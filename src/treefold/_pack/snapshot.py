@@ -13,8 +13,7 @@ from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.caches import recipe_of
 from treefold._pack.identity import module_space
 from treefold._pack.packages import is_library_module
-from treefold._pack.pickling import _NAN as NAN
-from treefold._pack.pickling import NEXT_BUFFER, Loader, Pickler, copy_of_globals, is_library_function
+from treefold._pack.pickling import NAN, NEXT_BUFFER, Loader, Pickler, copy_of_globals, is_library_function
 from treefold._python.collector import no_collections
 from treefold._python.objects import CONSTANTS
 from treefold._values.arrays import Array

@@ -4,6 +4,7 @@ A library's `__deepcopy__` may share some, as those of pandas and polars do.
 """
 
 import copy
+import functools
 import types
 import weakref
 from typing import Any
@@ -12,7 +13,7 @@ import numpy as np
 
 from treefold._libraries.cupy import is_cupy_array
 from treefold._libraries.torch import is_tensor
-from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity
+from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, is_immutable, referents
 from treefold._python.reductions import fill, reduction_of
 from treefold._values.views import Views
 
@@ -24,6 +25,24 @@ class Memo(dict[int, Any]):
 
     separate: type = np.ndarray
     views: Views | None = None
+
+    def __init__(self) -> None:
+        self.whole: list[Any] = []
+        """If a value is copied part by part, the containers that have been opened."""
+        self.parts: set[int] = set()
+        """The ids of the value's objects. A function that has one of them in its closure is copied too."""
+        self.kept_keys: dict[int, Any] = {}
+
+    def holds_a_copied_part(self, cell: types.CellType) -> bool:
+        held = (each for each in referents(cell) if id(each) in self.parts and not is_immutable(each))
+        return any(self.get(id(each)) is not each for each in held)
+
+    def copy_enclosed_arrays(self, parts: list[Any]) -> None:
+        """Each of those has one copy, since the closure must see what is written to it."""
+        functions = (each for each in referents(*parts) if type(each) is types.FunctionType and each.__closure__)
+        for held in referents(*(cell for each in functions for cell in each.__closure__ or ())):
+            if type(held) is np.ndarray and id(held) in self.parts:
+                self.update({id(held): deep_copy(held, self)})
 
     def __setitem__(self, key: int, value: Any) -> None:
         if key == id(self) or not isinstance(value, self.separate) or compares_by_identity(value):
@@ -47,6 +66,10 @@ def deep_copy(value: Any, memo: Memo) -> Any:
         return memo[key]
     if kind is np.ndarray and not value.dtype.hasobject:
         return value.copy(order="K") if (view := memo.views and memo.views.copy_of(value)) is None else view
+    if kind is types.FunctionType and any(map(memo.holds_a_copied_part, value.__closure__ or ())):
+        return _copy_function(value, memo)
+    if kind is types.BuiltinMethodType and id(value.__self__) in memo.parts:
+        return getattr(deep_copy(value.__self__, memo), value.__name__)
     if issubclass(kind, _NEVER_COPIED):
         return value
     memo.keep_alive(value)
@@ -66,6 +89,8 @@ def deep_copy(value: Any, memo: Memo) -> Any:
         return members
     if kind is types.MethodType:
         return types.MethodType(value.__func__, deep_copy(value.__self__, memo))
+    if is_tensor(value):
+        return _copy_tensor(value, memo)
     if kind is np.ndarray or _copies_itself(value):
         return _copy_objects(value, memo) if kind is np.ndarray else copy.deepcopy(value, memo)
     try:
@@ -79,8 +104,34 @@ def deep_copy(value: Any, memo: Memo) -> Any:
 
 def _copies_itself(value: Any) -> bool:
     """An array on a device is to stay there, and an object with an identity may want to stay itself."""
-    is_an_array = is_tensor(value) or is_cupy_array(value) or type(value).__name__ == "ArrayImpl"
+    is_an_array = is_cupy_array(value) or type(value).__name__ == "ArrayImpl"
     return hasattr(type(value), "__deepcopy__") and (is_an_array or compares_by_identity(value))
+
+
+def _copy_tensor(tensor: Any, memo: Memo) -> Any:
+    """A parameter's own way drops its gradient and its attributes."""
+    duplicate = copy.deepcopy(tensor, memo)
+    if tensor.is_leaf and tensor.grad is not None and duplicate.grad is None:
+        duplicate.grad = tensor.grad.detach().clone()
+    if vars(tensor) and not vars(duplicate):
+        vars(duplicate).update(deep_copy(vars(tensor), memo))
+    return duplicate
+
+
+def _copy_function(function: types.FunctionType, memo: Memo) -> Any:
+    """It shares the cells that hold no part of the value."""
+    memo.keep_alive(function)
+    cells = function.__closure__ or ()
+    new = [cell for cell in cells if id(cell) not in memo and memo.holds_a_copied_part(cell)]
+    memo.update((id(cell), types.CellType()) for cell in new)
+    closure = tuple(memo.get(id(cell), cell) for cell in cells)
+    duplicate = types.FunctionType(function.__code__, function.__globals__, None, function.__defaults__, closure)
+    for name in (*functools.WRAPPER_ASSIGNMENTS, "__kwdefaults__", "__dict__"):
+        setattr(duplicate, name, getattr(function, name))
+    memo.update({id(function): duplicate})
+    for cell in new:
+        memo[id(cell)].cell_contents = deep_copy(cell.cell_contents, memo)
+    return duplicate
 
 
 def _copy_objects(array: Any, memo: Memo) -> Any:

@@ -87,7 +87,7 @@ def _tight_strides(array: Array) -> Index:
     """They keep the order, the directions, the gaps and the ties of the array's, and the alignment of its rows."""
     (runs, places), strides, tight = runs_along(array), [*array.strides], [array.itemsize]
     # Nothing reads several elements at once unless they lie side by side.
-    modulus = ALIGNMENT if runs[0][1] > 1 else array.dtype.alignment
+    modulus = ALIGNMENT if runs[0][1] > 1 else array.itemsize
     for (_, count), (step, _) in itertools.pairwise(runs):
         least = count * tight[-1] + 1
         tight.append(least + (step - least) % modulus)

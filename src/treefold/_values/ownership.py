@@ -10,21 +10,21 @@ import collections
 import copy
 import functools
 import operator
+import types
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
 
 from treefold._errors import NotSerializable
-from treefold._libraries.torch import is_tensor, plain_copy
+from treefold._libraries.torch import is_tensor, is_torchs, memory_of_tensor, plain_copy, tensor_over
 from treefold._python.containers import attributes
 from treefold._python.objects import (
     ATOMS,
     CONSTANTS,
     compares_by_identity,
     is_immutable,
-    needs_a_token,
     reachable,
     referents,
     shows_all_its_state,
@@ -110,11 +110,14 @@ class Ownership:
                 container[key] = self.copy(value, memo=memo)
             else:
                 container[key], memo = None, self._memo_for(value, widest) if memo is None else memo
-                value = list(value) if kind is tuple else value
+                memo.whole.append(value := list(value) if kind is tuple else value)
                 for part in range(len(value)) if kind in (tuple, list) else value:
                     if type(value[part]) not in ATOMS:
                         self.make_private(value, part, widest, depth + 1, memo)
                 container[key] = tuple(value) if kind is tuple else value
+        elif kind is types.FunctionType:
+            if depth and container[key].__closure__:  # It may hold another part of the value.
+                container[key] = self.copy(container[key], memo=memo)
         elif not issubclass(kind, CONSTANTS) and not (
             alone and holds_only_private_parts(container[key], widest, self.mappings)
         ):
@@ -126,18 +129,22 @@ class Ownership:
         if id(value) in memo:
             return memo[id(value)]
         kept: dict[int, Any] = {}
+        if not memo.parts:
+            self._survey(memo.whole or [value], memo)
         for part in reachable(value):
-            if issubclass(type(part), dict | set | frozenset) and not ATOMS.issuperset(map(type, part)):
-                kept |= {id(each): each for key in part for each in reachable(key) if needs_a_token(each)}
-            elif is_tensor(part):
-                if id(part) not in kept and (duplicate := plain_copy(part)) is not None:
+            if is_tensor(part):
+                memory = memory_of_tensor(part) if memo.views else None
+                if memo.views and memory is not None and (view := memo.views.copy_of(memory)) is not None:
+                    kept[id(part)] = tensor_over(view).view(part.dtype)
+                elif (duplicate := plain_copy(part)) is not None:
                     kept[id(part)] = duplicate
-            elif compares_by_identity(part):
+            elif compares_by_identity(part) and type(part) is not types.FunctionType:
                 if self.lend(part):
                     kept[id(part)] = part
                 else:
                     copied.append(part)
-        memo.update(kept | (replacements or {}))
+        memo.update((key, part) for key, part in kept.items() if key not in memo.kept_keys)
+        memo.update(replacements or {})
         memo.keep_alive(value)
         try:
             value = deep_copy(value, memo)
@@ -150,6 +157,13 @@ class Ownership:
                 self.origins.note(memo[id(part)], self.origins.of(part))
         return value
 
+    def _survey(self, whole: list[Any], memo: Memo) -> None:
+        """What is a key in one part of a value must stay itself in the others."""
+        parts = [*reachable(whole)]
+        memo.kept_keys, memo.parts = _keys_in(whole, parts), {*map(id, parts)}
+        memo.update(memo.kept_keys)
+        memo.copy_enclosed_arrays(parts)
+
     def _memo_for(self, value: Any, widest: int = _ANY_WIDTH) -> Memo:
         def parts_of(part: Any) -> list[Any]:
             """A library's arrays are its own affair. pandas, for one, copies those that are shared before it writes."""
@@ -158,8 +172,11 @@ class Ownership:
 
         memo = self._memo()
         if self._keeps_views:
-            arrays = (each for each in walk([value], parts_of) if issubclass(type(each), np.ndarray))
-            memo.views = Views(map(np.asarray, arrays)) or None
+            parts = walk([value], parts_of)
+            arrays = (
+                np.asarray(each) if issubclass(type(each), np.ndarray) else memory_of_tensor(each) for each in parts
+            )
+            memo.views = Views(each for each in arrays if each is not None) or None
         return memo
 
     def with_originals(self, value: Any) -> Any:
@@ -194,6 +211,21 @@ class Ownership:
         if changed:
             values[:] = (self.copy(value, replacements) for value in values)
         self.loan_has_changed = False
+
+
+def _keys_in(whole: list[Any], parts: list[Any]) -> dict[int, Any]:
+    """The objects that a copy would not stand for, by id. An optimizer's parameters are copied with it."""
+
+    def keys(containers: Iterable[Any], has_identity: Callable[[Any], bool]) -> dict[int, Any]:
+        keyed = (each for each in containers if issubclass(type(each), dict | set | frozenset))
+        unusual = (key for each in keyed if not ATOMS.issuperset(map(type, each)) for key in each)
+        return {id(each): each for key in unusual for each in reachable(key) if has_identity(each)}
+
+    def parts_of(part: Any) -> list[Any]:
+        return [] if is_torchs(part) else referents(part)
+
+    tensors = keys(walk(whole, parts_of), is_tensor) if any(map(is_tensor, parts)) else {}
+    return keys(parts, compares_by_identity) | tensors
 
 
 def _is_unchanged(value: Any, held: dict[str, Any]) -> bool:

@@ -1,7 +1,6 @@
 """Proves that one value can stand for another. `compare` only finds differences that are worth an error."""
 
 import contextlib
-import functools
 import operator
 import struct
 import types
@@ -20,13 +19,13 @@ _Pairs = Iterable[tuple[Any, Any]]
 
 
 def are_same(first: Any, second: Any) -> bool:
-    """Whether they have the same types, order and bits all through. A `cached_property`'s value does not count."""
+    """Whether they have the same types, order and bits all through."""
     return _all_same([(first, second)])
 
 
-def have_same_parts(kind: type, first: Reduction, second: Reduction) -> bool:
-    """The same for two objects of one kind that have been taken apart."""
-    return _all_same(_parts_of_reductions(kind, first, second))
+def have_same_parts(first: Reduction, second: Reduction) -> bool:
+    """The same for two objects that have been taken apart."""
+    return _all_same(zip(first, second, strict=True))
 
 
 def _all_same(pairs: _Pairs) -> bool:
@@ -74,7 +73,7 @@ def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
         is_same = a == b
     else:
         first, second = reduction_of(a), reduction_of(b)
-        return _parts_of_reductions(kind, first, second) if first and second else None
+        return zip(first, second, strict=True) if first and second else None
     return () if is_same else None
 
 
@@ -97,16 +96,3 @@ def _parts_of_arrays(a: Any, b: Any) -> _Pairs | None:
         return [(a.tolist(), b.tolist())] if a.dtype.hasobject else () if np.array_equal(a, b, True) else None
     words = f"u{a.itemsize}" if a.itemsize in (1, 2, 4, 8) else f"V{a.itemsize}"
     return () if not a.nbytes or np.array_equal(a.view(words), b.view(words)) else None
-
-
-def _parts_of_reductions(kind: type, *both: Reduction) -> _Pairs:
-    first, second = (each._replace(state=_without_caches(kind, each.state)) for each in both)
-    return zip(first, second, strict=True)
-
-
-def _without_caches(kind: type, state: Any) -> Any:
-    if type(state) is not dict:
-        return state
-    cached = (name for name in state if type(name) is str and hasattr(kind, name))
-    left_out = {name for name in cached if isinstance(getattr(kind, name), functools.cached_property)}
-    return {name: part for name, part in state.items() if name not in left_out} or None
