@@ -530,5 +530,5 @@ def test_a_stage_is_a_span_of_about_the_cost_and_fills_the_workers():
     sums = np.append(0, np.repeat([1.0, 10.0], 512).cumsum())
     assert next_stage((0, 1024), sums, 300, 4) == (0, 256)
     assert next_stage((512, 1024), sums, 300, 4) == (512, 528)
-    assert next_stage((512, 1024), sums, 300, 50) == (512, 576)
+    assert next_stage((512, 1024), sums, 300, 50) == (512, 544)
     assert next_stage((8, 1024), sums, 300, 50) == (8, 16)

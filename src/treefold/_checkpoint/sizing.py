@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Sequence
 
-from treefold._core.tree import Span, ceil_power_of_two, first_span, floor_power_of_two, length
+from treefold._core.tree import Span, first_span, floor_power_of_two, length
 from treefold._ops.trial import TRIAL_ITEMS
 
 LONGEST_S = 25.0
@@ -18,14 +18,16 @@ def stage_seconds(job_s: float, saving_s: float, *, is_hurried: bool) -> float:
     return max(0 if is_hurried else min(job_s / LEAST_STAGES, LONGEST_S), SHORTEST_S, SAVES_A_STAGE * saving_s)
 
 
-def next_stage(gap: Span, sums: Sequence[float], cost: float, workers: int) -> Span:
-    """The first stage of the items of `gap`. `sums[i]` is the cost of the items before i, and it may have `cost`.
+def least_items(slots: float) -> int:
+    """No more than can run at once, but all those of a trial of `op`, which cannot be split between jobs."""
+    return max(floor_power_of_two(slots), TRIAL_ITEMS)
 
-    It has an item for each worker, and all those of a trial of `op`, which cannot be split between jobs.
-    """
+
+def next_stage(gap: Span, sums: Sequence[float], cost: float, slots: float) -> Span:
+    """The first stage of the items of `gap`. `sums[i]` is the cost of the items before i, and it may have `cost`."""
     start, count = gap[0], len(sums) - 1
     most = bisect_right(sums, sums[start] + cost) - 1 - start
-    return first_span(start, gap[1], count, max(most, ceil_power_of_two(max(workers, TRIAL_ITEMS))))
+    return first_span(start, gap[1], count, max(most, least_items(slots)))
 
 
 def second_half(gap: Span) -> Span:

@@ -19,8 +19,9 @@ from typing import Any
 import msgspec
 
 from .._checkpoint.call import CheckpointedJob
+from .._checkpoint.pace import Pace, Paced
 from .._checkpoint.reports import Reports
-from .._checkpoint.sizing import next_stage, second_half, stage_seconds
+from .._checkpoint.sizing import second_half
 from .._core import ranges
 from .._core.job.coordinator import TICK_S, Coordinator
 from .._core.job.costs import Costs, ItemTimes
@@ -28,6 +29,7 @@ from .._core.job.history import History
 from .._core.job.kinds import Kind
 from .._core.job.policy import Policy
 from .._core.messages import Admit, NodeId, Stage
+from .._core.node.gpus import slots_of
 from .._core.tree import Span, length
 from .._errors import JobTimeout, WorkerCrashed
 from .._python.frames import without_our_frames
@@ -54,6 +56,7 @@ class _Running:
     id: str
     tally: reporting.Tally
     sound_item: int | None
+    paced: Paced | None = None
     coordinator: Coordinator | None = None
     """None while it waits behind the caller's other jobs."""
 
@@ -90,7 +93,9 @@ class Stages:
         self._merging: _Running | None = None
         self._merged: Job[memoryview] | None = None
         """What the saver waits for. It gets the merge's value only if that is of the call's kind."""
-        self._costs, self._unit_s, self._round_s = Costs(admit.count, policy.costs), 0.0, 0.0
+        self._pace = Pace(Costs(admit.count, policy.costs))
+        self._given_up: list[_Running] = []
+        """Until the nodes have stopped their items, or have not answered."""
         self._reports = Reports(reporting.empty_report())
         self._lost: set[NodeId] = set()
         self._last_update = Progress("broadcast", 0, admit.count, -PROGRESS_S, None, 0, 0)
@@ -145,7 +150,9 @@ class Stages:
             self._stop(JobTimeout(f"the job timed out with {mapped}{waiting}"))
         if self._is_stopping:
             return
-        has_room = len(self._running) + self._saver.waiting < MOST_STAGES
+        self._keep_to_time(now)
+        self._given_up = [stage for stage in self._given_up if not stage.job._reporter.done()]
+        has_room = len(self._running) + self._saver.waiting < MOST_STAGES and not self._given_up
         if self._unbegun and has_room and (not self._running or _is_running_out(self._running[-1].coordinator)):
             self._begin()
         period_s = max(PROGRESS_S, PROGRESS_S_PER_NODE * self._last_update.nodes)
@@ -164,13 +171,26 @@ class Stages:
             self._done, self._resumed, self._put_off = [], [], {}
         self._history.kind, self._processor = kind, kind.processor
         for stage in [each for each in self._running if is_a_change or _kind_of(each) != kind]:
-            stage.job.cancel()
-            self._running.remove(stage)
-            self._reports.add(stage.job._reporter)
+            self._give_up(stage)
         if self._merging and (is_a_change or _kind_of(self._merging) != kind):
             self._end_merge(is_void=True)
         taken = ranges.union(self._done, self._put_off, (stage.span for stage in self._running))
         self._unbegun = ranges.subtract([(0, self._admit.count)], taken)
+
+    def _keep_to_time(self, now: float) -> None:
+        """Later stages go with one that is too late, unless they are nearly done, as they were sized alike."""
+        begun = [(each.paced, each.coordinator) for each in self._running if each.paced and each.coordinator]
+        if late := self._pace.first_too_late(begun, now):
+            first, *later = self._running[[stage.paced for stage in self._running].index(late) :]
+            for stage in [first, *(each for each in later if not _is_running_out(each.coordinator))]:
+                self._give_up(stage)
+                self._unbegun = ranges.union(self._unbegun, [stage.span])
+
+    def _give_up(self, stage: _Running) -> None:
+        stage.job.cancel()
+        self._running.remove(stage)
+        self._reports.add(stage.job._reporter)
+        self._given_up += [stage] if stage.coordinator else []
 
     def _end_merge(self, *, is_void: bool = False) -> None:
         assert self._merging
@@ -202,24 +222,22 @@ class Stages:
             stage.coordinator = run.coordinator
         for member in stage.coordinator.members.values() if stage.coordinator else ():
             (self._lost.add if member.outcome == "lost" else self._lost.discard)(member.id)
-        times = stage.tally.item_times
-        if 2 * times.timed >= length(stage.span):  # the first to end are the shortest
-            self._unit_s = times.total_s / times.timed * length(stage.span) / self._costs.of(stage.span)
+        if stage.paced:
+            self._pace.note_times(stage.paced, stage.tally.item_times)
 
     def _begin(self) -> None:
-        links = self._session.links.by_node.values()
-        workers = max(sum(link.facts.workers for link in links) // self._admit.threads, 1)
+        nodes = (link.facts for link in self._session.links.by_node.values() if not link.silent)
+        slots = sum(_slots_for(self._admit, each.workers, each.gpus, each.memory) for each in nodes)
         newest = self._running[-1].coordinator if self._running else None
         cores = sum(member.cores for member in newest.members.values() if member.live) if newest else 0
-        rate = (cores or workers) / self._unit_s if self._unit_s else 0.0
-        job_s = self._costs.of((0, self._admit.count)) / rate if rate else 0.0
-        seconds = stage_seconds(job_s, self._round_s + self._saver.last_s, is_hurried=self._is_hurried)
         gap = second_half(max(self._unbegun, key=length)) if self._put_off else self._unbegun[0]
-        span = next_stage(gap, self._costs.sums, rate * seconds, workers)
+        paced = self._pace.next_stage(gap, min(cores or slots, slots), self._saver.last_s, is_hurried=self._is_hurried)
+        span = paced.span
         self._unbegun = ranges.subtract(self._unbegun, [span])
         costs = self._policy.costs
         policy = dataclasses.replace(self._policy, costs=None if costs is None else costs[span[0] : span[1]])
         stage = self._start(Job(), span, {}, policy)
+        stage.paced = paced
         self._running.append(stage)
         stage.job.add_done_callback(lambda _: self._post(self._tick))
 
@@ -240,7 +258,8 @@ class Stages:
     def _hand_over(self, stage: _Running) -> None:
         assert stage.coordinator
         self._done = ranges.union(self._done, [stage.span])
-        self._round_s = stage.tally.ended_at - (stage.coordinator.reduction.reducing_since or stage.tally.ended_at)
+        ended_at = stage.tally.ended_at
+        self._pace.note_round(ended_at - (stage.coordinator.reduction.reducing_since or ended_at))
         whole, times = self._tally.item_times, stage.tally.item_times
         if len(whole.seconds):
             whole.seconds[stage.span[0] : stage.span[1]] = times.seconds
@@ -397,6 +416,10 @@ def _fields_of_the_call(
         "items_saved": ranges.size(saved),
         "checkpoint_notes": tuple(notes),
     }
+
+
+def _slots_for(admit: Admit, workers: int, gpus: int, memory: int) -> int:
+    return min(slots_of(workers, gpus, admit.threads, admit.gpus), memory // (admit.item_bytes or 1))
 
 
 def _kind_of(stage: _Running) -> Kind | None:

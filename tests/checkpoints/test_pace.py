@@ -1,0 +1,64 @@
+"""No stage puts off the saves for long, whatever its items were expected to cost."""
+
+import operator
+import queue
+import time
+
+import pytest
+
+import treefold
+from treefold._checkpoint import overruns, sizing
+
+
+@pytest.fixture
+def quick_clock(monkeypatch):
+    """A stage is meant to take half a second."""
+    monkeypatch.setattr(sizing, "LONGEST_S", 0.5)
+    monkeypatch.setattr(sizing, "SAVES_A_STAGE", 0)
+    monkeypatch.setattr(overruns, "OVERDUE_S", 0.5)
+    monkeypatch.setattr(overruns, "LOOK_S", 0.1)
+
+
+def first_save_beyond(items, cluster, fn, count, **options):
+    updates = queue.SimpleQueue()
+    job = cluster.submit(fn, operator.add, range(count), progress=updates.put, **options)
+    try:
+        return next(each.items_saved for each in iter(lambda: updates.get(timeout=100), 0) if each.items_saved > items)
+    finally:
+        job.cancel()
+
+
+@pytest.mark.parametrize("quick", [1024, 1500])
+def test_slow_items_after_quick_ones_are_saved_soon(cluster, tmp_path, quick_clock, quick):
+    def fn(item):
+        time.sleep(0.1 * (item >= quick))
+        return item
+
+    assert first_save_beyond(quick, cluster, fn, 8192, checkpoint=tmp_path) < quick + 256
+
+
+def test_a_stage_is_sized_for_the_items_that_fit_in_memory_at_once(tmp_path):
+    with treefold.Cluster.local(workers=64, memory="1GB") as cluster:
+        options = {"checkpoint": tmp_path, "memory_per_item": "600MB"}
+        assert first_save_beyond(0, cluster, lambda item: time.sleep(0.2) or item, 256, **options) < 64
+
+
+def test_the_items_of_a_stage_that_was_given_up_count_once_and_in_order(cluster, tmp_path, quick_clock):
+    def fn(item):
+        time.sleep(0.05 * (item >= 700))
+        return [item]
+
+    assert cluster.map_reduce(fn, operator.add, range(1024), checkpoint=tmp_path) == [*range(1024)]
+    assert treefold.read_checkpoint(tmp_path).value == [*range(1024)]
+
+
+def test_a_stage_is_not_given_up_for_one_long_item(cluster, tmp_path, quick_clock):
+    def fn(item):
+        if item == 200:
+            with open(tmp_path / "tries", "a") as tries:
+                tries.write(".")
+            time.sleep(3)
+        return item
+
+    assert cluster.map_reduce(fn, operator.add, range(256), checkpoint=tmp_path / "saved") == 32640
+    assert (tmp_path / "tries").read_text() == "."
