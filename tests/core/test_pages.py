@@ -16,7 +16,7 @@ MB = 1 << 20
 def test_pages_wait_for_a_large_model(model_bytes, has_inputs, fetches):
     admit = Admit("job", 8, [model_bytes], page_items=4, page_bytes=MB, private_bytes=0, environment=b"")
     commands = []
-    Pages(admit, 2, 100 * MB, Ledger(1000 * MB, commands), commands).stream([(0, 8)], (), has_inputs)
+    Pages(admit, 2, 100 * MB, Ledger(1000 * MB, commands), commands).stream([(0, 8)], (), has_inputs, lambda: 100 * MB)
     assert [type(each) for each in commands] == [FetchPage] * fetches
 
 

@@ -131,3 +131,19 @@ def test_where_no_node_has_the_folder_a_look_for_a_relative_path_names_it(withou
             with pytest.raises(treefold.EnvironmentMismatch, match="line7"):
                 cluster.map_reduce(look, max, range(1))
         assert cluster.map_reduce(elsewhere, operator.add, range(2)) == ["gather", "gather"]
+
+
+def test_a_job_that_fails_on_every_node_of_one_kind_starts_again_on_another():
+    if not DISPATCHED:
+        pytest.skip("numpy has no choice on this processor")
+
+    def fn(item):
+        if not os.getenv("NPY_DISABLE_CPU_FEATURES"):
+            raise FileNotFoundError("no mount")
+        return item
+
+    with nodes(OLDER, []) as (cluster, _):
+        with pytest.warns(UserWarning, match="failed on all its nodes"):
+            assert cluster.map_reduce(fn, operator.add, range(16), timeout=120) == 120
+        with pytest.raises(FileNotFoundError):
+            cluster.map_reduce(lambda _: open("/no/such/shot"), operator.add, range(16), timeout=120)  # noqa: SIM115

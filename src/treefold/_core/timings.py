@@ -63,6 +63,8 @@ STILL_S = 10.0
 """How long a round may stand still beyond its flows' patience. Nodes that wait for each other keep flows alive."""
 PROOF_OF_CUTS_S = 20.0
 """The patience with which many flows have to have failed before they are all passed through the driver."""
+YIELD_S = 5.0
+"""A job that has had nothing to run on a node for so long gives its memory there to one that waits."""
 BLOCKED_S = 60.0
 """A node that has been able to start nothing for so long is not waited for."""
 RECALL_S = 10.0

@@ -34,10 +34,11 @@ class JobQueue:
         heapq.heappush(self._turns, (-priority, next(self._serials), job_id))
 
     def advance(self, most: int) -> None:
-        """A job does not wait for those of a lower priority."""
+        """A job does not wait for those of a lower priority, until twice the usual number are running."""
         while self._turns:
             priority, job_id = -self._turns[0][0], self._turns[0][2]
-            if job_id in self.waiting and sum(each >= priority for each in self._running.values()) >= most:
+            is_full = len(self._running) >= 2 * most or sum(each >= priority for each in self._running.values()) >= most
+            if job_id in self.waiting and is_full:
                 break
             heapq.heappop(self._turns)
             if job_id in self.waiting:

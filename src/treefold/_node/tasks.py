@@ -150,8 +150,9 @@ class Tasks:
         if now >= self._sample_at:
             self._sample_at = now + SAMPLE_S
             for process in self._processes.values():
-                if process.task and process.pid:
-                    scheduler.sampled(process.id, process.item(), activity(process.pid), time.monotonic())
+                if process.task:  # its clock runs even if its worker is never forked
+                    signs = activity(process.pid) if process.pid else 0
+                    scheduler.sampled(process.id, process.item(), signs, time.monotonic())
 
     def clear_cache(self, driver: DriverId, message: ClearCache) -> None:
         for process in self._processes.values():

@@ -179,7 +179,9 @@ class Attempts:
         """For when no node is available. With none present at all there is no verdict, however long that lasts."""
         if not (self._present or self._roster.holding or self._roster.set_aside()):
             return True
-        returned = sum(member.work.returned for member in self._roster.members.values())
+        returned = sum(
+            member.work.returned for member in self._roster.members.values() if Cause.UNLIKE not in member.causes
+        )
         if returned != self._outage[0] or self._outage[1] == inf:
             self._outage = returned, now
         return bool(returned or self._sound) and now < self._outage[1] + OUTAGE_S

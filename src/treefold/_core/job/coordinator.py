@@ -80,6 +80,7 @@ class Coordinator:
         self._assignment = assignment_type(admit, roster, self.attempts, policy, link_rate or ASSUMED_LINK_RATE)
         self._handover = Handover(admit.count, roster)
         self._relays = Relays(admit, roster)
+        self._retries = policy.retries
         self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster)
         self._likely_peers = LikelyPeers(admit.count, roster)
@@ -192,7 +193,7 @@ class Coordinator:
             self._health.check(now, is_reducing=self.reduction.is_tiled)
             self.attempts.decide(now)
             place_nodes(roster, self.admit.user or self.admit.job)
-            if self.attempts.fatal:
+            if self.attempts.fatal and not self._may_suit_other_nodes(self.attempts.fatal, now):
                 self._blame(self.attempts.fatal)
             elif error := self._health.error or self._hopeless(now):
                 self._fail(Fail(error))
@@ -211,6 +212,18 @@ class Coordinator:
         commands, self._commands = self._commands, []
         # The collector's threads would hold up the orders, and it has nothing to collect until those have arrived.
         return sorted(commands, key=lambda command: isinstance(command, CollectRoot))
+
+    def _may_suit_other_nodes(self, fatal: Attempt, now: float) -> bool:
+        """If `fn` has returned on no node of this kind, the job starts again on another, once for each."""
+        kinds, members = self.kinds, self.members.values()
+        has_returned = any(member.work.returned for member in members if Cause.UNLIKE not in member.causes)
+        is_continued = self.admit.stage and self.admit.stage.items_before  # another kind would void the saved work
+        if has_returned or is_continued or not self._retries or fatal.failure.work != "item":
+            return False
+        if kinds.try_another(now):
+            self.attempts.fatal = None
+            return True
+        return kinds.may_return(now)
 
     def waiting_for(self) -> str:
         """Why nothing is happening, or "" if something is."""
@@ -275,13 +288,19 @@ class Coordinator:
         elif awake_now - self._somebody_at >= NO_NODES_S:
             lost = ", ".join(sorted({member.address for member in self._fit()} | self._fit_earlier)[:10])
             return errors.NoNodesLeft(f"every node has refused connections for {NO_NODES_S:.0f} s: {lost}")
-        if left and all(member.cause in (Cause.UNFIT, Cause.FAILED) for member in left):
+        if left and all(member.cause in (Cause.UNFIT, Cause.FAILED) for member in left) and not self._may_restart(now):
             reasons = "; ".join(f"{member.address}: {member.reason}" for member in left[:3])
             kinds = {member.status.failure.kind for member in left if member.status and member.status.failure}
             kind = errors.JobError if "broken" in kinds else errors.OutOfMemory if kinds else self._refusals[left[0].id]
             kind = errors.EnvironmentMismatch if "other files" in kinds else kind
             return kind(f"no node can run the job. {reasons}")
         return None
+
+    def _may_restart(self, now: float) -> bool:
+        """Whether a node that could run the job has gone within the last minute, with none yet in its place."""
+        newest = {member.address: member for member in self.members.values()}
+        gone = (member for member in newest.values() if member.cause is Cause.GONE)
+        return any(now < member.heard_at + NO_NODES_S for member in gone)
 
     def _fit(self) -> list[Member]:
         """Or all, if none is. One that restarts is waited for, although nodes that sit the job out are up."""

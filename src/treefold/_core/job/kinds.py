@@ -4,7 +4,7 @@ from collections import Counter
 from typing import NamedTuple
 
 from ..messages import NodeId
-from ..timings import ABSENCE_S, QUESTION_S
+from ..timings import ABSENCE_S, NO_NODES_S, QUESTION_S
 from .member import Member
 from .roster import Roster
 from .standing import Cause
@@ -31,6 +31,9 @@ class Kinds:
         self._chosen = chosen
         self._is_mixed = False
         self._replaced: Kind | None = None
+        self._replaced_at = now
+        self._failed: set[Kind | None] = set()
+        """The kinds on which `fn` returned for no item."""
 
     def note(self, node: NodeId, kind: Kind | None) -> None:
         """None means that the node has been asked, and has not said yet."""
@@ -66,6 +69,24 @@ class Kinds:
         self._is_mixed = any(kind != self._chosen for kind in self._of.values())
         return True
 
+    def try_another(self, now: float) -> bool:
+        """For when `fn` has returned on no node of the chosen kind. False if that is to end the job."""
+        chosen, members = self._chosen, self._roster.members.values()
+        self._failed.add(chosen)
+        others = [
+            member
+            for member in members
+            if (kind := self._of[member.id]) and kind not in self._failed and chosen
+            if kind.has_folder >= chosen.has_folder and member.answers and _FOR_GOOD.isdisjoint(member.causes)
+        ]
+        self._choose(others, now)
+        self._is_mixed |= bool(others)
+        return bool(others)
+
+    def may_return(self, now: float) -> bool:
+        """Whether the job has just lost the nodes of an earlier kind, on which it has not failed."""
+        return self._replaced not in (None, *self._failed) and now < self._replaced_at + NO_NODES_S
+
     @property
     def chosen(self) -> Kind | None:
         """That of the nodes whose pieces count."""
@@ -73,7 +94,8 @@ class Kinds:
 
     def warning(self) -> str:
         if self._replaced:
-            return f"the job lost all its nodes ({self._replaced}), and started again on others ({self._chosen})"
+            what = "failed on all" if self._replaced in self._failed else "lost all"
+            return f"the job {what} its nodes ({self._replaced}), and started again on others ({self._chosen})"
         others = Counter(kind for kind in self._of.values() if kind and kind != self._chosen)
         listed = "; ".join(f"{count} of kind {kind}" for kind, count in others.items())
         remedy = _how_to_match({kind.processor for kind in self._of.values() if kind})
@@ -86,11 +108,12 @@ class Kinds:
                 slots[kind] += member.slots
         if slots:
             best = max(slots, key=lambda kind: (kind.has_folder, kind.has_callers_processor, slots[kind], kind))
-            self._replaced, self._chosen, self._answered_at = self._chosen, best, now
+            self._replaced, self._chosen = self._chosen, best
+            self._answered_at = self._replaced_at = now
 
 
 def _how_to_match(processors: set[str]) -> str:
-    """The settings under which they all compute as the oldest does. See `_machine.processor` for the text."""
+    """The settings under which they all compute as the oldest does. See `_libraries.arithmetic` for the text."""
     features = {each: each.partition(", ")[0].split() for each in sorted(processors)}
     if len({each[0] for each in features.values() if each}) > 1 or len(processors) < 2:
         return ""
@@ -99,6 +122,10 @@ def _how_to_match(processors: set[str]) -> str:
         {name for each in features.values() for name in each if not all(name in f for f in features.values())}
     )
     settings = [f'NPY_DISABLE_CPU_FEATURES="{" ".join(newer)}"'] * bool(newer)
-    if kernel := oldest.partition(", openblas ")[2]:
-        settings.append(f"OPENBLAS_CORETYPE={kernel}")
-    return f" To use them all, start every node with {' '.join(settings)}" if settings else ""
+    parts = [dict(part.split(" ", 1) for part in each.split(", ")[1:]) for each in (oldest, *processors)]
+    unlike = {name for each in parts for name in each if each[name] != parts[0].get(name)}
+    if "openblas" in parts[0] and (newer or "openblas" in unlike):
+        settings.append(f"OPENBLAS_CORETYPE={parts[0]['openblas']}")
+    others = " and ".join(sorted(unlike - {"openblas"}))
+    advice = f" They compute otherwise in {others}: see 'Nodes that differ' in the manual." * bool(others)
+    return advice + f" To use them all, start every node with {' '.join(settings)}" * bool(settings)

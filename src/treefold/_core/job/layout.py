@@ -11,6 +11,7 @@ from ..ranges import Ranges
 from ..tree import Span, children, cover, length
 from .costs import Costs
 
+CUTS_A_NODE = 16  # in one deal of orphans
 SCATTERING = 0.1
 """The share of a transfer that a round takes longer if every node has one more piece, and not only one node."""
 
@@ -153,21 +154,32 @@ def _soonest_s(loads: list[Load], work_s: float) -> float:
 def _deal(
     orphans: Ranges, costs: Costs, loads: list[Load], unit_s: float, limit_s: float, piece_s: float
 ) -> tuple[float, dict[NodeId, list[Span]]]:
-    """The costliest span goes to the node that is first free, or is halved if it would not be done there in time."""
+    """The costliest span goes to the node that is first free, or is halved if it would not be done there in time.
+
+    A node that seems very slow would have every span cut to its size. So once the cuts are used up, it is passed over.
+    """
     spans = [(-costs.of(span), span) for each in orphans for span in spans_of(each, costs.count)]
     queue = [(load.finish_s(), load.pieces, at, 0, 0.0) for at, load in enumerate(loads)]
     heapq.heapify(spans)
     heapq.heapify(queue)
-    last_s, shares = 0.0, dict[NodeId, list[Span]]()
+    last_s, shares, cuts = 0.0, dict[NodeId, list[Span]](), CUTS_A_NODE * (len(loads) + 1)
+    passed_over: set[int] = set()
     while spans:
         span = heapq.heappop(spans)[1]
         _, pieces, at, items, work_s = queue[0]
         load = loads[at]
         items, work_s = items + length(span), work_s + costs.of(span) * (load.unit_s if costs.is_known else unit_s)
         finish_s = load.finish_s(items, work_s)
-        if finish_s > limit_s and length(span) > max(load.slots_free_in_s.count(0) or load.slots, 1):
+        is_too_long = finish_s > limit_s and length(span) > max(load.slots_free_in_s.count(0) or load.slots, 1)
+        if is_too_long and cuts:
+            cuts -= 1
             for half in children(span):
                 heapq.heappush(spans, (-costs.of(half), half))
+            continue
+        if is_too_long and at not in passed_over:
+            passed_over.add(at)
+            heapq.heapreplace(queue, (finish_s, *queue[0][1:]))
+            heapq.heappush(spans, (-costs.of(span), span))
             continue
         shares.setdefault(load.node, []).append(span)
         last_s = max(last_s, finish_s)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from .budget import MemoryBudget
 from .holds import Holds
 from .job import NodeJob
-from .ledger import Ledger, buffer_bytes, least_bytes
+from .ledger import Ledger, buffer_bytes
 from .shares import USERS_A_NODE, in_share
 
 LOOK_AGAIN_S = 0.05  # at jobs that wait, since a look takes time for each of their blocks
@@ -23,7 +23,10 @@ class Admission:
     def admit_in_turn(
         self, jobs: list[NodeJob], silent: list[NodeJob], admit: Callable[[NodeJob], None], now: float
     ) -> bool:
-        """Admit those that fit. True if one only needs running tasks to give back their memory."""
+        """Admit those that fit. True if one only needs running tasks to give back their memory.
+
+        `silent` also has the jobs with nothing to run here. They may be waiting for a node that a queued job holds.
+        """
         states = {job.state for job in jobs}
         is_due = now >= self._look_at or len(jobs) != self._job_count
         if not ("asked" in states or ("waiting" in states and is_due)):
@@ -45,17 +48,17 @@ class Admission:
             new += buffer_bytes(job.admit) if new else 0
             if job.unnamed_bytes and new + job.working_bytes > self._budget.free_bytes():
                 pass  # its names may show that the blocks are here already
-            elif not is_continued and (least_bytes(job.admit) > for_passers or not self._fits(job, active, silent)):
+            elif not is_continued and (job.needed_bytes > for_passers or not self._fits(job, active, silent)):
                 job.state = "waiting"
             elif self._budget.make(new, job, silent):
                 admit(job)
-                for_passers -= least_bytes(job.admit)
+                for_passers -= job.needed_bytes
             else:
                 self._look_at = now
                 return True
             if job.state == "waiting" and for_passers == math.inf:
                 passers = (other for other in present[position:] if other.admitted)
-                for_passers = self._usable - sum(least_bytes(other.admit) for other in (job, *passers))
+                for_passers = self._usable - sum(other.needed_bytes for other in (job, *passers))
         self._look_at, self._job_count = now + LOOK_AGAIN_S, len(jobs)
         return False
 

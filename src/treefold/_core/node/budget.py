@@ -198,15 +198,21 @@ class MemoryBudget:
         job, grown = culprit.job, culprit.private_bytes - culprit.bytes_before_task
         assert job is not None and culprit.task is not None
         job.folding.work.memory_stops += 1
+        if culprit.task.is_divisible and not others:  # Its halves come next, and it says little of what they need.
+            job.need.grown_bytes = job.need.proved_bytes
+            job.worker_bytes = job.need.expected_bytes(job.admit)
+            return None
         had_it_all = not (others or culprit.bytes_before_task) and self._leaving_bytes() == culprit.private_bytes
         # A round may have begun since the task did, and its memory cannot be spilled.
         had_it_all &= not any(each.admitted and each.folding.is_in_striped_round() for each in self._jobs.values())
-        if (had_it_all and culprit.promised_bytes >= self._usable) or sum(
-            job.admit.buffer_sizes
-        ) + grown > self._usable:
+        is_too_large = sum(job.admit.buffer_sizes) + grown > self._usable and not culprit.task.is_divisible
+        if is_too_large or (had_it_all and culprit.promised_bytes >= self._usable):
             return job, self.explain(job, culprit.task, grown + self._shared_bytes(job, culprit.task))
         if had_it_all:
-            job.worker_bytes = self._usable  # so that all else is spilled before its last try
+            job.stopped, job.worker_bytes = (
+                culprit.task.span,
+                self._usable,
+            )  # so that all else is spilled before its last try
         elif all(other.job is not job for other in others):  # else those will show what it needs
             job.worker_bytes = max(job.worker_bytes, int(1.5 * grown))
         return None

@@ -38,6 +38,10 @@ class Task:
     replaced: tuple[Span, ...] = ()
     """See `RetryPlan`. A merge needs them too, since the check of `fn` may map items there."""
 
+    @property
+    def is_divisible(self) -> bool:
+        return self.kind == "map" and self.span[1] - self.span[0] > 1
+
     def describe(self, first: int) -> str:
         """`first` is the call's index of the job's item 0."""
         start, stop = shifted(self.span, first)

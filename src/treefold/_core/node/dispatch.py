@@ -1,6 +1,7 @@
 """Which task starts next on a node's cores."""
 
 from collections import Counter
+from collections.abc import Collection
 from math import inf
 
 from .. import ranges
@@ -51,9 +52,12 @@ class Dispatch:
                     worker.stop_at, worker.is_to_stop = inf, True
                     self._commands.append(Stop(worker.task, worker.id))
 
-    def start_merges(self, ready: list[NodeJob], silent: list[NodeJob], now: float) -> None:
-        """Merges free memory and finish jobs, so each job may run one even when every core is taken."""
-        is_short = self._budget.is_short()
+    def start_merges(self, ready: list[NodeJob], silent: list[NodeJob], now: float) -> list[NodeJob]:
+        """Merges free memory and finish jobs, so each job may run one even when every core is taken.
+
+        Gives the jobs that may start maps. If all went on, what a merge needs might never be free at once.
+        """
+        is_short, starved = self._budget.is_short(), []
         for job in ready:
             job.folding.add_early(is_short)
             while step := job.folding.next_merge():
@@ -61,7 +65,10 @@ class Dispatch:
                 if step.kind == "merge" and merging and self._free_cores() < job.cores:
                     break
                 if not self._start(job, step, silent, now):
+                    starved += [job] * (not job.folding.running and job not in silent and self._gpus.has_room(job))
                     break
+        top = max((job.admit.priority for job in starved), default=-inf)
+        return [job for job in ready if job.admit.priority > top or job in starved]
 
     def share_cores(self, ready: list[NodeJob], silent: list[NodeJob], now: float) -> None:
         """Each free core goes to the highest priority, and then to the user and the job that have the fewest."""
@@ -115,10 +122,15 @@ class Dispatch:
                     if (gpus := self._gpus.for_new_worker(job)) is not None:
                         self._commands.append(Prepare(job.id, self._workers.add(job, gpus, now).id))
 
-    def end_waits_for(self, silent: list[NodeJob], ready: list[NodeJob]) -> None:
-        """A worker that waits for a silent driver's answer gives up its core, if another job could use that."""
-        if silent and any(job.folding.backlog.queue and job not in silent for job in ready):
-            self._workers.end_all(lambda worker: worker.is_asking and worker.job in silent)
+    def end_waits_for(self, silent: list[NodeJob], jobs: Collection[NodeJob]) -> None:
+        """A worker that waits for a silent driver's answer gives up its core and memory, if another job wants them."""
+        for job in jobs:
+            job.awaits_driver = job.awaits_driver and job in silent
+        wanting = (job for job in jobs if job.is_queued or (job.state == "ready" and job.folding.backlog.queue))
+        for worker in self._workers.busy.values() if silent and any(job not in silent for job in wanting) else ():
+            if worker.is_asking and worker.job and worker.job in silent:
+                worker.job.awaits_driver = True
+                self._workers.end(worker)
 
     def _kept_cores(self, job: NodeJob, paused: list[WorkerState], of_user: Counter[str], now: float) -> int:
         """A user who pauses between two calls keeps their cores, if they would else be gone for a long item."""

@@ -1,6 +1,6 @@
 """One job's tree inside one node: what to map next, what to merge, and what is a finished piece."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from itertools import chain, islice
 from math import inf
@@ -11,7 +11,7 @@ import msgspec
 from .. import ranges
 from ..form import Checking, Form
 from ..joining import join_siblings
-from ..messages import Admit, Copy, FailedAttempt, Orders, Round, Work, WorkKind
+from ..messages import Admit, Copy, FailedAttempt, Flow, Orders, Round, Work, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandIns
 from ..tree import Span, children, first_span, length, parent, tile
@@ -27,6 +27,7 @@ from .steps import Partial, Step, are_numbers, combining, merges_of_pieces, side
 FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
 EARLY_SHARE = 1 / 8  # of the bytes in flight that would hold up the maps
 DISK_RATE = 200e6  # bytes a second
+MOST_FETCHES = 32  # of a whole round's pieces at once, since each takes a thread and a connection
 SIDE_BYTES, SIDE_SHARE = 1 << 20, 1 / 64  # sides beyond both go to a worker, since `op` may shrink them
 
 
@@ -51,6 +52,7 @@ class Folding:
         self._merges: list[Step] = []
         self._fetched: dict[Span, Partial] = {}
         self._fetching: dict[ValueId, Span] = {}
+        self._unfetched: list[Flow] = []
         self._copies = Copies(admit.job, ledger, commands)
         self._awaits_maps = True
         self._sum_wanted: Span | None = None
@@ -94,6 +96,7 @@ class Folding:
             self._take_in(copy, Partial(copy.span, value, msgspec.structs.replace(copy.form, makers=form.makers)))
         elif span := self._fetching.pop(value, None):
             self._fetched[span] = Partial(span, value, form)
+            self._fetch_more()
         return is_expected
 
     def shorten(self, task: Task, reached: int) -> Task:
@@ -216,6 +219,9 @@ class Folding:
             return step.is_probe or step.span in self.backlog.retry_plan.retried
         return step.span in self.backlog.failed_merges
 
+    def is_copying(self) -> bool:
+        return bool(self._copies.awaited)
+
     def is_merging(self) -> bool:
         return any(step.kind != "map" for step in self.running.values())
 
@@ -255,9 +261,9 @@ class Folding:
             return replace(task, threads=self.sizing.add_threads(sum(each.form.nbytes for each in step.operands)))
         return replace(task, output_bytes=self.sizing.output_bytes(step.span)) if step.kind == "map" else task
 
-    def stream_items(self, has_inputs: bool) -> None:
+    def stream_items(self, has_inputs: bool, room: Callable[[], int]) -> None:
         mapping = (step.span for step in self.running.values() if step.kind == "map")
-        self.pages.stream(self.backlog.queue, mapping, has_inputs)
+        self.pages.stream(self.backlog.queue, mapping, has_inputs, room)
 
     def most_pooled_bytes(self) -> float:
         """Memory is kept for reuse only as far as results in flight could fill it."""
@@ -368,13 +374,19 @@ class Folding:
         self._round_buffers = [self._ledger.reserve(self._admit.job, plan.buffer_bytes)] if plan else []
         self._fetching.clear()
         self._commands.append(SetRound(self._admit.job, plan))
-        if plan and not plan.chunk_bytes:
-            for flow in plan.inbound:
-                if flow.span not in self._fetched and flow.span not in self.pieces:
-                    value = self._ledger.reserve(self._admit.job, 0)
-                    self._fetching[value] = flow.span
-                    fetch = FetchPiece(self._admit.job, plan.id, flow.span, flow.peer, value, plan.patience_s)
-                    self._commands.append(fetch)
+        inbound = plan.inbound if plan and not plan.chunk_bytes else []
+        self._unfetched = sorted(inbound, key=lambda flow: length(flow.span))[::-1]
+        self._fetch_more()
+
+    def _fetch_more(self) -> None:
+        """The shortest go first. A piece waits only for shorter ones, so no two nodes can wait for each other."""
+        while (plan := self.round) and self._unfetched and len(self._fetching) < MOST_FETCHES:
+            if (flow := self._unfetched.pop()).span not in self._fetched and flow.span not in self.pieces:
+                value = self._ledger.reserve(self._admit.job, 0)
+                self._fetching[value] = flow.span
+                self._commands.append(
+                    FetchPiece(self._admit.job, plan.id, flow.span, flow.peer, value, plan.patience_s)
+                )
 
     def _set_copies(self, orders: Orders) -> None:
         done = self.done() if orders.inherited else []

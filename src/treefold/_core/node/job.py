@@ -9,6 +9,7 @@ from ..messages import Admit, Broken, DriverId, Failure, JobId, Names, Orders, R
 from ..timings import STOP_S
 from ..tree import Span, length
 from .backlog import MOST_UNACKNOWLEDGED
+from .commands import Task
 from .folding import Folding
 from .ledger import buffer_bytes, least_bytes
 from .needs import Need
@@ -43,6 +44,12 @@ class NodeJob:
     """What its workers have had to tell the driver, each once."""
     busy_at: float = 0.0
     """When it last had work here, or was fetching its inputs."""
+    wanted_at: float = 0.0
+    """When it last `is_of_use_here`."""
+    awaits_driver: bool = False
+    """A task was ended because it waited for its silent driver. Any other would wait too."""
+    stopped: Span | None = None
+    """The item or merge for which `worker_bytes` has been raised beyond what was seen."""
     overdrawn_bytes: int = 0
     """Its need, if it was admitted because that is small, although all memory was promised."""
     waiting_slots: tuple[int, int, int] = (0, 0, 0)
@@ -53,7 +60,7 @@ class NodeJob:
     most_workers: int = 0
     """A limit, once the system has refused it something."""
     refused_at: float = float("inf")
-    """When that first happened with one worker."""
+    """When that first happened with one worker, since a task last succeeded."""
     has_met_a_full_disk: bool = False
     """From then on it waits for running tasks, and spills only if there are none."""
     failed_at: float = 0.0
@@ -116,6 +123,20 @@ class NodeJob:
         return max(beside_inputs, self.worker_bytes) + 2 * self.folding.work.partial_bytes
 
     @property
+    def is_of_use_here(self) -> bool:
+        """Not if it has nothing to run, nor while it keeps failing and only tries again now and then."""
+        folding, plan = self.folding, self.folding.backlog.retry_plan
+        if self.state != "ready" or folding.round or folding.is_copying():
+            return True
+        is_failing = plan.only_retried or (plan.acknowledged and not folding.work.returned)
+        spans = (*(step.span for step in folding.running.values()), *folding.backlog.queue)
+        return any(not (is_failing and ranges.contains(ranges.union(plan.retried), span)) for span in spans)
+
+    @property
+    def needed_bytes(self) -> int:
+        return sum(self.admit.buffer_sizes) + self.working_bytes
+
+    @property
     def task_bytes(self) -> int:
         return self.worker_bytes + self.folding.sizing.mapped_bytes
 
@@ -130,6 +151,14 @@ class NodeJob:
         if not self.folding.work.items:
             return 2 * sum(self.admit.buffer_sizes)
         return (self.admit.count // self.nodes).bit_length() * self.folding.sizing.mapped_bytes // 2
+
+    def succeeded(self, task: Task) -> None:
+        """A worker's task has. That ends a spell of refusals, and a guess at what a stopped task would need."""
+        self.refused_at = float("inf")
+        if self.stopped and (
+            task.span == self.stopped or not ranges.contains(self.folding.backlog.wanted, self.stopped)
+        ):
+            self.stopped, self.worker_bytes = None, self.need.expected_bytes(self.admit)
 
     def learn(self, names: Names) -> None:
         digests = [names.digests[at : at + DIGEST_BYTES] for at in range(0, len(names.digests), DIGEST_BYTES)]

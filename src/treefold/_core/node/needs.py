@@ -14,6 +14,8 @@ class Need:
     recalled_bytes: int = 0
     grown_bytes: int = 0
     """The most that a worker has grown in one task."""
+    proved_bytes: int = 0
+    """The same, of the tasks that have succeeded."""
     largest_bytes: int = 0
     """A worker that has kept an earlier job's heap does not grow, so only its size tells that the need remains."""
 

@@ -1,6 +1,6 @@
 """The pages of a job's items that a node has at hand."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from ..messages import Admit
 from ..ranges import Ranges
@@ -37,8 +37,8 @@ class Pages:
     def arrived(self) -> list[ValueId]:
         return [value for value in self._values.values() if value not in self.fetching]
 
-    def stream(self, queue: Ranges, mapping: Iterable[Span], has_inputs: bool) -> None:
-        """Keep the pages of the next items at hand, and no others."""
+    def stream(self, queue: Ranges, mapping: Iterable[Span], has_inputs: bool, room: Callable[[], int]) -> None:
+        """Keep the pages of the next items at hand, and no others. All but the very next need `room`."""
         per_page = self._admit.page_items
         if not per_page or not (has_inputs or sum(self._admit.buffer_sizes) <= LARGE_INPUTS_BYTES):
             return
@@ -50,8 +50,10 @@ class Pages:
         for page, value in list(self._values.items()):
             if page not in ahead and page not in in_use and value not in self.fetching:
                 self._let_go(page)
-        for page in ahead:
+        for place, page in enumerate(ahead):
             if page not in self._values and len(self.fetching) < MOST_PAGE_FETCHES:
+                if place and room() < self._admit.page_bytes:
+                    break
                 job = self._admit.job  # a cached page is fetched too, but the driver sends it only if it has changed
                 value = self._ledger.take_cached(job, self._name(page)) or self._ledger.reserve(
                     job, self._admit.page_bytes

@@ -23,7 +23,7 @@ from ..messages import (
     ToNode,
 )
 from ..stand_ins import Makers, StandIns
-from ..timings import ABSENCE_S, FORGET_S, RECONNECT_S, WAITING_BEAT_S
+from ..timings import ABSENCE_S, FORGET_S, RECONNECT_S, WAITING_BEAT_S, YIELD_S
 from .admission import Admission
 from .budget import MemoryBudget
 from .commands import (
@@ -155,8 +155,8 @@ class Scheduler:
             job.broken = [*job.broken[-31:], Broken(next(self._broken_serials), peer, round_id, unreachable)]
 
     def spilled(self, *, is_refused: bool = False) -> None:
-        if is_refused and self.budget.spill and (job := self.jobs.get(self.budget.spill.job)):
-            job.has_met_a_full_disk = True
+        if self.budget.spill and (job := self.jobs.get(self.budget.spill.job)):
+            job.has_met_a_full_disk = is_refused
         self.budget.spilled()
 
     def job_failed(self, job_id: JobId, failure: Failure) -> None:
@@ -174,7 +174,7 @@ class Scheduler:
         worker.growth_bytes = max(growth, worker.growth_bytes // 2)  # it may only have been waiting for a core
         worker.rise_bytes = max(private_bytes - worker.private_bytes, worker.rise_bytes // 2)
         worker.private_bytes = private_bytes
-        if job := worker.job:
+        if (job := worker.job) and not (worker.ending and worker.task and worker.task.is_divisible):
             job.need.measured(private_bytes, worker.bytes_before_task)
             job.worker_bytes = max(job.worker_bytes, job.need.grown_bytes)
 
@@ -195,7 +195,10 @@ class Scheduler:
         if worker.ending or job is None or task is None:
             return None
         if sum(job.admit.buffer_sizes) + 2 * nbytes > self.usable:
-            self.job_failed(task.job, Failure("memory", self.budget.explain(job, task, 2 * nbytes)))
+            if task.is_divisible:
+                self.workers.end(worker)  # its halves may fit
+            else:
+                self.job_failed(task.job, Failure("memory", self.budget.explain(job, task, 2 * nbytes)))
             return None
         has_waited, worker.unplaced_bytes = worker.unplaced_bytes, 0
         if not has_waited and self._lacks_room(task.id, nbytes):
@@ -249,6 +252,9 @@ class Scheduler:
         is_kept = job is not None and task.id in job.folding.running
         if job and is_kept:
             job.progress_at = now
+            if worker:
+                job.need.proved_bytes = max(job.need.proved_bytes, worker.private_bytes - worker.bytes_before_task)
+                job.succeeded(task)
             remainder = job.folding.finished(task, form, seconds, now, checking, stand_ins)
             if job.folding.work.items >= job.folding.slots and job.need.drop_if_stale():
                 job.worker_bytes = job.need.expected_bytes(job.admit)
@@ -303,31 +309,32 @@ class Scheduler:
         silent = [j for j in self.jobs.values() if j.driver in lost or now - self._heard_at[j.driver] > ABSENCE_S]
         if self.departure:
             self.departure.wind_down(self.jobs.values(), now)
+        idle = [job for job in self.jobs.values() if job.state == "ready" and now - job.wanted_at > YIELD_S]
         needs_room = not self.departure and self._admission.admit_in_turn(
-            list(self.jobs.values()), silent, lambda job: self._admit(job, now), now
+            list(self.jobs.values()), list(dict.fromkeys(silent + idle)), lambda job: self._admit(job, now), now
         )
         # A job that was forgotten and is back waits until its earlier tasks have stopped.
         stopping = {w.task.job for w in self.workers.busy.values() if w.task and w.job and not w.job.admitted}
         ready = [j for j in self.jobs.values() if j.state == "ready" and j.id not in stopping and j.driver not in lost]
+        ready = [job for job in ready if not (job.awaits_driver and job in silent)]
         self._gpus.note_jobs(self.jobs.values(), ready, silent)
-        self._dispatch.start_merges(ready, silent, now)
+        may_map = self._dispatch.start_merges(ready, silent, now)
         self._gpus.take_back(now)
         if not needs_room:
-            self._dispatch.share_cores(ready, silent, now)
+            self._dispatch.share_cores(may_map, silent, now)
             self._dispatch.prepare_workers(list(self.jobs.values()), now)
         self._dispatch.stop_maps(ready, now)
-        self._dispatch.end_waits_for(silent, ready)
+        self._dispatch.end_waits_for(silent, self.jobs.values())
         self.budget.leave_room_for_reuse()
         self._spilling_since = min(self._spilling_since, now) if self.budget.spill else inf
         self._count_waiting(ready, now)
         for job in self.jobs.values():
             self._keep_up(job, now)
         self._report([job for job in self.jobs.values() if self._is_report_due(job, now)], now)
-        if self.departure and not any(
-            job.driver not in lost and self.departure.is_needed_by(job, self._heard_at[job.driver], now)
-            for job in self.jobs.values()
-        ):
-            self._commands.append(Exit())
+        if departure := self.departure:  # every job is asked, since its wait begins when it first is
+            jobs = (job for job in self.jobs.values() if job.driver not in lost)
+            if not sum(departure.is_needed_by(job, self._heard_at[job.driver], now) for job in jobs):
+                self._commands.append(Exit())
         commands = self._commands[:]
         self._commands.clear()
         return commands
@@ -356,7 +363,7 @@ class Scheduler:
 
     def _keep_up(self, job: NodeJob, now: float) -> None:
         if job.admitted:
-            job.folding.stream_items(job.state == "ready")
+            job.folding.stream_items(job.state == "ready", lambda: self._room_ahead(job))
         elif job.state == "asked" and not job.unnamed_bytes and now - job.asked_at > LONGEST_ASKED_S:
             job.state = "waiting"
         backlog = job.folding.backlog
@@ -365,6 +372,11 @@ class Scheduler:
             job.progress_at = now
         if has_work or job.state == "fetching":
             job.busy_at = now
+        if job.is_of_use_here:
+            job.wanted_at = now
+
+    def _room_ahead(self, job: NodeJob) -> int:
+        return self.budget.free_bytes() + self.ledger.cached_bytes - job.task_bytes
 
     def _is_report_due(self, job: NodeJob, now: float) -> bool:
         beat_s = WAITING_BEAT_S if job.state == "waiting" else job.admit.beat_s

@@ -60,8 +60,7 @@ class Sizing:
 
     def longest_s(self, task: Task) -> float:
         """Spans are sized by what earlier items cost, and the next ones may cost far more."""
-        is_divisible = task.kind == "map" and length(task.span) > 1
-        return max(OVERRUN * length(task.span) * self.item_s, TURN_S) if is_divisible else inf
+        return max(OVERRUN * length(task.span) * self.item_s, TURN_S) if task.is_divisible else inf
 
     def most_items(self, task_s: float, unstarted: int) -> int:
         if self.output_bytes((0, 1)) >= SMALL_PARTIAL_BYTES:
