@@ -107,8 +107,18 @@ def test_a_captured_view_writes_through(check, program):
                 total["flat"] += part["flat"]
                 return total
             program = lambda run: run(fn, op, range(COUNT))["bias"].tolist()
-        """
+        """,
+        "frames that copy on write": """
+            # needs: pandas
+            import pandas
+            picks = pandas.DataFrame({"time": np.arange(6.0)})
+            trial = picks.reset_index(drop=True)
+            def fn(shift):
+                trial.loc[2, "time"] = shift
+                return float(abs(trial["time"] - picks["time"]).sum())
+            options = {"scratch": [trial]}
+        """,
     }
 )
-def test_a_librarys_views_stay_together(script, program):
+def test_a_librarys_views_are_as_in_the_caller(script, program):
     script(program)

@@ -15,6 +15,7 @@ from blake3 import blake3
 
 from treefold._libraries import table as libraries
 from treefold._libraries.c_libraries import OpenLibrary
+from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._libraries.numba import may_hold_an_address, numba_overloads
 from treefold._libraries.row import OpenFile
 from treefold._pack import caches
@@ -294,7 +295,7 @@ class Shipment:
                         pickler.dump(batch)
                     captured = _add_captured(pickler, roots) if "captured" in roots else []
                     if not self.is_stamp:
-                        pickler.dump(pickler.noted.copy())
+                        pickler.dump(noted_by(pickler))
             except Exception as error:
                 self._leave_behind(batch, error, lenient, reopens)
                 continue
@@ -368,6 +369,12 @@ class Shipment:
                     self.left_behind[id(culprit.value)] = culprit
         if all(known.get(key) and known[key].is_reopened == each.is_reopened for key, each in self.left_behind.items()):
             raise refusal(f"fn or op cannot be pickled: {error}") from error
+
+
+def noted_by(pickler: InputPickler) -> Any:
+    """What loads as its objects by token, and tells pandas which frames share their memory."""
+    blocks = shared_blocks(pandas_managers(pickler.noted.values()))
+    return Call(with_shared_blocks, pickler.noted.copy(), blocks) if blocks else pickler.noted.copy()
 
 
 def _add_captured(pickler: InputPickler, roots: dict[str, Any]) -> list[Any]:
