@@ -6,12 +6,12 @@ from collections.abc import Callable, Iterable
 from typing import Any, Unpack
 
 from . import _worker
-from ._call.iterators import as_sequence
+from ._call.iterators import as_sequence, in_blocks
 from ._driver.call import Call, last_blocking
 from ._driver.cluster import Cluster, Item, Result
 from ._driver.outcome import Outcome
 from ._errors import JobTimeout
-from ._ops.accumulate import add_block, blocks, count_in_items, replace_block, with_scalars, zeros
+from ._ops.accumulate import add_block, block_length, count_in_items, replace_block, with_scalars, zeros
 from ._options import CallOptions, run_serially, shows_options, with_defaults
 from ._report.report import Report
 from ._values.add import add
@@ -87,7 +87,8 @@ def _accumulate(
         if block != 1:
             raise ValueError("on_error needs block=1, since a kernel that fails may have half added its item")
         options["on_error"] = functools.partial(replace_block, on_error)
-    if not (leaves := blocks(items := as_sequence(items, {"kernel": kernel}, call.deadline), block)):
+    items = as_sequence(items, {"kernel": kernel}, call.deadline)
+    if not (leaves := in_blocks(items, block_length(len(items), block))):
         return add(options.get("initial"), empty)
     try:
         cluster = options.pop("cluster", None)

@@ -13,7 +13,7 @@ import pytest
 import treefold
 from tests.samples import chain, label
 from tests.values.samples import assert_same, store
-from treefold._ops.accumulate import blocks
+from treefold._ops.accumulate import block_length
 from treefold._ops.fold import Folder
 
 SHAPE = (300, 100, 300)  # 36 MB of float32, whose zeros are lazy
@@ -251,7 +251,7 @@ def test_the_kernel_gets_the_items_themselves(cluster, draw):
 
 @pytest.mark.parametrize(("count", "block"), [(16, 1), (1023, 1), (1024, 2), (20_000, 8), (1_200_000, 16)])
 def test_the_default_block_follows_the_number_of_items(count, block):
-    assert blocks(range(count), None) == blocks(range(count), block)
+    assert block_length(count, None) == block
 
 
 @pytest.mark.parametrize(

@@ -48,7 +48,7 @@ _LAG, _SMALL_ITEMS_STEP = 2, 64
 def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | None = None) -> Sequence[Any]:
     """Something whose slices give what a loop over `items` would have seen. `code` is `fn` and `op`, by name."""
     stored: Any = items
-    if type(items) in (range, tuple) or (
+    if type(items) in (range, tuple, _Drawn) or (
         type(items) in (np.ndarray, np.memmap, np.recarray) and stored.ndim and not stored.dtype.hasobject
     ):
         return stored  # type: ignore[no-any-return]
@@ -61,6 +61,18 @@ def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | No
         with no_collections():
             return list(iterator)
     return _Drawing(_Spool()).draw(iterator, code)
+
+
+def in_blocks(items: Sequence[Any], length: int) -> Sequence[Any]:
+    """Each is its first item's index and its items. Those that are in the file stay there."""
+
+    def block(start: int) -> Any:
+        return start, items[start : start + length]
+
+    starts = range(0, len(items), length)
+    if type(items) is _Drawn:
+        return _Drawn([_Stored(functools.partial(block, start)) for start in starts])
+    return [*map(block, starts)]
 
 
 class _Stored(NamedTuple):

@@ -2,7 +2,7 @@
 
 import math
 import operator
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -60,13 +60,13 @@ def with_scalars(image: Any) -> Any:
     return replace_leaves(image, lambda leaf: leaf[()] if type(leaf) is np.ndarray and not leaf.ndim else leaf)
 
 
-def blocks(items: Sequence[Any], length: int | None) -> list[ItemBlock]:
+def block_length(count: int, length: int | None) -> int:
     """By default the length follows the number of items, so that a short job still has a block for each worker."""
     if length is None:
-        length = min(max(math.isqrt(len(items)) // _LONGEST_BLOCK, 1), _LONGEST_BLOCK)
+        length = min(max(math.isqrt(count) // _LONGEST_BLOCK, 1), _LONGEST_BLOCK)
     if operator.index(length) < 1:
         raise ValueError(f"block must be at least 1, not {length}")
-    return [(start, items[start : start + length]) for start in range(0, len(items), length)]
+    return length
 
 
 def _holds_a_lost_part(returned: Any, image: Any) -> bool:

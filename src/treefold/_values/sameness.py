@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._python.objects import ATOMS, CONSTANTS
+from treefold._python.objects import CONSTANTS
 from treefold._python.reductions import Reduction, reduction_of
 
 _PLAIN_ATOMS = frozenset({int, bool, str, bytes, type(None)})
@@ -37,7 +37,7 @@ def _all_same(pairs: _Pairs) -> bool:
                 continue
             if (parts := _parts_to_compare(a, b)) is None:
                 return False
-            if type(a) not in ATOMS:
+            if parts:
                 seen[id(a), id(b)] = pair  # No id here can then be used again.
                 pending += parts
         return True
@@ -64,6 +64,8 @@ def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
         return [(each, twins[each]) for each in a] if a == b else None
     elif kind is np.ndarray or (issubclass(kind, np.generic) and kind is not np.void):
         return _parts_of_arrays(np.asarray(a), np.asarray(b))
+    elif kind is np.ma.MaskedArray:
+        return [(_of_masked(a), _of_masked(b))]
     elif kind is types.FunctionType:
         is_alike = a.__code__ == b.__code__ and a.__globals__ is b.__globals__
         return zip(_FUNCTION_FIELDS(a), _FUNCTION_FIELDS(b), strict=True) if is_alike else None
@@ -75,6 +77,12 @@ def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
         first, second = reduction_of(a), reduction_of(b)
         return zip(first, second, strict=True) if first and second else None
     return () if is_same else None
+
+
+def _of_masked(array: Any) -> list[Any]:
+    """Its private attributes change when it is only read."""
+    own = {name: part for name, part in vars(array).items() if not name.startswith("_")}
+    return [array.data, np.ma.getmaskarray(array), array.fill_value, array.hardmask, own]
 
 
 def _parts_of_containers(a: Any, b: Any) -> _Pairs | None:
