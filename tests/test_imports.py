@@ -26,7 +26,7 @@ MAY_IMPORT = {
     "_ops": {"_partials", *VALUES},
     "_wire": {"_core", "_native"},
     "_supervision": {"_core", "_wire"},
-    "_node": {"_core", "_partials", "_supervision", "_values", "_wire"},
+    "_node": {"_core", "_libraries", "_partials", "_supervision", "_values", "_wire"},
     "_call": USERS_CODE,
     "_checkpoint": {"_call", "_report", *USERS_CODE},
     "_worker": {"_report", "_supervision", "_wire", *USERS_CODE},

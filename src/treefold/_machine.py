@@ -1,4 +1,4 @@
-"""This process's software, processor and limits. A driver compares the first two with its nodes'."""
+"""This process's software and limits. A driver compares the software with its nodes'."""
 
 import contextlib
 import functools
@@ -11,8 +11,6 @@ import resource
 import sys
 from collections.abc import Iterable
 from pathlib import Path
-
-from threadpoolctl import ThreadpoolController
 
 ALWAYS_COMPARED = ("python", "treefold", "numpy", "cloudpickle")
 THREAD_VARIABLES = (
@@ -101,16 +99,3 @@ def free_address_space() -> int:
         with contextlib.suppress(OSError):  # no descriptor is free
             return most - int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
     return most
-
-
-@functools.cache
-def processor() -> str:
-    """What numpy and its BLAS choose their arithmetic by. Two processors with the same text give the same bits."""
-    importlib.import_module("numpy")  # not at the top, since a worker sets variables before numpy loads
-    umath = sys.modules.get("numpy._core._multiarray_umath") or sys.modules["numpy.core._multiarray_umath"]
-    used = [name for name in (*umath.__cpu_baseline__, *umath.__cpu_dispatch__) if umath.__cpu_features__.get(name)]
-    # Other packages bring a BLAS of their own, which a caller may have loaded and a node has not.
-    libraries = ThreadpoolController().select(user_api="blas").info()
-    own = [each for each in libraries if "numpy" in Path(each["filepath"]).parent.name] or libraries
-    kernels = sorted({f"{each['internal_api']} {each['architecture']}" for each in own if each.get("architecture")})
-    return ", ".join([" ".join([platform.machine(), *used]), *kernels])

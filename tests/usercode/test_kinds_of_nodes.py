@@ -3,6 +3,7 @@
 import contextlib
 import glob
 import inspect
+import math
 import operator
 import os
 import re
@@ -96,6 +97,26 @@ def test_the_settings_that_the_warning_gives_make_the_nodes_alike():
     assert len(found) == 1
 
 
+@pytest.mark.filterwarnings("ignore:nodes sat the job out")
+@pytest.mark.parametrize("library", ["libm", "torch"])
+def test_the_bits_of_libm_and_torch_do_not_depend_on_the_node(library):
+    if library == "torch":
+        torch, older = pytest.importorskip("torch"), "ATEN_CPU_CAPABILITY=default"
+
+        def bits(_):
+            return {torch.backends.cpu.get_cpu_capability()}
+    else:
+        older = "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2,-FMA"
+
+        def bits(_):
+            return {hash(tuple(math.exp(math.sin(number / 777)) for number in range(50_000)))}
+
+    with nodes(["env", older], []) as (cluster, _):
+        assert cluster.map_reduce(bits, operator.or_, range(8), rebalance=False) == bits(0)
+        cluster.map_reduce(lambda _: time.sleep(0.05) or 0, operator.add, range(8))
+        assert library == "libm" or [node.outcome for node in cluster.last_report.nodes] == ["ok", "ok"]
+
+
 def test_where_no_node_has_the_folder_a_relative_path_names_it(without_folder):
     with nodes(without_folder) as (cluster, _):
         assert cluster.map_reduce(abs, operator.add, range(4)) == 6
@@ -138,7 +159,7 @@ def test_a_job_that_fails_on_every_node_of_one_kind_starts_again_on_another():
         pytest.skip("numpy has no choice on this processor")
 
     def fn(item):
-        if not os.getenv("NPY_DISABLE_CPU_FEATURES"):
+        if UMATH.__cpu_features__[DISPATCHED[0]]:
             raise FileNotFoundError("no mount")
         return item
 

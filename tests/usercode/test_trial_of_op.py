@@ -51,6 +51,7 @@ WRONG = {
     "a running mean of whole times": (lambda i: 1_700_000_000 + 60 * i, lambda a, b: (a + b) / 2, {}),
     "later values of 8 KB": (turns_negative(1000), clipped, {}),
     "later values of 2 MB": (turns_negative(250_000), clipped, {}),
+    "the second four of 800 KB": (lambda i: np.full(100_000, -1.0 if i in (4, 5) else 5.0), clipped, {}),
     "a delay line": (lambda i: (i + 1.0) * (np.arange(900) == 10 * i), lambda a, b: np.roll(a, 1) + b, {}),
     "keys that only initial has": (
         lambda i: {"xyz"[i % 3]: np.ones(3)},
@@ -110,6 +111,11 @@ SOUND = {
         lambda i: np.ma.masked_equal([1.0, float(i != 29)], 0.0),
         operator.iadd,
         {"initial": np.zeros(2)},
+    ),
+    "a long list of masks": (
+        lambda i: [np.ones(10, bool)] * 100,
+        treefold.add,
+        {"initial": [*np.zeros((100, 10), int)]},
     ),
 }
 

@@ -31,12 +31,11 @@ from treefold._call.pages import ItemPages
 from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
 from treefold._errors import ImpureFunction, JobError, JobTimeout, WorkerCrashed
-from treefold._libraries.torch import filled_with_first, is_tensor
-from treefold._machine import processor
+from treefold._libraries.arithmetic import dispatch, for_a_job, processor
 from treefold._ops import joins
 from treefold._ops.bad_items import BadItems, warning_for
 from treefold._ops.fold import Folder
-from treefold._ops.initial import NO_INITIAL
+from treefold._ops.initial import NO_INITIAL, sketch_of
 from treefold._ops.plan import OpPlan
 from treefold._ops.serial import check_arguments
 from treefold._ops.thread_pools import one_thread
@@ -65,13 +64,12 @@ from treefold._pack.variables import leaves
 from treefold._pack.working_folder import standpoint
 from treefold._python.frames import callers
 from treefold._python.notes import show_item
-from treefold._python.objects import is_larger, reachable
 from treefold._values.compare import digest
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
 from treefold._waiting import Readers
 
-_SKETCHED_ENTRIES, _LARGEST_UNTRIED_INITIAL_BYTES = 64, 4096
+_LARGEST_UNTRIED_INITIAL_BYTES = 4096
 
 
 class PackedJob:
@@ -123,7 +121,8 @@ class PackedJob:
             roots["on_error"] = self._on_error
         is_tried = options["check_op"] and not OpPlan(op).listed
         most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
-        if initial is not NO_INITIAL and not shipment.failure(sketch := _sketch(initial, most_bytes)):
+        sketch = sketch_of(initial, most_bytes, is_tried=is_tried, is_joined=OpPlan(op).gathering == "in order")
+        if initial is not NO_INITIAL and not shipment.failure(sketch):
             roots["initial"] = sketch
         if not isinstance(items, range | np.ndarray):
             roots["captured"] = []
@@ -179,7 +178,9 @@ class PackedJob:
         """About how much each worker allocates to load the job."""
         self.folder = os.fsencode(current_folder() or "/")
         """The caller's working folder. Nodes that lack it sit out if another has it."""
-        self.processor = processor()
+        self.libraries = frozenset(self.requirements)
+        """Those that its nodes' kind covers."""
+        self.processor = for_a_job(processor(), dispatch(), self.libraries)
         """Nodes that have it go before others."""
 
     @property
@@ -364,18 +365,3 @@ def warn(text: str) -> None:
     """From the line that called treefold."""
     are_ours = [module.startswith("treefold.") for module, _ in callers()]
     warnings.warn(text, stacklevel=2 + [*are_ours[:-1], False].index(False))
-
-
-def _sketch(initial: Any, most_bytes: int) -> Any:
-    """A value of the same types that costs little to send. Workers need one to promote leaves and to try `op`."""
-    if not is_larger(initial, most_bytes):
-        return initial
-    if type(initial) in (list, str, bytes) and len(initial) > _SKETCHED_ENTRIES:
-        return _sketch(initial[:_SKETCHED_ENTRIES], most_bytes)
-    flat: dict[int, Any] = {}  # It has each array, filled with its first element.
-    for part in reachable(initial):
-        if type(part) is np.ndarray and part.size and not part.dtype.hasobject:
-            flat[id(part)] = np.broadcast_to(part.flat[:1].reshape(()), part.shape)
-        elif is_tensor(part) and part.numel():
-            flat[id(part)] = filled_with_first(part)
-    return Ownership().copy(initial, flat)

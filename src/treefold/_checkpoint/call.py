@@ -22,7 +22,7 @@ from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import Identity, types_in
 from treefold._core.messages import Stage
 from treefold._core.tree import Span, floor_power_of_two
-from treefold._machine import processor
+from treefold._libraries.arithmetic import processor
 from treefold._ops import joins
 from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
@@ -135,7 +135,7 @@ class CheckpointedJob(PackedJob):
         for value in operands.values():
             if not (data := PlainData(value)).is_plain:
                 return []
-            has_the_same_bits = nodes_processor == processor() or (plan.is_a_sum and not _has_a_nan(data))
+            has_the_same_bits = nodes_processor.startswith(processor()) or (plan.is_a_sum and not _has_a_nan(data))
             is_arithmetic = (plan.listed or plan.explains(value)) and has_the_same_bits
             if not (is_arithmetic or only_gathers(plan.gathering, value)):
                 return []

@@ -33,6 +33,17 @@ def check_nodes(nodes: list[Link], requirements: dict[str, str], imported: Itera
             raise EnvironmentMismatch(f"node {link.facts.address} ran the job on other software: {difference}")
 
 
+def check_kinds(nodes: list[Link], foreseen: frozenset[str], used: Iterable[str]) -> None:
+    """The job's kind of node has covered only the libraries that were `foreseen`."""
+    kinds = {link.processor_for(foreseen) for link in nodes}
+    for name in sorted({*map(canonical, used)} - foreseen):
+        if len({link.processor_for(foreseen | {name}) for link in nodes}) > len(kinds):
+            raise EnvironmentMismatch(
+                f"the job ran on nodes where {name} computes with different instructions. Import it at the top of "
+                "your script and name it in fn, so that the job keeps to one kind of node."
+            )
+
+
 class NodeBuilds:
     def __init__(self) -> None:
         self._answers: dict[NodeId, asyncio.Future[None]] = {}

@@ -349,7 +349,7 @@ class Cluster:
             each.begin(job._reporter)
         call.stop = functools.partial(self._loop.call, self._session.end, admit.job)
         if folder and isinstance(packed, CheckpointedJob):
-            saver = Saver.resuming(folder, packed, {link.facts.processor for link in links})
+            saver = Saver.resuming(folder, packed, {link.processor_for(packed.libraries) for link in links})
             call.unless_launched = saver.work.close
             save_before_signals(self._session)
             self._launch_in_stages(call, packed, saver, admit, updates, policy)

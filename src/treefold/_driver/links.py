@@ -9,7 +9,7 @@ import os
 import secrets
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
@@ -19,6 +19,7 @@ import msgspec
 from .._core.messages import Goodbye, Message, NodeId, Status
 from .._core.timings import DIAL_S, HANDSHAKE_S, LEAVE_OUT_S, REDIAL_S, SETTLE_S, patience_under
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
+from .._libraries.arithmetic import for_a_job
 from .._under_run import note_caller
 from .._wire.addresses import join_address
 from .._wire.control import Control
@@ -52,6 +53,9 @@ class Link:
     wants_redial: asyncio.Event = field(default_factory=asyncio.Event)
     has_path: dict[bytes, bool] = field(default_factory=dict)
     """What the node has last said of each path that it was asked about."""
+
+    def processor_for(self, libraries: Container[str]) -> str:
+        return for_a_job(self.facts.processor, self.facts.dispatch, libraries)
 
     def send(self, message: Message) -> None:
         if self.control:

@@ -31,7 +31,7 @@ from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background
 from .._wire.protocol import AskStamp, PullAnswer, PullChunks, PullPage
 from .._wire.streams import send_value
 from . import reporting
-from .builds import check_nodes, mismatches
+from .builds import check_kinds, check_nodes, mismatches
 from .chunking import serve_chunks
 from .collector import Collector
 from .job import Job, describe_error, fail
@@ -72,6 +72,7 @@ class Run:
         self._loop = asyncio.get_running_loop()
         self._scope, self._encoder = Scope(), Encoder()
         self._collector = Collector(self.id, pool, self._finish, self._collection_broke, self.fail)
+        self._libraries = packed.libraries
         self._processors: dict[NodeId, str] = {}
         self._known_links: dict[NodeId, Link] = {}
         """Also of nodes that have left, whose values may still count."""
@@ -89,7 +90,7 @@ class Run:
     def connected(self, link: Link) -> None:
         if not self.ended:
             facts = link.facts
-            self._processors[facts.node], self._known_links[facts.node] = facts.processor, link
+            self._processors[facts.node], self._known_links[facts.node] = link.processor_for(self._libraries), link
             self.coordinator.node_connected(
                 facts.node,
                 facts.address,
@@ -112,7 +113,7 @@ class Run:
             self._decide_soon()
 
     def _kind_of(self, link: Link) -> Kind | None:
-        has_folder, theirs = link.has_path.get(self._folder), link.facts.processor
+        has_folder, theirs = link.has_path.get(self._folder), link.processor_for(self._libraries)
         return None if has_folder is None else Kind(has_folder, theirs == self._processor, theirs)
 
     def disconnected(self, link: Link, *, gone: bool) -> None:
@@ -249,7 +250,9 @@ class Run:
         """A late page or global, or a worker's import, may have added to those that the job was admitted with."""
         if (requirements := packed.requirements) != self._requirements or packed.imported:
             members = [each for each in list(self.coordinator.members.values()) if each.work.items]
-            check_nodes([self._known_links[each.id] for each in members], requirements, packed.imported.copy())
+            nodes, imported = [self._known_links[each.id] for each in members], packed.imported.copy()
+            check_nodes(nodes, requirements, imported)
+            check_kinds(nodes, self._libraries, [*requirements, *imported])
 
     def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed

@@ -16,7 +16,8 @@ import msgspec
 from .._core.messages import Peer
 from .._core.timings import DRIVER_UNUSED_S, PEER_UNUSED_S
 from .._file_stamps import stamp_at
-from .._machine import installed_versions, processor, raise_descriptor_limit
+from .._libraries.arithmetic import dispatch, processor
+from .._machine import installed_versions, raise_descriptor_limit
 from .._signals import BATCH_WARNINGS
 from .._threads import Threads
 from .._wire.addresses import (
@@ -217,7 +218,7 @@ class _Node:
             with self._scanning:  # or after an install every caller that dials would start a scan of its own
                 versions = installed_versions()
         facts = (self._reached_at(host), self._workers, self._memory, self._processor, versions)
-        return Welcome(secret, self._id, *facts, rack=self._rack, gpus=len(self._runtime.gpus))
+        return Welcome(secret, self._id, *facts, rack=self._rack, gpus=len(self._runtime.gpus), dispatch=dispatch())
 
     def _driver_dialled(self, connection: Connection, hello: Hello) -> None:
         if hello.role == "control":

@@ -34,6 +34,8 @@ class Welcome(Message):
     versions: dict[str, str] = field(default_factory=dict)
     rack: str = ""
     gpus: int = 0
+    dispatch: dict[str, str] = field(default_factory=dict)
+    """See `_libraries.arithmetic`."""
 
 
 # Control connections

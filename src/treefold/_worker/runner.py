@@ -26,7 +26,6 @@ from treefold._pack.manifest import Manifest
 from treefold._pack.packet import copy_memory
 from treefold._partials.encoding import Encoded, encode
 from treefold._python import collector
-from treefold._python.objects import is_larger
 from treefold._supervision.protocol import Compute
 from treefold._values.compare import digest
 from treefold._worker.inputs import FileRange, Mapping, read_extents
@@ -36,8 +35,6 @@ from treefold._worker.looks import Looks
 from treefold._worker.purity import Guard, Pair
 from treefold._worker.replays import Replayer
 
-_MOST_CARRIED_BYTES = 64 << 10
-"""Larger values for the trial of `op` are tried as soon as there are enough, and so stay off the network."""
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
 _MOST_MESSAGES = 100
 """Of further errors a worker tells only the type, which keeps a node's status small."""
@@ -177,9 +174,6 @@ class Runner:
         if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
             folder.try_op()
         first_values = {index: each for index, each in folder.first_values.items() if span[0] <= index < span[1]}
-        if len(first_values) >= TRIAL_ITEMS // 2 and is_larger(first_values, _MOST_CARRIED_BYTES):
-            folder.try_op()
-            first_values = {}
         first_values = first_values if span[1] <= trial_stop(span[0]) else {}
         if self._guard and span == self._root:
             self._guard.check_waiting_pair(span)
