@@ -226,6 +226,10 @@ def test_it_is_refused_if_it_has_read_the_imports_by_a_computed_name(check, prog
 
 @table(
     {
+        "large array": program(
+            "vp = np.ones(200_000)",
+            "fn = lambda i: sum(each.sum() for each in vars(physics).values() if isinstance(each, np.ndarray))",
+        ),
         "handle": program(
             "import io\nfile = open(__file__)\ndef fn(i):\n"
             "    return [each.name for each in globals().values() if isinstance(each, io.IOBase)]",

@@ -295,6 +295,23 @@ WITHOUT_STATE = {
     "use = lambda i: sum(thing.map(abs, range(i)))",
     "struct": "import struct\nthing = struct.Struct('>h')\nuse = lambda i: thing.pack(i)",
     "ufunc": "thing = np.frompyfunc(lambda x: x * COUNT, 1, 1)\nuse = lambda i: thing(i)",
+    "vectorize": "thing = np.vectorize(abs, otypes=[int])\nthing([1])\nuse = lambda i: thing(-i)",
+    "condition": "thing = threading.Condition()\ndef use(i):\n    with thing:\n        return i",
+    "process lock": "import multiprocessing\nthing = multiprocessing.Lock()\n"
+    "def use(i):\n    with thing:\n        return i",
+    "null device": "thing = open(os.devnull, 'w')\nuse = lambda i: thing.write('shot')",
+    "weak reference": "import weakref\nclass Grid:\n    cells = 5\ngrid = Grid()\nthing = weakref.ref(grid)\n"
+    "use = lambda i: thing().cells",
+    "callback": "import ctypes\nuse = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int)(lambda x: x * COUNT)",
+    "context as a decorator": "import contextlib\n@contextlib.contextmanager\ndef timed():\n    yield\n"
+    "@timed()\ndef use(i):\n    return i",
+    "kinds of property and method": """
+class lazy(property): ...
+class shared(classmethod): ...
+class Beam:
+    area, width = lazy(lambda self: COUNT), shared(lambda cls: 2)
+use = lambda i: Beam().area * Beam.width()
+""",
     "lock in a class": "class Store:\n    lock = threading.Lock()\nuse = lambda i: Store.lock.locked() + i",
 }
 

@@ -1,5 +1,6 @@
 """Files and C libraries that the caller has open. A worker has the same one, or the call is refused."""
 
+import contextlib
 import ctypes
 import importlib
 import operator
@@ -56,7 +57,21 @@ def open_segy(path, mode="r"):
     return pytest.importorskip("segyio").open(path, mode)
 
 
+def write_netcdf(path, scale=1):
+    with open_netcdf(path, "w") as file:
+        file.createDimension("shot", 4)
+        shots = file.createGroup("line").createVariable("shots", "f8", ["shot"])
+        shots[:] = scale * np.arange(4.0)
+        shots.scale_factor = 10
+    return path
+
+
+def open_netcdf(path, mode="r"):
+    return pytest.importorskip("netCDF4").Dataset(path, mode)
+
+
 KINDS = {
+    "netcdf": (write_netcdf, open_netcdf, lambda file, i: file["line/shots"][i]),
     "hdf5": (write_hdf5, open_hdf5, lambda file, i: file["line/shots"][i]),
     "segy": (write_segy, open_segy, lambda file, i: file.trace[i]),
 }
@@ -68,6 +83,8 @@ KINDS = {
         ("hdf5", lambda file: file, lambda file, i: file["line/shots"][i] * file["line"].attrs["gain"]),
         ("hdf5", lambda file: file["line"], lambda group, i: group["shots"][i]),
         ("hdf5", lambda file: file["line/shots"].astype("i2"), lambda shots, i: shots[i] // 2),
+        ("netcdf", lambda file: file["line"], lambda group, i: group["shots"][i]),
+        ("netcdf", lambda file: file.set_auto_scale(False) or file["line/shots"], lambda shots, i: shots[i]),
         ("segy", lambda file: file, lambda file, i: file.iline[file.ilines[i]] * file.header[i][193]),
         ("segy", lambda file: file.trace, lambda traces, i: traces[i]),
         ("segy", lambda file: file.mmap() and file.xline, lambda lines, i: lines[i + 1]),
@@ -102,7 +119,7 @@ def test_files_as_items_with_one_relative_name(cluster, tmp_path, monkeypatch, k
         (tmp_path / str(scale)).mkdir()
         monkeypatch.chdir(tmp_path / str(scale))
         files.append(opened(write("a", scale)))
-    if kind == "segy":  # It keeps only the name.
+    if kind != "hdf5":  # It keeps only the name.
         with pytest.raises(treefold.NotSerializable, match="sure to open the same file"):
             same_as_the_loop(cluster, lambda file: read(file, 1), files)
         for file in files:
@@ -115,9 +132,10 @@ def test_files_as_items_with_one_relative_name(cluster, tmp_path, monkeypatch, k
 @pytest.mark.parametrize("trouble", ["writable", "closed", "replaced"])
 def test_what_a_worker_could_not_repeat_is_refused(cluster, tmp_path, kind, trouble):
     write, opened, read = KINDS[kind]
-    with opened(write(tmp_path / "a"), "r+" if trouble == "writable" else "r") as file:
+    with contextlib.ExitStack() as stack:
+        file = stack.enter_context(opened(write(tmp_path / "a"), "r+" if trouble == "writable" else "r"))
         if trouble == "closed":
-            file.close()
+            stack.close()
         elif trouble == "replaced":
             os.replace(write(tmp_path / "b", 2), tmp_path / "a")
             other = opened(tmp_path / "a")  # noqa: F841
@@ -157,6 +175,16 @@ def test_a_submitted_job_never_reads_a_newer_file(one_worker, tmp_path, kind, wh
     (tmp_path / "go").touch()
     with pytest.raises(OSError if when == "before" else treefold.InputChanged, match="changed"):
         job.result()
+
+
+def test_a_modules_archive_and_compiled_function(cluster, write_module, tmp_path):
+    pytest.importorskip("torch")
+    write_module("archived.py", "import torch\ndouble = torch.jit.CompilationUnit('def f(x):\\n  return 2 * x\\n').f")
+    archived = importlib.import_module("archived")
+    for scale in (1, 2):
+        np.savez(tmp_path / "a.npz", shots=scale * np.arange(4))
+        with np.load(tmp_path / "a.npz") as archived.file:
+            same_as_the_loop(cluster, lambda i: archived.double(archived.torch.tensor(archived.file["shots"][i])))
 
 
 @pytest.fixture

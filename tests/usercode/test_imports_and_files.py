@@ -1,8 +1,10 @@
 """A worker's import of a user's module damages no file, and leaves nothing behind for later jobs."""
 
+import _bisect
 import importlib
 import operator
 import os
+import shutil
 import sqlite3
 import sys
 import threading
@@ -244,3 +246,27 @@ def test_a_module_that_only_the_nodes_copy_of_a_folder_has_is_not_imported(clust
         patch.syspath_prepend("/proc/self/cwd/code")
         assert cluster.map_reduce(fn, max, [name]) == "absent"
         assert "." in name or cluster.map_reduce(with_its_folder, max, [name]) == name
+
+
+@pytest.mark.skipif(not hasattr(_bisect, "__file__"), reason="needs an extension module to copy")
+def test_a_compiled_module_that_the_worker_cannot_read_is_taken_from_the_job(cluster, write_module):
+    path = Path(shutil.copy(_bisect.__file__, write_module("unreadable/__init__.py").parent))
+
+    def fn(_):
+        path.unlink()
+        path.symlink_to("/proc/self/mem")  # Not even root can read its start.
+        from unreadable import _bisect
+
+        return _bisect.bisect_left([1, 2, 3], 3)
+
+    assert cluster.map_reduce(fn, max, [0]) == 2
+
+
+@pytest.mark.skipif(not hasattr(_bisect, "__file__"), reason="needs an extension module to copy")
+def test_a_compiled_module_that_was_built_again_since_the_caller_loaded_it_is_refused(cluster, write_module):
+    path = Path(shutil.copy(_bisect.__file__, write_module("rebuilt/__init__.py").parent))
+    loaded = importlib.import_module("rebuilt._bisect")
+    path.unlink()
+    shutil.copy(_bisect.__file__, path)
+    with pytest.raises(treefold.NotSerializable, match="built again"):
+        cluster.map_reduce(lambda _: loaded.bisect_left([1], 1), max, [0])

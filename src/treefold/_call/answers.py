@@ -95,7 +95,9 @@ class Answers:
             reach.add_space(held := reach.spaces.get(space) or globals_of(sys.modules[str(space)]))
             names = [name] if name else list(reach.read(space, held))
             for _, each, value in reach.unsent(space, names):
-                reach.pending.append((space, each, left_out(space, each) if not name and _is_large(value) else value))
+                reach.pending.append(
+                    (space, each, left_out(space, each, value) if not name and _is_large(value) else value)
+                )
                 if name and _is_large(value):
                     self._late.names = self._asked = [*self._asked, (space, name)]
         return self.send_news(reopens=bool(name)), names

@@ -11,8 +11,9 @@ from treefold._libraries.table import row_of
 from treefold._pack.arrays import LARGE_BYTES
 from treefold._pack.caches import recipe_of
 from treefold._pack.identity import Space, globals_of
+from treefold._pack.left_behind import stand_in
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
-from treefold._pack.pickling import Call, receive
+from treefold._pack.pickling import Call
 from treefold._pack.reach import Owner, Reach, label
 from treefold._pack.snapshot import Frozen, Snapshot
 from treefold._python.mentions import mentions
@@ -57,11 +58,11 @@ class GlobalsAtSubmit:
                 if not is_larger(value, LARGEST_UNNAMED_BYTES) or key in self._of_op():
                     self._digests[key] = self._digest(value)
             elif name not in named or is_larger(value, LARGEST_UNNAMED_BYTES):
-                self._copies[key] = left_out(owner, name, is_large=name in named)
+                self._copies[key] = left_out(owner, name, value, is_large=name in named)
             else:
                 held = Snapshot(value)
                 is_large = sum(each.nbytes for each in held.plain_arrays()) > LARGEST_UNNAMED_BYTES  # in a closure
-                self._copies[key] = left_out(owner, name) if is_large else Frozen(value, held)
+                self._copies[key] = left_out(owner, name, value) if is_large else Frozen(value, held)
 
     def _digest(self, value: Any) -> bytes:
         return Snapshot(value, self._scratch, is_a_mark=True).digest()
@@ -158,10 +159,10 @@ def _is_descriptor(value: Any) -> bool:
     return hasattr(type(value), "__get__")
 
 
-def left_out(owner: Owner, name: str, *, is_large: bool = True) -> Call:
+def left_out(owner: Owner, name: str, value: Any, *, is_large: bool = True) -> Call:
     """What a worker gets in the place of a global, and raises if it is used."""
     why = "is large and no code that fn reaches names it" if is_large else "is named by no code that fn reaches"
-    return Call(receive, "unavailable", f"`{label(owner, name)}` {why}, so it did not travel. Name it in fn.")
+    return stand_in(f"`{label(owner, name)}` {why}, so it did not travel. Name it in fn.", value)
 
 
 def own_spaces() -> dict[Space, dict[str, Any]]:

@@ -1,4 +1,4 @@
-"""Read-only HDF5 and SEG-Y files, which a worker opens again if it has that very file."""
+"""Read-only HDF5, netCDF, SEG-Y and `.npz` files, which a worker opens again if it has that very file."""
 
 import collections
 import contextlib
@@ -11,6 +11,8 @@ import weakref
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from treefold._file_stamps import stamp_of
 from treefold._libraries.row import InstancesOf, OpenFile
 
@@ -18,6 +20,8 @@ _WRITABLE = (
     "it is open for writing, and a worker's writes would not reach it. Open it read-only, and return the values."
 )
 _UNKNOWN = "a worker could not be sure to open the same file, as when it is closed or replaced. Open it inside fn."
+_HOW_READ = {"mask": "set_auto_mask", "scale": "set_auto_scale"}
+_HOW_READ |= {"always_mask": "set_always_mask", "chartostring": "set_auto_chartostring"}
 _segy_files: weakref.WeakKeyDictionary[Any, tuple[str, os.stat_result]] = weakref.WeakKeyDictionary()
 """The file that each is known to have open."""
 
@@ -49,6 +53,53 @@ def _open_hdf5(path: str, slots: int, nbytes: int, w0: float) -> Any:
         fcntl = importlib.import_module("fcntl")  # The serial call loads this module on Windows too.
         fcntl.flock(file.id.get_vfd_handle(), fcntl.LOCK_UN)
     return file
+
+
+def reopen_npz(archive: Any, _: InstancesOf) -> Any:
+    if not archive.fid or archive.fid.closed:
+        raise TypeError(_UNKNOWN)
+    path, opened = os.readlink(f"/proc/self/fd/{archive.fid.fileno()}"), os.fstat(archive.fid.fileno())
+    return operator.getitem, ((_open_file(path, opened, np.load, (None, archive.allow_pickle)),), 0)
+
+
+def reopen_netcdf(part: Any, instances_of: InstancesOf) -> Any:
+    """For a file, a group or a variable. As with segyio, only the name is kept."""
+    root = part.group() if type(part).__name__ == "Variable" else part
+    steps = [*filter(None, root.path.split("/")), *([part.name] if part is not root else [])]
+    while root.parent is not None:
+        root = root.parent
+    if not root.isopen():
+        raise TypeError(_UNKNOWN)
+    path = os.path.realpath(root.filepath())
+    fcntl, descriptors = importlib.import_module("fcntl"), _descriptors_of(path)
+    if any(fcntl.fcntl(each, fcntl.F_GETFL) & os.O_ACCMODE for each in descriptors):
+        raise TypeError(_WRITABLE)
+    alike = (each for each in instances_of(type(root)) if each.parent is None and each.isopen())
+    if not descriptors or sum(os.path.realpath(each.filepath()) == path for each in alike) > len(descriptors):
+        raise TypeError(_UNKNOWN)
+    how = tuple(tuple(getattr(each, name) for name in _HOW_READ) for each in _netcdf_variables(root))
+    whole = _open_file(path, os.fstat(descriptors[0]), _open_netcdf, (how,))
+    return operator.getitem, (whole, "/".join(steps)) if steps else ((whole,), 0)
+
+
+def _netcdf_variables(group: Any) -> list[Any]:
+    return [*group.variables.values(), *(each for inner in group.groups.values() for each in _netcdf_variables(inner))]
+
+
+def _open_netcdf(path: str, how: tuple[tuple[bool, ...], ...]) -> Any:
+    """Without its lock, as for HDF5."""
+    file, fcntl = importlib.import_module("netCDF4").Dataset(path), importlib.import_module("fcntl")
+    for variable, values in zip(_netcdf_variables(file), how, strict=True):
+        for setter, value in zip(_HOW_READ.values(), values, strict=True):
+            getattr(variable, setter)(value)
+    for descriptor in _descriptors_of(path):
+        with contextlib.suppress(OSError):
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+    return file
+
+
+def _descriptors_of(path: str) -> list[int]:
+    return [int(each.name) for each in Path("/proc/self/fd").iterdir() if os.path.realpath(each) == path]
 
 
 def reopen_segy(descriptor: Any, instances_of: InstancesOf) -> Any:

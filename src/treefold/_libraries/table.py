@@ -16,12 +16,13 @@ from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essen
 from treefold._libraries.file_events import adapt_h5py, adapt_segyio
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
 from treefold._libraries.numba import adapt_numba, recipe_of_numba_kernel, reduce_typed_dict, reduce_typed_list
-from treefold._libraries.open_files import reopen_hdf5, reopen_segy
+from treefold._libraries.open_files import reopen_hdf5, reopen_netcdf, reopen_segy
 from treefold._libraries.row import Library, Recipe
 from treefold._libraries.torch import (
     get_torch,
     mark_of_tensor,
     reduce_tensor,
+    reload_script_function,
     set_torch,
     set_torch_in_thread,
     torchs_generator,
@@ -155,6 +156,7 @@ TABLE = {
         set_torch,
         set_torch_in_thread,
         base_reducers={"Tensor": reduce_tensor},
+        handles={"ScriptFunction": reload_script_function},
         global_generator=torchs_generator,
         has_own_pool=True,
         gpu_mark=mark_of_tensor,
@@ -226,6 +228,8 @@ TABLE = {
         reducers={"DataFrame": reduce_polars_frame, "Series": reduce_polars_series}, guard_files=guard_polars
     ),
     "sqlite3": Library(guard_files=guard_sqlite),
-    "netCDF4": Library(guard_files=guard_netcdf),
+    "netCDF4": Library(
+        handles=dict.fromkeys(("Dataset", "Group", "Variable"), reopen_netcdf), guard_files=guard_netcdf
+    ),
 }
 _KERNEL_FINDERS = [row.recipe_of for row in TABLE.values() if row.recipe_of]

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import io
 import pickle
 import sys
 from typing import Any
@@ -211,3 +212,12 @@ def torchs_generator(torch: Any) -> GlobalGenerator:
         return torch.get_rng_state().numpy().tobytes(), sum(each.get_offset() for each in torch.cuda.default_generators)
 
     return GlobalGenerator([torch, torch.random], "manual_seed", state)
+
+
+def reload_script_function(function: Any, _: object) -> Any:
+    """It is only code, and loads as a module that is called in the same way."""
+    return _load_script, (function.save_to_buffer(),)
+
+
+def _load_script(saved: bytes) -> Any:
+    return importlib.import_module("torch").jit.load(io.BytesIO(saved))

@@ -7,7 +7,10 @@ from collections.abc import Callable, Iterator, Mapping
 from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any, NamedTuple
 
+from numpy.lib.npyio import NpzFile
+
 from treefold._errors import NotSerializable
+from treefold._libraries.open_files import reopen_npz
 from treefold._libraries.row import Reducer
 from treefold._libraries.table import row_of
 from treefold._pack.identity import globals_of, module_space
@@ -57,7 +60,7 @@ def _remedy(kind: Any) -> str:
 
 
 def reopener_for(kind: Any) -> Reducer | None:
-    reopen = row_of(kind.__module__).handles.get(kind.__name__)
+    reopen = reopen_npz if kind is NpzFile else row_of(kind.__module__).handles.get(kind.__name__)
     return (lambda handle: reopen(handle, instances_of)) if reopen else None
 
 

@@ -178,9 +178,9 @@ def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *,
     except Exception as error:
         if guard.refusal or not guard.held or guard is outer:
             raise guard.refusal or error from error.__cause__
+        held = " or ".join([*dict.fromkeys(guard.held)][-3:])
         raise JobError(
-            f"a worker's import of `{module}` failed with {error!r}. It may not change {' or '.join(guard.held[-3:])}. "
-            + _REMEDY
+            f"a worker's import of `{module}` failed with {error!r}. It may not change {held}. {_REMEDY}"
         ) from error
     finally:
         if guard is outer:
@@ -294,6 +294,7 @@ def _rename(guard: Guard, rename: Callable[..., None], src: Any, dst: Any, **fol
 
 
 def _start(guard: Guard, start: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+    guard.held.append("any file through a program that it starts")
     return landlock.confined(functools.partial(start, *arguments, **options), guard.free_folders)
 
 
