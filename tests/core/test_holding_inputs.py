@@ -17,6 +17,7 @@ class Node:
 
     def __init__(self):
         self.scheduler, self.now, self.dropped, self.spilled = Scheduler(2, 10 * GB), 0.0, set(), set()
+        self.has_a_full_disk = False
 
     def submit(self, job, *, is_stage=False, place=0.0, model_bytes=6 * GB):
         blocks = range(len(all_block_sizes([model_bytes])))
@@ -35,6 +36,9 @@ class Node:
             for command in self.scheduler.decide(self.now):
                 if isinstance(command, Discard):
                     self.dropped |= {chr(digest[0]) for digest, _ in command.blocks}
+                elif isinstance(command, Spill) and self.has_a_full_disk:
+                    self.scheduler.ledger.unspill([], command.blocks)
+                    self.scheduler.spilled(is_refused=True)
                 elif isinstance(command, Spill):
                     self.spilled |= {chr(digest[0]) for digest, _ in command.blocks}
                     self.scheduler.spilled()
@@ -73,16 +77,32 @@ def test_inputs_stay_between_stages(node):
     assert (node.admitted(), node.dropped, node.spilled) == ({"a2"}, set(), set())
 
 
-@pytest.mark.parametrize(
-    ("message", "seconds"), [(Ping([]), 0), (Goodbye(), 0), (Ping(["a"]), BETWEEN_STAGES_S)], ids=str
-)
-def test_the_next_job_gets_the_memory_once_no_stage_follows(node, message, seconds):
+@pytest.mark.parametrize("message", [Ping([]), Goodbye()], ids=str)
+def test_the_next_job_gets_the_memory_once_no_stage_follows(node, message):
     node.hear("a", End("a1"))
-    node.now += seconds
-    node.scheduler.heard("b", Ping(["b1"]), node.now)
     node.hear("a", message)
     assert (node.admitted(), node.dropped, node.spilled) == ({"b1"}, {"a"}, set())
     assert node.scheduler.ledger.pinned_bytes == 6 * GB
+
+
+def rest(node):
+    node.hear("a", End("a1"))
+    node.now += BETWEEN_STAGES_S
+    node.scheduler.heard("b", Ping(["b1"]), node.now)
+    node.hear("a", Ping(["a"]))
+
+
+def test_inputs_go_to_disk_if_the_next_stage_is_long_in_coming_and_then_serve_it(node):
+    rest(node)
+    assert (node.admitted(), node.dropped, node.spilled) == ({"b1"}, set(), {"a"})
+    node.submit("a2", is_stage=True)
+    assert (node.admitted(), node.dropped) == ({"a2", "b1"}, set())
+
+
+def test_a_full_disk_costs_a_resting_call_its_inputs_and_holds_up_no_job(node):
+    node.has_a_full_disk = True
+    rest(node)
+    assert (node.admitted(), node.dropped) == ({"b1"}, {"a"})
 
 
 def test_a_silent_callers_inputs_go_to_disk_and_serve_its_next_stage(node):

@@ -78,7 +78,7 @@ class Stages:
         launch: Launch,
     ) -> None:
         self._job, self._packed, self._saver, self._admit = job, packed, saver, admit
-        self._history = History()
+        self._history = History(count=admit.count, left=admit.count)
         self._policy = dataclasses.replace(policy, history=self._history)
         self._processor = self._first_processor = saver.work.processor
         """That of the values so far, and the one that the call prefers."""
@@ -158,8 +158,13 @@ class Stages:
         period_s = max(PROGRESS_S, PROGRESS_S_PER_NODE * self._last_update.nodes)
         if now - self._tally.called_at - self._last_update.elapsed_s >= (period_s if self._updates else GLANCE_S):
             self._job._progress = self._progress(now)
+            self._note_headway(self._job._progress.items_done)
             if self._updates:
                 self._updates.put(self._job._progress)
+
+    def _note_headway(self, done: int) -> None:
+        held_up = ranges.size(self._unbegun) if len(self._running) >= MOST_STAGES else 0
+        self._history.mapped, self._history.left = done - ranges.size(self._resumed), self._admit.count - done - held_up
 
     def _keep_to_one_kind(self) -> None:
         """Each job begins on the call's kind. If one has had to leave it, the whole call starts again on the other."""
@@ -222,6 +227,8 @@ class Stages:
             stage.coordinator = run.coordinator
         for member in stage.coordinator.members.values() if stage.coordinator else ():
             (self._lost.add if member.outcome == "lost" else self._lost.discard)(member.id)
+            if stage.paced:  # a merge's one item says nothing of the others
+                self._history.note(member)
         if stage.paced:
             self._pace.note_times(stage.paced, stage.tally.item_times)
 
@@ -258,6 +265,8 @@ class Stages:
     def _hand_over(self, stage: _Running) -> None:
         assert stage.coordinator
         self._done = ranges.union(self._done, [stage.span])
+        for member in stage.coordinator.members.values():
+            self._history.note_end(member, stage.coordinator.attempts.own_failure(member))
         ended_at = stage.tally.ended_at
         self._pace.note_round(ended_at - (stage.coordinator.reduction.reducing_since or ended_at))
         whole, times = self._tally.item_times, stage.tally.item_times

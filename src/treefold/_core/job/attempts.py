@@ -18,6 +18,7 @@ from ..ranges import Ranges
 from ..stand_ins import StandInTable
 from ..timings import ABSENCE_S, BLOCKED_S, OUTAGE_S, RETRY_S
 from ..tree import Span
+from .history import History
 from .member import Member
 from .records import SCATTERED_TRIALS, Attempt, NodeRecord, Verdict, WorkRecord
 from .roster import Roster
@@ -32,11 +33,18 @@ _NEVER_TRIES = {Cause.UNFIT, Cause.FAILED, Cause.GONE, Cause.LEFT}
 
 class Attempts:
     def __init__(
-        self, count: int, retries: int, roster: Roster, stage: Stage | None = None, *, replaces: bool = False
+        self,
+        count: int,
+        retries: int,
+        roster: Roster,
+        stage: Stage | None = None,
+        *,
+        replaces: bool = False,
+        history: History | None = None,
     ) -> None:
         self._count, self._first, self._replaces = count, stage.span[0] if stage else 0, replaces
         self._sound_elsewhere = [(-1, 0)] if stage and stage.sound_item is not None else []
-        self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster)
+        self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster, history or History())
         self._items: dict[Span, WorkRecord] = {}
         """Until they succeed."""
         self._merges: dict[Span, WorkRecord] = {}
@@ -90,9 +98,13 @@ class Attempts:
             members = [member for member in members if member.work.returned] or members
         return members
 
-    def note(self, member: Member) -> str:
+    def own_failure(self, member: Member) -> str:
+        """How an item failed there that succeeded elsewhere, if one did."""
         against = self._records[member].against if member in self._records else []
-        return f"items that failed there succeeded elsewhere: {against[0].summary}" if against else ""
+        return against[0].summary if against else ""
+
+    def note(self, member: Member) -> str:
+        return (failure := self.own_failure(member)) and f"items that failed there succeeded elsewhere: {failure}"
 
     # Events
 

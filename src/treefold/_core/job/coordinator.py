@@ -75,7 +75,9 @@ class Coordinator:
         self._fit_earlier = {*self._history.fit_addresses}
         self.kinds = Kinds(roster, now, self._history.kind)
         self._health = Health(roster, admit.beat_s, now)
-        self.attempts = Attempts(admit.count, policy.retries, roster, admit.stage, replaces=policy.replaces)
+        self.attempts = Attempts(
+            admit.count, policy.retries, roster, admit.stage, replaces=policy.replaces, history=self._history
+        )
         assignment_type = SpeculativeAssignment if policy.speculate else Assignment
         self._assignment = assignment_type(admit, roster, self.attempts, policy, link_rate or ASSUMED_LINK_RATE)
         self._handover = Handover(admit.count, roster)
@@ -117,6 +119,8 @@ class Coordinator:
                 self._roster.mark(member, Cause.UNFIT, now, str(error))
             else:
                 self._history.fit_addresses.add(address)
+                if earlier := self._history.set_aside.get(node):
+                    self._roster.mark(member, earlier[0], now, earlier[1])
             self._health.joined(member, now)
             self.lags(node, lag_s)
         self.kinds.note(node, kind)

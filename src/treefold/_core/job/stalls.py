@@ -4,9 +4,10 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from .. import ranges
-from ..messages import Running
+from ..messages import Running, Work
 from ..timings import BUSY_STALL_S, IDLE_STALL_S
 from ..tree import Span, length
+from .history import History
 from .member import Member
 from .roster import Roster
 from .standing import Cause
@@ -28,8 +29,8 @@ class _PastStop(NamedTuple):
 
 
 class Stalls:
-    def __init__(self, count: int, roster: Roster) -> None:
-        self._nearly_all, self._roster = max(int(NEARLY_DONE * count), FEWEST_DONE), roster
+    def __init__(self, count: int, roster: Roster, history: History) -> None:
+        self._nearly_all, self._roster, self._history = int(NEARLY_DONE * count), roster, history
         self._stops: dict[Span | int, list[_PastStop]] = defaultdict(list)
         self._stopped: set[tuple[Member, int]] = set()
         self._look_at = 0.0
@@ -43,7 +44,7 @@ class Stalls:
         slow_nodes = [member for member in roster.live if _own_work_s(member) >= IDLE_STALL_S]
         if not (long or slow_nodes):
             return []
-        works = [member.work for member in roster.members.values()]
+        works: list[History | Work] = [self._history, *(member.work for member in roster.members.values())]
         longest_item_s = max(work.longest_item_s for work in works)
         longest_task_s = max(work.longest_task_s for work in works)
         for member in slow_nodes:
@@ -57,12 +58,18 @@ class Stalls:
             idle_s = max(usual_s, IDLE_STALL_S if longest_item_s else BUSY_STALL_S) * times
             busy_s = max(usual_s, BUSY_STALL_S) * times
             held_up = length(task.span) - 1 if task.is_map else 0  # the rest of its task cannot be done before it
-            is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and done + held_up >= self._nearly_all)
+            is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and self._is_nearly_done(done, held_up))
             if is_over and not task.stopping_s and (member, task.task) not in self._stopped:
                 self._stopped.add((member, task.task))
                 stops.append(_PastStop(now, member, 2 * times))
                 stalled.append((member, task))
         return stalled
+
+    def _is_nearly_done(self, done: int, held_up: int) -> bool:
+        """A stage is also judged by its whole call."""
+        call, most_done = self._history, max(done, self._history.mapped) + held_up
+        is_call_near = call.count > 0 and call.count - call.left + held_up >= int(NEARLY_DONE * call.count)
+        return most_done >= FEWEST_DONE and (is_call_near or done + held_up >= self._nearly_all)
 
     def _judge_own_work(self, member: Member, allowance_s: float, now: float) -> None:
         """A thread cannot be stopped, so the only remedy is to map the node's items again."""

@@ -63,10 +63,11 @@ class Admission:
         return False
 
     def _fits(self, job: NodeJob, active: list[NodeJob], silent: list[NodeJob]) -> bool:
-        """A job that is alone may always try. What a silent driver's job holds can go to disk."""
+        """A job that is alone may always try. What a silent driver's job or a resting call holds can go to disk."""
         own = self._ledger.unpinned_bytes(job.keys) + job.unnamed_bytes
         own += buffer_bytes(job.admit) if self._ledger.new_bytes(job.keys) or job.unnamed_bytes else 0
         idle = sum(sum(other.admit.buffer_sizes) for other in silent if other.admitted)
+        idle += self._ledger.pinned_only_by(self._holds.resting) if self._holds.resting else 0
         inputs = self._ledger.pinned_bytes - idle + own + sum(other.unnamed_bytes for other in active)
         promised = inputs + sum(each.working_bytes + each.buffer_bytes for each in (job, *active))
         # Once the cores have enough to do, a further job is worth taking on only if it slows no other.
@@ -75,7 +76,7 @@ class Admission:
         if earlier >= USERS_A_NODE and sum(other.wanted_cores for other in active) >= self._cores:
             tasks = min(max(other.all_tasks_bytes for other in active), MOST_TASKS_SHARE * self._usable)
             promised += int(tasks) + sum(each.waiting_bytes for each in (job, *active))
-        is_alone = not (active or self._holds.between_stages(silent))
+        is_alone = not (active or self._holds.between_stages(silent) - self._holds.resting)
         if is_alone or promised <= self._usable:
             return True
         nbytes = own + job.working_bytes + job.waiting_bytes

@@ -247,6 +247,11 @@ class MemoryBudget:
         return sum(ahead) - min(ahead, default=0)
 
     def _spill(self, nbytes: int, resting: list[NodeJob], needy: NodeJob, is_last_resort: bool) -> bool:
+        if calls := self._holds.resting - {needy.call}:  # never as the last resort, since they can be fetched again
+            self._begin_spill(nbytes, [], calls, needy, is_last_resort=False)
+            if self.spill:
+                self._is_spilling_inputs = True
+                return True
         for job in resting:
             if job.folding.is_in_striped_round():  # Its driver is silent.
                 job.folding.leave_round()

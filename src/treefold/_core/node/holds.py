@@ -17,18 +17,21 @@ class Hold:
     driver: DriverId
     keys: dict[BlockKey, None] = field(default_factory=dict)
     until: float = -inf
-    """When it lapses, unless the call has a stage admitted."""
+    """From then on its blocks may go to disk, unless the call has a stage admitted."""
 
 
 class Holds:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self.by_call: dict[str, Hold] = {}
+        self.resting: set[str] = set()
+        """The calls that have been between stages for long. Other jobs may have their memory."""
 
     def pin(self, job: NodeJob, keys: list[BlockKey]) -> None:
         if job.admit.stage:
             self.by_call.setdefault(job.call, Hold(job.driver)).keys.update(dict.fromkeys(keys))
             self._ledger.pin(job.call, keys)
+            self.resting.discard(job.call)
 
     def stage_ended(self, job: NodeJob, now: float) -> None:
         if job.admitted and (hold := self.by_call.get(job.call)):
@@ -41,6 +44,5 @@ class Holds:
         for call in [call for call, hold in self.by_call.items() if is_over(call, hold)]:
             self._ledger.release(call, list(self.by_call.pop(call).keys), drivers)
 
-    def lapse(self, jobs: Iterable[NodeJob], drivers: int, now: float) -> None:
-        if calls := self.between_stages(jobs):
-            self.release(lambda call, hold: call in calls and hold.until <= now, drivers)
+    def note_resting(self, jobs: Iterable[NodeJob], now: float) -> None:
+        self.resting = {call for call in self.between_stages(jobs) if self.by_call[call].until <= now}

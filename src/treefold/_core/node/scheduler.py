@@ -157,6 +157,8 @@ class Scheduler:
     def spilled(self, *, is_refused: bool = False) -> None:
         if self.budget.spill and (job := self.jobs.get(self.budget.spill.job)):
             job.has_met_a_full_disk = is_refused
+        if is_refused:  # to fetch them again is better than to fail another job
+            self._holds.release(lambda call, _: call in self._holds.resting, len(self._heard_at))
         self.budget.spilled()
 
     def job_failed(self, job_id: JobId, failure: Failure) -> None:
@@ -300,7 +302,7 @@ class Scheduler:
     def decide(self, now: float) -> list[Command]:
         for driver in [driver for driver, at in self._forget_at.items() if at <= now]:
             self._forget(driver, now)
-        self._holds.lapse(self.jobs.values(), len(self._heard_at), now)
+        self._holds.note_resting(self.jobs.values(), now)
         if hopeless := self.budget.stop_overflow(now):
             self.job_failed(hopeless[0].id, Failure("memory", hopeless[1]))
         self._dispatch.place_results(now)
