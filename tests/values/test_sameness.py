@@ -11,6 +11,7 @@ import pickle
 import types
 
 import numpy as np
+import scipy.sparse
 
 from treefold._values.sameness import are_same
 
@@ -31,6 +32,7 @@ UNLIKE = [
     *([], (), {}, set(), frozenset(), [0], [False], [1.0], {1}, {1.0}, {"a": 1, "b": 2}, {"b": 2, "a": 1}),
     *(collections.Counter("a"), collections.Counter("aa"), collections.deque([1]), collections.deque([1], 2)),
     *(np.zeros(2), -np.zeros(2), np.zeros((2, 1)), np.zeros(2, int), np.array(["a"]), np.array(["b"])),
+    *(np.ones((2, 2)), np.ones((2, 2), order="F"), scipy.sparse.csr_array([[1]]), scipy.sparse.csr_array([[2]])),
     *(np.array([1], object), np.array([2], object), np.zeros(1, "f8,i1"), np.ones(1, "f8,i1")),
     *(np.zeros(1, "f8,i1")[0], np.ones(1, "f8,i1")[0], np.ma.masked_array([1], [0]), np.ma.masked_array([1], [1])),
     *(types.SimpleNamespace(a=1), types.SimpleNamespace(a=2), iter([1]), iter([2]), ValueError(1), ValueError(2)),
@@ -40,6 +42,12 @@ UNLIKE = [
 def test_a_value_is_the_same_as_its_copy():
     for value in UNLIKE:
         assert are_same([value], [pickle.loads(pickle.dumps(value))]), value
+
+
+def test_reading_a_sparse_matrix_does_not_change_it():
+    read, unread = (scipy.sparse.csr_array(([1], [0], [0, 1])) for _ in range(2))
+    read.max()
+    assert are_same(read, unread)
 
 
 def test_no_value_is_the_same_as_another():

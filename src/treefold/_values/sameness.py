@@ -11,6 +11,7 @@ import numpy as np
 
 from treefold._python.objects import CONSTANTS
 from treefold._python.reductions import Reduction, reduction_of
+from treefold._values.arrays import memory_order
 
 _PLAIN_ATOMS = frozenset({int, bool, str, bytes, type(None)})
 _FUNCTION_FIELDS = operator.attrgetter("__name__", "__defaults__", "__kwdefaults__", "__dict__", "__closure__")
@@ -66,6 +67,8 @@ def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
         return _parts_of_arrays(np.asarray(a), np.asarray(b))
     elif kind is np.ma.MaskedArray:
         return [(_of_masked(a), _of_masked(b))]
+    elif hasattr(kind, "tocsr") and not issubclass(kind, dict):
+        return [(_of_sparse(a), _of_sparse(b))]
     elif kind is types.FunctionType:
         is_alike = a.__code__ == b.__code__ and a.__globals__ is b.__globals__
         return zip(_FUNCTION_FIELDS(a), _FUNCTION_FIELDS(b), strict=True) if is_alike else None
@@ -77,6 +80,11 @@ def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
         first, second = reduction_of(a), reduction_of(b)
         return zip(first, second, strict=True) if first and second else None
     return () if is_same else None
+
+
+def _of_sparse(matrix: Any) -> dict[str, Any]:
+    """Without what it has learned of its indices as it was read."""
+    return {name: part for name, part in vars(matrix).items() if not name.startswith("_has_")}
 
 
 def _of_masked(array: Any) -> list[Any]:
@@ -96,7 +104,7 @@ def _parts_of_containers(a: Any, b: Any) -> _Pairs | None:
 
 
 def _parts_of_arrays(a: Any, b: Any) -> _Pairs | None:
-    if a.dtype != b.dtype or a.shape != b.shape:
+    if a.dtype != b.dtype or a.shape != b.shape or (a.size and memory_order(a) != memory_order(b)):
         return None
     if a.dtype.names:  # The bytes between fields are arbitrary.
         return [(a[name], b[name]) for name in a.dtype.names]
