@@ -64,6 +64,10 @@ MEMBERS = {
             return run(lambda i: physics.Rock.SALT.cell, max, range(COUNT))
         """,
     ),
+    "object that is pickled by its name": program(
+        "class Settings:\n    gain = 1\n    def __reduce__(self):\n        return 'SETTINGS'\nSETTINGS = Settings()",
+        "physics.SETTINGS.gain = 10\nfn = lambda i: physics.SETTINGS.gain",
+    ),
     "virtual subclass": program(
         "class Point(abc.ABC):\n    pass", "physics.Point.register(tuple)\nfn = lambda i: isinstance((), physics.Point)"
     ),

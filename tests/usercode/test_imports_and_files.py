@@ -4,11 +4,12 @@ import _bisect
 import importlib
 import operator
 import os
+import re
 import shutil
 import sqlite3
 import sys
 import threading
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -270,3 +271,31 @@ def test_a_compiled_module_that_was_built_again_since_the_caller_loaded_it_is_re
     shutil.copy(_bisect.__file__, path)
     with pytest.raises(treefold.NotSerializable, match="built again"):
         cluster.map_reduce(lambda _: loaded.bisect_left([1], 1), max, [0])
+
+
+@pytest.mark.parametrize("propagates", [True, False])
+def test_a_log_that_a_module_has_started_anew_gets_each_record_once(cluster, module, propagates):
+    loaded = module(
+        f"log = logging.getLogger(__name__)\nlog.propagate = {propagates}\n"
+        "log.addHandler(logging.FileHandler('run.log', 'w'))"
+    )
+    cluster.map_reduce(lambda shot: loaded.log.error(f"shot{shot}") or loaded.shoot(0), max, range(4))
+    loaded.log.error("the end of the run, which is a longer line than any shot's")
+    loaded.log.handlers.pop().close()
+    assert sorted(re.findall(r"shot\d", Path("run.log").read_text())) == [f"shot{k}" for k in range(4)]
+
+
+@pytest.mark.parametrize("earlier", ["10", "1"])
+def test_a_workers_own_import_never_reads_an_earlier_runs_file_for_the_one_it_wrote(cluster, module, earlier):
+    name = module("pathlib.Path('gain').write_text('10')\nGAIN = pathlib.Path('gain').read_text()", is_imported=False)
+    Path("gain").write_text(earlier)
+    with nullcontext() if earlier == "10" else pytest.raises(treefold.JobError, match="gain anew"):
+        assert cluster.map_reduce(lambda _: importlib.import_module(name).GAIN, min, range(4)) == "10"
+    assert Path("gain").read_text() == earlier
+
+
+def test_a_process_that_the_import_has_forked_drops_no_write(one_worker, module):
+    name = module("import multiprocessing\nPOOL = multiprocessing.get_context('fork').Pool(1)", is_imported=False)
+    (result := Path("result")).write_text("old")
+    with pytest.raises(treefold.JobError, match="result"):
+        one_worker.map_reduce(lambda _: importlib.import_module(name).POOL.apply(result.write_text, ["new"]), max, [0])

@@ -208,7 +208,7 @@ class InputPickler(Pickler):
                 self.reach.add_module(reduction[1][0])
         elif callable(obj) and (recipe := caches.recipe_of(obj)):
             return self.reduce_cache(obj, recipe)
-        elif _is_a_decorator(obj) or _would_not_load(obj):
+        elif _is_a_decorator(obj) or _would_not_load(obj) or _goes_by_its_name(obj):
             reduction = object.__new__, (type(obj),), vars(obj), None, None, set_attributes
         elif not (callable(obj) or has_special_instances(kind)):
             self._ordinary[kind] = compares_by_identity(obj)
@@ -407,6 +407,14 @@ def _is_a_decorator(obj: Any) -> bool:
     return kind.__getstate__ is object.__getstate__ and (
         kind.__reduce__ is object.__reduce__ or type(obj.__reduce__()) is str
     )
+
+
+def _goes_by_its_name(obj: Any) -> bool:
+    """Whether it is an object of the user's whose pickle is the name of a global, which would give the import's."""
+    kind: Any = type(obj)
+    if type(hook := kind.__reduce__) is not types.FunctionType or is_library_module(hook.__module__):
+        return False
+    return kind.__new__ is object.__new__ and not hasattr(kind, "__slots__") and type(obj.__reduce__()) is str
 
 
 def _would_not_load(obj: Any) -> bool:

@@ -150,6 +150,26 @@ def forward_logging(send: Callable[[bytes], None]) -> None:
     manager.getLogger = get_with_the_callers_level  # type: ignore[method-assign]
 
 
+def leave_files_to_the_caller() -> None:
+    """In a worker: drop the handlers that only one process can have, as they keep a position or rename their files.
+
+    The caller has the same ones, and gets the records.
+    """
+    forwarders = [each for each in logging.root.handlers if isinstance(each, _Forwarder)]
+    for logger in (logging.root, *logging.root.manager.loggerDict.copy().values()):
+        for handler in filter(_is_for_one_process, [*getattr(logger, "handlers", ())]):
+            assert isinstance(logger, logging.Logger)
+            logger.removeHandler(handler)
+            for forwarder in forwarders if not logger.propagate else ():
+                logger.addHandler(forwarder)
+
+
+def _is_for_one_process(handler: logging.Handler) -> bool:
+    is_a_file = isinstance(handler, logging.StreamHandler) and not _prints(handler)
+    mode = getattr(handler, "mode", None) or getattr(getattr(handler, "stream", None), "mode", "")
+    return is_a_file and (hasattr(handler, "doRollover") or "w" in str(mode))
+
+
 def logging_levels() -> dict[str, int]:
     """The levels that this process has set, by logger name. The root's name is ""."""
     levels = {"": logging.root.level, _DISABLED_UP_TO: logging.root.manager.disable}

@@ -19,6 +19,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._errors import JobError
+from treefold._file_stamps import times_at
 from treefold._libc import memfd_create
 from treefold._libraries.row import FileGuard
 from treefold._pack.packages import is_library_module, top_of
@@ -35,6 +36,8 @@ _guards: weakref.WeakKeyDictionary[threading.Thread, "Guard"] = weakref.WeakKeyD
 started: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 """The threads that imports have started."""
 _passing = threading.local()
+_unwritten: dict[str, tuple[str, str, int]] = {}
+"""Files that a module which only workers import has meant to write anew: its name, their times, and what it wrote."""
 
 
 def current() -> "Guard | None":
@@ -119,6 +122,10 @@ class Guard:
                 self._unwritable.add(fd := _os_open(real, os.O_RDONLY))
             elif self.is_callers or os.path.getsize(real):
                 fd, flags = memfd_create("diverted"), flags & ~os.O_TRUNC | os.O_APPEND
+                if not self.is_callers:
+                    if real in _unwritten:
+                        os.close(_unwritten[real][2])
+                    _unwritten[real] = self.module, times_at(real), os.dup(fd)
             else:
                 return _os_open(real, flags & ~os.O_TRUNC | os.O_APPEND)
         if flags & os.O_APPEND or not self.is_callers:
@@ -198,7 +205,11 @@ def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *,
 
 
 def _audit(event: str, arguments: tuple[Any, ...]) -> None:
-    if event not in _EVENTS or not (guard := current()):
+    if event not in _EVENTS:
+        return
+    if _unwritten and event == "open" and not isinstance(arguments[0], int) and not arguments[2] & os.O_ACCMODE:
+        _check_is_not_stale(os.path.realpath(_full_path(arguments[0])))
+    if not (guard := current()):
         return
     if event == "open":
         path, _, flags = arguments
@@ -211,6 +222,16 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
         for path in filter(guard.is_precious, paths):
             guard.refuse(path)
         guard.note_made(paths[-1])
+
+
+def _check_is_not_stale(path: str) -> None:
+    """No import of the caller's has written it, so it may be an earlier run's."""
+    if entry := _unwritten.pop(path, None):
+        module, times, written = entry
+        if times_at(path) == times and not filecmp.cmp(path, f"/proc/self/fd/{written}", shallow=False):
+            _unwritten[path] = entry
+            raise JobError(f"a worker's import of `{module}` may not write {path} anew. Import it before the call.")
+        os.close(written)
 
 
 def _before_emptying(path: Any) -> None:
@@ -303,10 +324,17 @@ _IN_AN_IMPORT: dict[str, Callable[..., Any]] = {"open": _open, "mkdir": _mkdir, 
 _IN_AN_IMPORT |= dict.fromkeys(("remove", "unlink", "rmdir"), _remove) | dict.fromkeys(("rename", "replace"), _rename)
 
 
+def _stop_skipping() -> None:
+    """A fork, such as a pool's, never sees the import end. It must refuse, or it would drop `fn`'s writes."""
+    if guard := of_this_thread():
+        guard.is_importing = False
+
+
 @functools.cache
 def _install() -> None:
     """An audit hook cannot be removed, so only a worker that imports a user's module has it."""
     sys.addaudithook(_audit)
+    os.register_at_fork(after_in_child=_stop_skipping)
     vars(os).update({name: _Wrapper(getattr(os, name), each) for name, each in _IN_AN_IMPORT.items()})
     start_thread = threading.Thread.start
 

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 
 from treefold._libraries.open_files import mappings
 from treefold._pack.settings import Settings, apply_settings, capture_settings, swap_variables
+from treefold._report.output import leave_files_to_the_caller
 from treefold._worker import import_guard
 from treefold._worker.environ import reads
 
@@ -63,7 +64,7 @@ class _ProcessState:
     def __init__(self, jobs: Settings) -> None:
         """A library that has yet to be imported will start with the job's settings."""
         self._settings, self._variables = jobs | capture_settings(), dict(os.environ)
-        self._had_come = set(reads.callers)
+        self._had_come, self._settled = set(reads.callers), set(reads.settled)
 
     def changed_settings(self) -> list[str]:
         now = capture_settings()
@@ -76,6 +77,7 @@ class _ProcessState:
 
     def restore(self) -> None:
         swap_variables(self.changed_variables())
+        reads.settled &= self._settled | reads.callers.keys()
         apply_settings(self._settings, self.changed_settings())
 
 
@@ -88,10 +90,13 @@ def _differ(one: bytes, other: bytes) -> bool:
 def undoing_changes(jobs: Settings) -> Iterator[None]:
     """For a module that the caller has imported. What still holds of its changes there has come with the job."""
     before, handlers = _ProcessState(jobs), {each: signal.getsignal(each) for each in signal.valid_signals()}
+    streams = sys.stdout, sys.stderr
     try:
         yield
     finally:
         before.restore()
+        sys.stdout, sys.stderr = streams
+        leave_files_to_the_caller()
         for number, handler in handlers.items() if threading.current_thread() is threading.main_thread() else ():
             if handler is not None and signal.getsignal(number) is not handler:
                 signal.signal(number, handler)
