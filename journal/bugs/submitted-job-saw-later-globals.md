@@ -3,6 +3,6 @@
 - **Found by:** an independent model tester, at b040fc4 (`submit_sweep_gets_the_last_settings`, `submit_sees_later_variable`, `late_global_loses_thread_state`).
 - **How it showed:** A sweep gave 56, 84, 84 for 28, 56, 84. A late `ContextVar` had its default.
 - **Cause:** Only modules that looked like being searched were copied at `submit`, and one fetch thawed all of a module. Later pickles were made in another thread, from the live environment.
-- **Fix:** All small globals and class attributes of the user's modules are copied, and those of a script that its functions name. Each is thawed alone and checked again after pickling. Other threads work inside the call's `Moment`, and ask a waiting caller for its `threading.local`s.
+- **Fix:** The small globals that any of the user's functions name are copied, and all class attributes. Copying every global took 100 ms a job with 170 modules, and ran the pickling hooks of objects that no job uses. Each is thawed alone and checked again after pickling. Other threads work inside the call's `Moment`, and ask a waiting caller for its `threading.local`s.
 - **Cost:** `submit` takes longer in proportion to the mutable globals of the user's loaded modules. A large global that no code names is refused under `submit` in every module.
 - **Test:** `tests/usercode/test_state_at_the_call.py::test_a_sweep_gives_each_job_its_own_late_globals`, `test_a_submitted_job_sees_no_later_variable`, `test_a_late_global_has_the_calling_threads_value`

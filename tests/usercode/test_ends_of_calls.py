@@ -138,7 +138,8 @@ def test_an_exception_that_is_false_fails_the_job(cluster, tmp_path, way):
     assert "Problems" in cluster.last_report.error
 
 
-def test_a_frozen_exception_passes_a_progress_bar(cluster, monkeypatch):
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_a_frozen_exception_passes_a_progress_bar(cluster, monkeypatch, tmp_path, has_checkpoint):
     @dataclasses.dataclass(frozen=True)
     class Frozen(Exception):
         shot: int
@@ -148,7 +149,7 @@ def test_a_frozen_exception_passes_a_progress_bar(cluster, monkeypatch):
 
     monkeypatch.setattr("treefold._report.progress._is_watched", lambda: True)
     with pytest.raises(Frozen):
-        cluster.map_reduce(fn, max, range(1))
+        cluster.map_reduce(fn, max, range(1), checkpoint=tmp_path if has_checkpoint else None)
 
 
 def fails_on_initial(a, b):
@@ -247,8 +248,10 @@ def test_an_interrupt_at_any_instruction_leaves_nothing_behind(tmp_path):
     """It strikes as each function starts or returns, and as each call of C returns, which is where a signal can."""
     text = """
         def interrupt_at(moment):
-            def count(frame, event, _):
+            def count(frame, event, called):
                 nonlocal moment
+                if getattr(called, "__name__", "") == "__enter__":  # No signal is handled before the block has begun.
+                    return
                 if event != "c_call" and is_near(frame) and (moment := moment - 1) < 0:
                     sys.setprofile(None)
                     raise KeyboardInterrupt

@@ -434,7 +434,8 @@ def test_builds_of_a_package_that_no_code_names_are_compared(install, tmp_path, 
             with socket.create_server(("127.0.0.1", 0)) as probe:
                 addresses.append(f"127.0.0.1:{probe.getsockname()[1]}")
             command = [sys.executable, "-m", "treefold", "node", "--listen", addresses[-1], "--workers=1"]
-            node = stack.enter_context(subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(site)}))
+            path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
+            node = stack.enter_context(subprocess.Popen(command, env=os.environ | {"PYTHONPATH": path}))
             stack.callback(node.terminate)
         if not is_the_callers:
             sys.path.remove(str(tmp_path))

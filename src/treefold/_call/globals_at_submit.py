@@ -1,10 +1,11 @@
 """The user's globals and class attributes as they were at `submit`, whose caller goes on and may change them."""
 
+import contextlib
 import functools
 import sys
 import types
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from treefold._errors import InputChanged
 from treefold._libraries.table import row_of
@@ -16,7 +17,7 @@ from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
 from treefold._pack.pickling import Call
 from treefold._pack.reach import Owner, Reach, label
 from treefold._pack.snapshot import Frozen, Snapshot
-from treefold._python.mentions import mentions
+from treefold._python.mentions import mentions, names_in
 from treefold._python.objects import is_immutable, is_larger, referents, walk
 
 LARGEST_UNNAMED_BYTES = 4 * LARGE_BYTES
@@ -40,29 +41,38 @@ class GlobalsAtSubmit:
         spaces = own_spaces() | {space: held for space, held in reach.spaces.items() if not is_library_module(space)}
         self._spaces, classes = spaces, dict(reach.classes)
         for space, held in spaces.items():
-            bound = self._bound[space] = dict(held)
-            own = [each for each in bound.values() if issubclass(type(each), type) and each.__module__ == space]
-            classes |= dict.fromkeys(own)
-            is_searched = space in reach.as_objects or not reach.names.isdisjoint(("globals", "eval", "exec"))
-            self._keep(space, bound if space != SCRIPT or is_searched else _named_by_functions(bound, own))
+            self._bound[space] = dict(held)
+        code = {space: _code_in(space, self._bound[space]) for space in spaces}
+        named = reach.names.union(*(each.names for each in code.values()))
+        imports_by_name = not reach.names.isdisjoint(("import_module", "__import__", "modules"))
+        for space, (names, own_classes) in code.items():
+            searches = reach.names | names if space in reach.spaces else names
+            is_searched = space in reach.as_objects or not searches.isdisjoint(("globals", "eval", "exec"))
+            if is_searched or (imports_by_name and space != SCRIPT):
+                self._keep(space, self._bound[space])
+            else:
+                sent = {name for owner, name in self._sent if owner == space}
+                self._keep(space, (self._bound[space].keys() & (names if space == SCRIPT else named)) | sent)
+            classes |= own_classes
         for kind in classes:
             self._bound[kind] = dict(vars(kind))
             self._keep(kind, self._bound[kind])
         del self._of_op
 
-    def _keep(self, owner: Owner, named: Collection[str]) -> None:
-        for name, value in self._bound[owner].items():
-            if str(name).startswith("__") or not _may_change(value):
+    def _keep(self, owner: Owner, names: Collection[str]) -> None:
+        for name in names:
+            if str(name).startswith("__") or not _may_change(value := self._bound[owner].get(name)):
                 continue
             if (key := (owner, name)) in self._sent:
                 if not is_larger(value, LARGEST_UNNAMED_BYTES) or key in self._of_op():
                     self._digests[key] = self._digest(value)
-            elif name not in named or is_larger(value, LARGEST_UNNAMED_BYTES):
-                self._copies[key] = left_out(owner, name, value, is_large=name in named)
+            elif is_larger(value, LARGEST_UNNAMED_BYTES):
+                self._copies[key] = left_out(owner, name, value)
             else:
-                held = Snapshot(value)
-                is_large = sum(each.nbytes for each in held.plain_arrays()) > LARGEST_UNNAMED_BYTES  # in a closure
-                self._copies[key] = left_out(owner, name, value) if is_large else Frozen(value, held)
+                with contextlib.suppress(SystemExit):  # A global that the job may never use must not end the program.
+                    held = Snapshot(value)
+                    is_large = sum(each.nbytes for each in held.plain_arrays()) > LARGEST_UNNAMED_BYTES  # in a closure
+                    self._copies[key] = left_out(owner, name, value) if is_large else Frozen(value, held)
 
     def _digest(self, value: Any) -> bytes:
         return Snapshot(value, self._scratch, is_a_mark=True).digest()
@@ -72,7 +82,11 @@ class GlobalsAtSubmit:
         return _View(self._bound[owner], functools.partial(self._value, owner)) if owner in self._bound else live
 
     def _value(self, owner: Owner, name: str) -> Any:
-        if not isinstance(copy := self._copies.get((owner, name), self._bound[owner][name]), Frozen):
+        value, key = self._bound[owner][name], (owner, name)
+        if (copy := self._copies.get(key)) is None:
+            is_known = key in self._sent or str(name).startswith("__") or not _may_change(value)
+            return value if is_known else left_out(owner, name, value, is_large=False)
+        if not isinstance(copy, Frozen):
             return copy
         if (value := copy()) is copy.value:
             self._lent[owner, name] = copy
@@ -129,7 +143,7 @@ def _may_change(value: Any) -> bool:
     """Code counts only for the data that it holds."""
     kind = type(value)
     if kind is types.FunctionType:
-        has_data = value.__closure__ or vars(value) or not is_immutable(value.__defaults__)
+        has_data = value.__closure__ or not is_immutable(value.__defaults__)
         return bool(has_data) and not is_library_module(value.__globals__.get("__name__"))
     if is_immutable(value) or any(each.__name__ in row_of(each.__module__).fixed_classes for each in kind.__mro__):
         return False
@@ -138,8 +152,30 @@ def _may_change(value: Any) -> bool:
     return not (is_library_module(kind.__module__) or recipe_of(value))
 
 
-def _named_by_functions(held: dict[str, Any], classes: list[type]) -> set[str]:
-    """Code that a worker fetches later can use no other global of a script, and the rest may be many and large."""
+class _Code(NamedTuple):
+    """That of a module."""
+
+    names: frozenset[str]
+    """Code that a worker fetches later can name no other global, and the rest may be many and large."""
+    classes: dict[type, None]
+
+
+_known: dict[Space, tuple[object, _Code]] = {}
+
+
+def _code_in(space: Space, held: dict[str, Any]) -> _Code:
+    """It is looked for again when a global has been added or bound anew."""
+    version = hash(tuple(map(id, held.values())))
+    if space == SCRIPT or isinstance(space, int) or _known.get(space, (None,))[0] != version:
+        classes = [each for each in held.values() if issubclass(type(each), type) and each.__module__ == space]
+        code = _Code(_named_by_functions(held, classes), dict.fromkeys(classes))
+        if isinstance(space, int):
+            return code
+        _known[space] = version, code
+    return _known[space][1]
+
+
+def _named_by_functions(held: dict[str, Any], classes: list[type]) -> frozenset[str]:
     members = [*held.values(), *(each for kind in classes for each in vars(kind).values())]
     code = [each for each in members if not issubclass(type(each), type) and (callable(each) or _is_descriptor(each))]
 
@@ -151,8 +187,12 @@ def _named_by_functions(held: dict[str, Any], classes: list[type]) -> set[str]:
     near = (
         part for each in code for part in walk([each], parts_of, ends=(type, types.ModuleType), most=_MOST_LOOKED_AT)
     )
-    functions = (each for each in near if type(each) is types.FunctionType and each.__module__ == SCRIPT)
-    return {name for each in functions for name in mentions(each.__code__).globals}
+    functions = (
+        each
+        for each in near
+        if type(each) is types.FunctionType and each.__globals__.get("__name__") == held.get("__name__")
+    )
+    return frozenset(name for each in functions for name in names_in(each.__code__))
 
 
 def _is_descriptor(value: Any) -> bool:

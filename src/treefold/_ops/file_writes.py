@@ -1,6 +1,5 @@
 """The trial runs `op` on copies of values, and a copy of a value is no copy of a file. So it may not write any."""
 
-import contextlib
 import functools
 import itertools
 import os
@@ -13,6 +12,7 @@ from typing import Any
 
 from treefold._errors import NotAssociative
 from treefold._libraries.writers import ONLY_BY_NAME, OPENERS, WRITERS
+from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._python.mentions import mentions
 from treefold._python.objects import reachable, referents
@@ -30,7 +30,7 @@ class _Stopped(BaseException):
     """It passes any `except Exception` of the user's."""
 
 
-@contextlib.contextmanager
+@around_users_code
 def refusing_writes(op: Any, value: Any) -> Iterator[None]:
     """Python's own writes are stopped before they happen. Those of compiled code have to be foreseen."""
     if culprit := _compiled_writer(op, value):

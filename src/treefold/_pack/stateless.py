@@ -11,7 +11,6 @@ import threading
 import types
 import weakref
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -32,6 +31,8 @@ def recipe_for(obj: Any) -> Any:
 def _recipe_of(kind: type) -> Callable[[Any], Any] | None:
     if kind.__module__ == "multiprocessing.synchronize" and kind.__name__ in ("Lock", "RLock"):
         return lambda _: _RECIPES[type(getattr(threading, kind.__name__)())](None)
+    if (kind.__module__, kind.__name__) == ("concurrent.futures.thread", "ThreadPoolExecutor"):
+        return _pool  # Its module cannot be imported once the main thread has ended.
     return _RECIPES.get(kind) or next((each for base, each in _FOR_SUBCLASSES.items() if issubclass(kind, base)), None)
 
 
@@ -94,7 +95,7 @@ def _decorator(manager: Any) -> Any:
 def _pool(pool: Any) -> Any:
     context = pool._create_worker_context() if hasattr(pool, "_create_worker_context") else None  # Python 3.14
     how = (context.initializer, context.initargs) if context else (pool._initializer, pool._initargs)
-    return None if pool._shutdown else (ThreadPoolExecutor, (pool._max_workers, "", *how))
+    return None if pool._shutdown else (type(pool), (pool._max_workers, "", *how))
 
 
 def _python_ufunc(ufunc: Any) -> Any:
@@ -143,7 +144,6 @@ _RECIPES: dict[type, Callable[[Any], Any]] = {
     weakref.ref: _weak_reference,
     weakref.WeakMethod: _weak_reference,
     contextlib._GeneratorContextManager: _decorator,
-    ThreadPoolExecutor: _pool,
     struct.Struct: lambda each: (struct.Struct, (each.format,)),
     random.SystemRandom: lambda _: (random.SystemRandom, ()),
     np.ufunc: _python_ufunc,

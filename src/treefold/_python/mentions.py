@@ -43,6 +43,12 @@ def nested_code(code: types.CodeType) -> list[types.CodeType]:
     return [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
 
 
+def names_in(code: types.CodeType) -> set[str]:
+    """`Mentions.names` and about its `strings`, for much code at little cost."""
+    strings = (each for each in code.co_consts if type(each) is str and each.isidentifier())
+    return {*code.co_names, *strings}.union(*map(names_in, nested_code(code)))
+
+
 @functools.lru_cache(maxsize=16384)
 def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
     names, used, filled, imports = set(code.co_names), set(), set(), set()

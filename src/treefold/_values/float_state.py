@@ -1,10 +1,10 @@
 """The processor's floating-point state, which is pinned because it changes bits."""
 
-import contextlib
 import ctypes
 from collections.abc import Iterator
 
 from treefold._platform import IS_SUPPORTED
+from treefold._python.contexts import around_users_code
 
 # Each C library names the default state in its own way. Where no cluster's bits have to be matched, it is left alone.
 _libm = ctypes.PyDLL("libm.so.6") if IS_SUPPORTED else None
@@ -19,7 +19,7 @@ def reset_float_state() -> None:
         _libm.fesetenv(_FE_DFL_ENV)
 
 
-@contextlib.contextmanager
+@around_users_code
 def default_float_state() -> Iterator[None]:
     if not _libm:
         yield

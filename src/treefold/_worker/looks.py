@@ -16,6 +16,7 @@ from treefold._errors import EnvironmentMismatch
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import NOWHERE, missing_folder
 from treefold._pack.working_folder import Found, Look, Standpoint, find, standpoint
+from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
@@ -41,7 +42,7 @@ class Looks:
         self._passed: dict[tuple[str, Look], Found] = {}
         self._difference = ""
 
-    @contextlib.contextmanager
+    @around_users_code
     def checking(self) -> Iterator[None]:
         """A difference ends the task, even if user code has swallowed the error."""
         if self._is_needed:

@@ -10,12 +10,12 @@ import sys
 import sysconfig
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Any
 
 from treefold._file_stamps import times_at
 from treefold._pack.packages import is_library_module
 from treefold._pack.settings import LIBRARIES
+from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._worker.importer import finder
 from treefold._worker.loaded import Ask, kept_caches
@@ -46,7 +46,7 @@ class Uses:
         self._opened: dict[str, str | None] = {}
         """In this task, each with its times then. One that the task has emptied first is its own, and has None."""
 
-    @contextmanager
+    @around_users_code
     def during_a_task(self) -> Iterator[None]:
         Uses._current = self
         try:
