@@ -96,3 +96,10 @@ def test_a_failure_of_setup_earns_no_stand_in(monkeypatch):
     world, coordinator = play(healthy_job(1, 2, 12, 2.0, "even"), on_error={}, partial_bytes=8, retries=0)
     assert not coordinator.attempts.verdicts
     assert isinstance(outcomes[0], OSError) or outcomes == [{reference(world.salt("job0"), 0, 12)}]
+
+
+def test_a_node_that_once_stood_in_is_not_awaited_for_ever():
+    faults = Fault("crash_map", "map", 0.5, None, (0,), 0), Fault("power_off", "map", 3.0, None, (1,), 0)
+    world, coordinator = play(healthy_job(2, 1, 32, 0.5, "even"), *faults, on_error={15: "errs"}, partial_bytes=8)
+    assert any(record.has_stood_in for record in coordinator.attempts._records.values())
+    assert (world.ended["job0"].bad_items, world.clock.now < 60) == ({15}, True)

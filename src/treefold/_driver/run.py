@@ -29,7 +29,7 @@ from .._wire.channel import Channel
 from .._wire.codec import Encoder
 from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background
 from .._wire.protocol import AskStamp, PullAnswer, PullChunks, PullPage
-from .._wire.streams import send_value
+from .._wire.streams import saying_later, send_value
 from . import reporting
 from .builds import check_kinds, check_nodes, mismatches
 from .chunking import serve_chunks
@@ -183,12 +183,13 @@ class Run:
                 serve_chunks(channel, request, blocks, self._encoder, self._count_model, encoders)
             elif packed:
                 try:
-                    if isinstance(request, PullPage):
-                        parts = packed.moment.run(packed.page, request.page)
-                        parts = [] if request.have and request.have == digest(*parts) else parts
-                    else:
-                        parts = packed.moment.run(packed.answer, request.question, request.note)
-                        self._check_builds(packed)
+                    with saying_later(channel):
+                        if isinstance(request, PullPage):
+                            parts = packed.moment.run(packed.page, request.page)
+                            parts = [] if request.have and request.have == digest(*parts) else parts
+                        else:
+                            parts = packed.moment.run(packed.answer, request.question, request.note)
+                            self._check_builds(packed)
                 except Exception as error:
                     self.settle(functools.partial(_raise, error))
                     raise Cancelled from None

@@ -1,12 +1,18 @@
-"""What /proc says of a process: its own memory, and whether it is working. A read takes microseconds at any size."""
+"""What /proc says of a process: its own memory, and whether it is working. Most reads take microseconds at any size."""
 
 import glob
 import os
 import re
+import time
+from collections.abc import Iterable
 
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
 _RESIDENT = re.compile(rb"^VmRSS:\s+(\d+) kB", re.MULTILINE)
+_COPIED = re.compile(rb"^Private_Dirty:\s+(\d+) kB", re.MULTILINE)
 _PF_FORKNOEXEC = 0x40
+_WALK_SHARE = 0.02  # of the node's time, for each fork
+_walks: dict[int, tuple[float, int]] = {}
+"""By fork: when its pages are next to be counted, and their last count."""
 _counts_shared_pages = False
 
 
@@ -27,12 +33,34 @@ def own_bytes(pid: int) -> int:
 
 def family_bytes(pid: int, inherited_bytes: int) -> int:
     """With the programs that its main thread has started, and without what a fork shares with its parent."""
-    children = map(int, _read(f"/proc/{pid}/task/{pid}/children").split())
+    children = children_of(pid)
     if _counts_shared_pages:
         resident = 1024 * sum(map(int, _RESIDENT.findall(_read(f"/proc/{pid}/status"))))
         return resident + sum(family_bytes(child, 0) for child in children)
     own = own_bytes(pid)
-    return max(own - inherited_bytes, 0) + sum(family_bytes(child, own if _is_fork(child) else 0) for child in children)
+    return max(own - inherited_bytes, 0) + sum(
+        max(family_bytes(child, own), _copied_bytes(child)) if _is_fork(child) else family_bytes(child, 0)
+        for child in children
+    )
+
+
+def orphans_bytes(pids: Iterable[int]) -> int:
+    """For programs whose parents have ended, as a shell does that starts one in the background."""
+    return sum(_copied_bytes(pid) if _is_fork(pid) else family_bytes(pid, 0) for pid in pids)
+
+
+def children_of(pid: int) -> list[int]:
+    return [*map(int, _read(f"/proc/{pid}/task/{pid}/children").split())]
+
+
+def _copied_bytes(fork: int) -> int:
+    """A write to an inherited page changes no counter. Only a walk of all its pages shows that."""
+    if (now := time.monotonic()) >= _walks.get(fork, (0.0, 0))[0]:
+        for pid in [pid for pid, (due, _) in _walks.items() if due < now - 1]:
+            del _walks[pid]
+        began, nbytes = time.thread_time(), 1024 * sum(map(int, _COPIED.findall(_read(f"/proc/{fork}/smaps_rollup"))))
+        _walks[fork] = now + (time.thread_time() - began) / _WALK_SHARE, nbytes
+    return _walks[fork][1]
 
 
 def activity(pid: int) -> int:

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import Executor
 
@@ -15,10 +16,10 @@ import msgspec
 from .._core.node.commands import WorkerId
 from .._libc import adopt_orphans
 from .._machine import THREAD_VARIABLES
-from .._supervision.orphans import end_all_children
+from .._supervision.orphans import end_all_children, worker_of
 from .._supervision.protocol import Exited, Fork, Forked, Kill, NotForked
 from .._supervision.tempfolder import new_parent, sweep, sweep_all
-from .footprint import own_bytes, parent_of
+from .footprint import children_of, own_bytes, parent_of
 from .processes import WorkerProcess
 
 
@@ -60,6 +61,14 @@ class Launcher:
         if (process := self.processes.get(worker)) and process.pid and parent_of(process.pid) == self._zygote.pid:
             with contextlib.suppress(OSError):
                 os.killpg(process.pid, number)
+
+    def find_orphans(self) -> None:
+        workers, orphans = {process.pid for process in self.processes.values()}, defaultdict(list)
+        for pid in children_of(self._zygote.pid):
+            if pid not in workers:
+                orphans[worker_of(pid)].append(pid)
+        for process in self.processes.values():
+            process.orphans = orphans[process.id] if process.pid else []
 
     def close(self) -> None:
         """The zygote ends its workers when its socket closes."""

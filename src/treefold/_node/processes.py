@@ -43,7 +43,7 @@ from .._supervision.protocol import (
 from .._wire.protocol import Logged, Output
 from .arena import Segment
 from .client import Client
-from .footprint import family_bytes
+from .footprint import family_bytes, orphans_bytes
 
 LONGEST_LINE = 64 << 10
 TAIL_BYTES = 2000
@@ -77,6 +77,8 @@ class WorkerProcess:
         self._measure_at = self.began_at = 0.0
         self._peak: tuple[JobId, int] = "", 0
         self._messages_since_peak = 0
+        self.orphans: list[int] = []
+        """Its descendants that the zygote has adopted."""
         self.task: Task | None = None
         self.preparing: JobId | None = None
         """The job whose libraries it is importing. Any task waits behind that."""
@@ -143,7 +145,9 @@ class WorkerProcess:
         """The pages that a fork has copied look like those it shares, so they are allowed for and not measured."""
         now = time.monotonic()
         if self.pid and (self.task or self.preparing or now >= self._measure_at):
-            self._private_bytes = WORKER_BYTES + family_bytes(self.pid, self.inherited_bytes)
+            self._private_bytes = (
+                WORKER_BYTES + family_bytes(self.pid, self.inherited_bytes) + orphans_bytes(self.orphans)
+            )
             self._measure_at = now + IDLE_MEASURE_S
             if self.task and (self.task.job != self._peak[0] or self._private_bytes > self._peak[1] + NOISE_BYTES):
                 self._peak, self._messages_since_peak = (self.task.job, self._private_bytes), 0

@@ -141,6 +141,7 @@ class Tasks:
 
     def measure(self) -> None:
         scheduler, now = self._scheduler, time.monotonic()
+        self._launcher.find_orphans()
         for process in self._processes.values():
             scheduler.measured(process.id, process.private_bytes())
             if reached := process.cut():
@@ -151,7 +152,7 @@ class Tasks:
             self._sample_at = now + SAMPLE_S
             for process in self._processes.values():
                 if process.task:  # its clock runs even if its worker is never forked
-                    signs = activity(process.pid) if process.pid else 0
+                    signs = sum(map(activity, [process.pid, *process.orphans])) if process.pid else 0
                     scheduler.sampled(process.id, process.item(), signs, time.monotonic())
 
     def clear_cache(self, driver: DriverId, message: ClearCache) -> None:

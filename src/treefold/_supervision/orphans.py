@@ -25,7 +25,7 @@ def mark_descendants(worker: int) -> None:
 def end_orphans(dead: Collection[int], spared: Collection[int]) -> set[int]:
     """Reap orphans, and kill those of `dead` workers. Returns the workers that still have some."""
     while True:
-        orphans = {pid: _worker_of(pid) for pid in _children() if pid not in spared}
+        orphans = {pid: worker_of(pid) for pid in _children() if pid not in spared}
         for pid, worker in orphans.items():
             if worker in dead:
                 os.kill(pid, signal.SIGKILL)
@@ -47,7 +47,7 @@ def _children() -> list[int]:
     return list(map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()))
 
 
-def _worker_of(pid: int) -> int | None:
+def worker_of(pid: int) -> int | None:
     with contextlib.suppress(OSError):  # It has changed its user.
         return resource.prlimit(pid, _RLIMIT_LOCKS)[0] - _FIRST_MARK
     return None

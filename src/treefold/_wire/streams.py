@@ -3,6 +3,7 @@
 import contextlib
 import operator
 import ssl
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ import numpy as np
 from .._core.blocks import digest
 from .._core.messages import Peer
 from .._core.stand_ins import Makers
+from .._core.timings import KEEPALIVE_S
 from .channel import Channel
 from .frames import BadFrame
 from .pool import Pool, Scope
@@ -39,6 +41,24 @@ def answer_requests(channel: Channel, answer: Callable[[Channel, Request], None]
     with contextlib.closing(channel), contextlib.suppress(OSError):
         while isinstance(request := channel.receive(), Request):
             answer(channel, request)
+
+
+@contextlib.contextmanager
+def saying_later(channel: Channel) -> Iterator[None]:
+    """While a value is being made. A puller that gave up would only ask again, and lengthen the queue."""
+
+    def repeat() -> None:
+        with contextlib.suppress(OSError):
+            while not is_made.wait(KEEPALIVE_S):
+                channel.send(Later())
+
+    is_made, thread = threading.Event(), threading.Thread(target=repeat, name="treefold-later", daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_made.set()
+        thread.join()
 
 
 def send_value(

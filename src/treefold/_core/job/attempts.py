@@ -20,7 +20,7 @@ from ..timings import ABSENCE_S, BLOCKED_S, OUTAGE_S, RETRY_S
 from ..tree import Span
 from .history import History
 from .member import Member
-from .records import SCATTERED_TRIALS, Attempt, NodeRecord, Verdict, WorkRecord
+from .records import DOUBTFUL_SHARE, SCATTERED_TRIALS, Attempt, NodeRecord, Verdict, WorkRecord
 from .roster import Roster
 from .stalls import Stalls
 from .standing import Cause
@@ -206,6 +206,8 @@ class Attempts:
             self._roster.has_loose_items = True
             is_a_stand_in = winner.status and self.stand_ins.has(winner.status.maker, span)
             for attempt in () if is_a_stand_in else work.attempts:
+                if attempt.member is winner and not attempt.stalled_s:  # as when an outage has ended
+                    self._records[winner].void_spells.add(attempt.spell)
                 # If it took as long the next time, the item was merely slow.
                 if attempt.member is not winner and not 0 < attempt.stalled_s < now - attempt.at:
                     attempt.is_sound = self._records[winner].has_stood_in = True
@@ -231,6 +233,7 @@ class Attempts:
         member = attempt.member
         if (
             attempt.is_void
+            or attempt.spell in self._records[member].void_spells
             or member.is_failing
             or Cause.SICK in member.causes
             or (has_rival and self._has_a_past(member))
@@ -278,13 +281,14 @@ class Attempts:
         return False
 
     def _awaits_another_node(self, work: WorkRecord) -> bool:
-        """One that has not tried it, and has only just gone silent or has succeeded where others failed.
+        """One that has not tried it, and has only just gone silent or has stood in for nodes that keep failing.
 
         Or one that other jobs keep busy, if no two nodes with a clean record agree on the item.
         """
-        if any(not work.tries_on(member) for member in self._missed):
-            return True
         failed_on = {attempt.member for attempt in work.failures}
+        are_suspect = all(self._records[member].fails_often(member, DOUBTFUL_SHARE) for member in failed_on)
+        if any(not work.tries_on(member) and (are_suspect or member in self._available) for member in self._missed):
+            return True
         clean = sum(not self._has_a_past(member) for member in failed_on)
         is_busy = any(member.cause is Cause.WAITING and member not in failed_on for member in self._available)
         is_awaited = is_busy and clean < min(self._retries + 1, 2) and len(failed_on) <= self._retries + 1

@@ -14,6 +14,8 @@ WAVES = 3
 """A node is failing after so many failures in a row. Those that overlap count once, as they may have one cause."""
 SICK_SHARE = 0.25
 """Of its attempts, for a node that fails only now and then."""
+DOUBTFUL_SHARE = 0.01
+"""From this on, its word alone is no verdict while a node that has stood in for it is silent."""
 SCATTERED_TRIALS = 16
 """Under `on_error`, while nothing has succeeded anywhere, a node tries so many items from all over its share."""
 _GOLDEN = (5**0.5 - 1) / 2
@@ -98,6 +100,8 @@ class NodeRecord:
     """How many waves of those count against it."""
     against: list[Attempt] = field(default_factory=list)
     """Its failures at work that proved sound."""
+    void_spells: set[int] = field(default_factory=set)
+    """In each of these an item failed that has since succeeded here."""
     has_stood_in: bool = False
     """It has succeeded where another node failed."""
     stand_in: Member | None = None
@@ -128,8 +132,12 @@ class NodeRecord:
         is_beyond_doubt = member.is_failing and (self.streak >= WAVES or not member.work.returned)
         if is_beyond_doubt and (proof := next((attempt for attempt in self.recent if attempt.is_sound), None)):
             return proof
-        is_frequent = len(self.against) >= SICK_SHARE * (len(self.against) + member.work.returned)
-        return self.against[0] if is_frequent and len({each.spell for each in self.against}) >= WAVES else None
+        return self.against[0] if self.fails_often(member, SICK_SHARE) else None
+
+    def fails_often(self, member: Member, share: float) -> bool:
+        """At sound work: in several spells, and in that share of its attempts."""
+        is_frequent = len(self.against) >= share * (len(self.against) + member.work.returned)
+        return is_frequent and len({each.spell for each in self.against}) >= WAVES
 
     def trial(self, member: Member, now: float, *, is_scattered: bool = False) -> Span | None:
         """A failing node tries one more of its items after longer and longer pauses, since its trouble may pass."""

@@ -1,0 +1,48 @@
+"""A worker's memory includes what its forks have copied, and the programs that it has left in the background."""
+
+import multiprocessing
+import os
+import shlex
+import sys
+import time
+
+import numpy as np
+import pytest
+
+from tests.memory.gauge import MB, WatchedNode, wait_until
+
+HOLD = "import os, sys, time\ngrid = b'x' * 300_000_000\nopen(sys.argv[1] + '/held', 'w').close()\n"
+HOLD += "while not os.path.exists(sys.argv[1] + '/go'): time.sleep(0.01)"
+
+
+def wait_for_go(folder):
+    while not (folder / "go").exists():
+        time.sleep(0.01)
+
+
+def in_a_fork(folder):
+    def scale():
+        np.multiply(gather, 2, out=gather)
+        (folder / "held").touch()
+        wait_for_go(folder)
+
+    gather = np.ones(150 * MB // 8)
+    child = multiprocessing.get_context("fork").Process(target=scale)
+    child.start()
+    child.join()
+
+
+def in_the_background(folder):
+    os.system(f"{shlex.join([sys.executable, '-c', HOLD, str(folder)])} &")
+    wait_for_go(folder)
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("fn", [in_a_fork, in_the_background])
+def test_the_node_counts_it(fn, tmp_path):
+    with WatchedNode(workers=1, memory=2000 * MB) as node:
+        job = node.cluster.submit(fn, max, [tmp_path])
+        wait_until((tmp_path / "held").exists)
+        wait_until(lambda: node.status()["memory_used_bytes"] >= 300 * MB)
+        (tmp_path / "go").touch()
+        assert job.result() is None
