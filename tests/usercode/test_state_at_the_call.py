@@ -217,6 +217,22 @@ def test_a_sweep_gives_each_job_its_own_late_globals(cluster, module, gate):
     assert [job.result() for job in jobs] == [(gain,) * 3 for gain in (1, 2, 3)]
 
 
+def test_a_module_that_only_workers_import_reads_a_global_as_at_submit(cluster, module, write_module, gate):
+    options = module("options", "SETTINGS = {'gain': 1}")
+    write_module("solver.py", "import options\ndef solve(): return options.SETTINGS['gain']")
+
+    def fn(_):
+        gate.wait()
+        import solver
+
+        return solver.solve()
+
+    job = cluster.submit(fn, max, range(1))
+    options.SETTINGS["gain"] = 2
+    gate.open()
+    assert job.result() == 1
+
+
 def test_a_late_global_that_changes_after_another_was_fetched(cluster, module, gate, tmp_path):
     plugin = module("plugin", "first, second = [1], [1]")
 

@@ -2,10 +2,11 @@
 
 import contextlib
 import functools
+import re
 import sys
 import types
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 from treefold._errors import InputChanged
 from treefold._libraries.table import row_of
@@ -13,6 +14,7 @@ from treefold._pack.arrays import LARGE_BYTES
 from treefold._pack.caches import recipe_of
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.left_behind import stand_in
+from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
 from treefold._pack.pickling import Call
 from treefold._pack.reach import Owner, Reach, label
@@ -25,6 +27,11 @@ LARGEST_UNNAMED_BYTES = 4 * LARGE_BYTES
 _ABSENT: Any = object()
 _HOLD_DATA = (types.FunctionType, types.MethodType, functools.partial)
 _MOST_LOOKED_AT = 64
+_IMPORT_BY_NAME = ("import_module", "__import__", "modules")
+_LOADS_OBJECTS = re.compile(
+    r"(?i)load|pickle|^(getattr|globals|eval|exec|locate|resolve_name|instantiate|__subclasses__)$"
+)
+"""Without these a job is not expected to meet a module beyond its reach. If it does, that one's data is refused."""
 
 
 class GlobalsAtSubmit:
@@ -40,20 +47,25 @@ class GlobalsAtSubmit:
         """Unchanged ones that have been given as themselves, so that they are still what other objects hold."""
         spaces = own_spaces() | {space: held for space, held in reach.spaces.items() if not is_library_module(space)}
         self._spaces, classes = spaces, dict(reach.classes)
+        own_classes: dict[Space, list[type]] = {}
         for space, held in spaces.items():
-            self._bound[space] = dict(held)
-        code = {space: _code_in(space, self._bound[space]) for space in spaces}
-        named = reach.names.union(*(each.names for each in code.values()))
-        imports_by_name = not reach.names.isdisjoint(("import_module", "__import__", "modules"))
-        for space, (names, own_classes) in code.items():
+            values = self._bound.setdefault(space, dict(held)).values()
+            own_classes[space] = [each for each in values if issubclass(type(each), type) and each.__module__ == space]
+            self._bound |= {kind: dict(vars(kind)) for kind in own_classes[space]}
+        imports_unseen_code = not (reach.names.isdisjoint(_IMPORT_BY_NAME) and all(map(_is_known, reach.modules)))
+        may_meet_any = imports_unseen_code or any(map(_LOADS_OBJECTS.search, reach.names))
+        met = [space for space in spaces if may_meet_any or space in reach.spaces]
+        code = {space: _names_of(space, self._bound[space], own_classes[space]) for space in met}
+        named = reach.names.union(*code.values())
+        for space, names in code.items():
             searches = reach.names | names if space in reach.spaces else names
             is_searched = space in reach.as_objects or not searches.isdisjoint(("globals", "eval", "exec"))
-            if is_searched or (imports_by_name and space != SCRIPT):
+            if is_searched or (imports_unseen_code and space != SCRIPT):
                 self._keep(space, self._bound[space])
             else:
                 sent = {name for owner, name in self._sent if owner == space}
                 self._keep(space, (self._bound[space].keys() & (names if space == SCRIPT else named)) | sent)
-            classes |= own_classes
+            classes |= dict.fromkeys(own_classes[space])
         for kind in classes:
             self._bound[kind] = dict(vars(kind))
             self._keep(kind, self._bound[kind])
@@ -152,27 +164,22 @@ def _may_change(value: Any) -> bool:
     return not (is_library_module(kind.__module__) or recipe_of(value))
 
 
-class _Code(NamedTuple):
-    """That of a module."""
-
-    names: frozenset[str]
-    """Code that a worker fetches later can name no other global, and the rest may be many and large."""
-    classes: dict[type, None]
+def _is_known(module: str) -> bool:
+    """False for a module of the user's that only workers import. What it names has not been looked at."""
+    return module in sys.modules or not catalogue.has(module)
 
 
-_known: dict[Space, tuple[object, _Code]] = {}
+_known_names: dict[Space, tuple[int, frozenset[str]]] = {}
 
 
-def _code_in(space: Space, held: dict[str, Any]) -> _Code:
-    """It is looked for again when a global has been added or bound anew."""
+def _names_of(space: Space, held: dict[str, Any], classes: list[type]) -> frozenset[str]:
+    """Code that a worker fetches later names no other global. A module is searched again once one is bound anew."""
+    if space == SCRIPT or isinstance(space, int):
+        return _named_by_functions(held, classes)
     version = hash(tuple(map(id, held.values())))
-    if space == SCRIPT or isinstance(space, int) or _known.get(space, (None,))[0] != version:
-        classes = [each for each in held.values() if issubclass(type(each), type) and each.__module__ == space]
-        code = _Code(_named_by_functions(held, classes), dict.fromkeys(classes))
-        if isinstance(space, int):
-            return code
-        _known[space] = version, code
-    return _known[space][1]
+    if _known_names.get(space, (None,))[0] != version:
+        _known_names[space] = version, _named_by_functions(held, classes)
+    return _known_names[space][1]
 
 
 def _named_by_functions(held: dict[str, Any], classes: list[type]) -> frozenset[str]:

@@ -108,6 +108,10 @@ class _Catalogue:
             self._bundles.pop((frozenset([name]), tuple(sys.path)), None)
             return self.bundle([name])
 
+    def has(self, name: str) -> bool:
+        with self._lock:
+            return self._look_up(name) is not None
+
     def read_neighbours(self, module: types.ModuleType) -> None:
         """Remember the files beside a module that imports by name, so that they can be sent as they were at submit."""
         prefix = f"{module.__package__}." if module.__package__ else ""
