@@ -32,7 +32,7 @@ FORMS = {
         fn = lambda i: [times[i:].sum()]
     """,
     "sliding windows of a column": """
-        column = np.random.default_rng(0).normal(size=(500, 40))[:, 0]
+        column = np.random.default_rng(0).normal(size=(500, 200))[:, 0]
         windows = np.lib.stride_tricks.sliding_window_view(column, 30)
         fn = lambda i: [windows.mean(axis=1)]
     """,
