@@ -8,6 +8,7 @@
 - **Fix:** each stage has a clock, which runs while its items are mapped. Once it is 10 s late or 25 s old, and its pace over the last 10 s says that it would take
   over 50 s, it is given up. Its items go into shorter stages, sized by that pace from the item where it slowed. The smallest stage has no more items than the nodes'
   memory, GPUs and shares let run at once. The shorter of the last two rounds counts.
+  A stage also had at least the 8 items of a trial of `op`, which take one worker 4 minutes at 30 s each. Now such a stage is split, and the caller carries the trial's values to a worker's merge.
   Saving the finished pieces of such a stage was weighed and dropped: every node has its own, so the caller would fetch and keep several images for each node.
 - **Cost:** the work of a stage that is given up is done again, usually 10 to 25 s of it, and its running items are stopped. `Progress.items_done` then falls.
 - **Test:** `tests/checkpoints/test_pace.py`

@@ -82,7 +82,7 @@ def test_a_call_changes_its_kind_of_node_once_and_keeps_the_first_kinds_saves(tm
 
 def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monkeypatch):
     def kernel(_):
-        return {os.environ.get("OPENBLAS_CORE" + "TYPE"[: len(OLDER) * 4])}
+        return {os.environ.copy().get("OPENBLAS_CORE" + "TYPE"[: len(OLDER) * 4])}
 
     def save(work, real=Work.save):
         real(work)

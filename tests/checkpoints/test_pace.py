@@ -62,3 +62,38 @@ def test_a_stage_is_not_given_up_for_one_long_item(cluster, tmp_path, quick_cloc
 
     assert cluster.map_reduce(fn, operator.add, range(256), checkpoint=tmp_path / "saved") == 32640
     assert (tmp_path / "tries").read_text() == "."
+
+
+@pytest.fixture(scope="module")
+def one_worker():
+    with treefold.Cluster.local(nodes=1, workers=1, memory="1GB") as cluster:
+        yield cluster
+
+
+def slowly(value):
+    time.sleep(0.7)
+    return value
+
+
+def test_one_worker_saves_long_items_before_it_has_mapped_a_trials_run(one_worker, tmp_path, quick_clock):
+    assert first_save_beyond(0, one_worker, slowly, 64, checkpoint=tmp_path) < 8
+
+
+def test_stages_that_split_a_trial_save_plain_values(one_worker, tmp_path, quick_clock):
+    def look(progress):
+        if progress.items_saved:
+            seen.append(treefold.read_checkpoint(tmp_path))
+
+    seen, options = [], {"checkpoint": tmp_path, "progress": look}
+    assert one_worker.map_reduce(slowly, lambda a, b: (a + b).upper(), "ABCDEFGHIJ", **options) == "ABCDEFGHIJ"
+    assert all(each.value == "ABCDEFGHIJ"[: len(each.items)] for each in seen) and len(seen[0].items) < 8
+
+
+@pytest.mark.parametrize(
+    ("op", "count"), [(operator.sub, 4), (lambda a, b: (a + b) / 2, 6), (lambda a, b: a - b, 8)], ids=["4", "6", "8"]
+)
+def test_op_is_tried_although_stages_split_its_run(one_worker, tmp_path, quick_clock, op, count):
+    with pytest.raises(treefold.NotAssociative):
+        one_worker.map_reduce(slowly, op, [3.0**each for each in range(count)], checkpoint=tmp_path)
+    with pytest.raises(FileNotFoundError):
+        treefold.read_checkpoint(tmp_path)

@@ -35,8 +35,8 @@ def begun(folder):
 
 
 @contextlib.contextmanager
-def long_job(folder, *words):
-    (folder / "job.py").write_text(LONG_JOB)
+def long_job(folder, *words, first=""):
+    (folder / "job.py").write_text(first + LONG_JOB)
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
     with subprocess.Popen([*RUN, "job.py", *words], cwd=folder, **pipes) as launcher:
         try:
@@ -85,6 +85,42 @@ def test_a_signal_to_the_launcher_ends_the_script_once_all_that_had_begun_is_sav
         launcher.send_signal(number)
         log = launcher.communicate(timeout=90)[0]
     assert launcher.returncode == 128 + number and f"on {number.name}, the job saved all" in log
+    assert before <= set(treefold.read_checkpoint(tmp_path / "saved").items)
+
+
+AFTER_A_SAVING_CALL = """
+import hashlib, operator, os, sys, treefold
+
+if "submits" in sys.argv:
+    with treefold.Cluster.local(workers=1, memory="1GB") as cluster:
+        cluster.submit(abs, operator.add, range(8), checkpoint="earlier")
+else:
+    treefold.map_reduce(abs, operator.add, range(8), checkpoint="earlier")
+"""
+
+
+@pytest.mark.parametrize("how", ["waits", "submits"])
+def test_a_signal_ends_compiled_code_at_once_when_no_call_is_saving(tmp_path, how):
+    solve = "print(os.getpid(), flush=True)\nhashlib.pbkdf2_hmac('sha256', b'a', b'b', 2_000_000_000)"
+    (tmp_path / "job.py").write_text(AFTER_A_SAVING_CALL + solve)
+    with subprocess.Popen([*RUN, "job.py", how], cwd=tmp_path, stdout=subprocess.PIPE) as launcher:
+        try:
+            script = psutil.Process(int(launcher.stdout.readline()))
+            before_s = script.cpu_times().user
+            while script.cpu_times().user < before_s + 0.2:
+                time.sleep(0.05)
+            launcher.terminate()
+            assert launcher.wait(60) == 128 + signal.SIGTERM
+        finally:
+            signal_all(psutil.Process(launcher.pid).children(True) if launcher.poll() is None else [], signal.SIGKILL)
+            launcher.kill()
+
+
+def test_a_later_call_saves_before_a_signal_too(tmp_path):
+    with long_job(tmp_path, "saves", first=AFTER_A_SAVING_CALL) as launcher:
+        before = begun(tmp_path)
+        launcher.terminate()
+        assert "on SIGTERM, the job saved all" in launcher.communicate(timeout=90)[0]
     assert before <= set(treefold.read_checkpoint(tmp_path / "saved").items)
 
 

@@ -21,11 +21,13 @@ from treefold._checkpoint.digests import DIGEST_BYTES
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import Identity, types_in
 from treefold._core.messages import Stage
-from treefold._core.tree import Span, floor_power_of_two
+from treefold._core.tree import Span, floor_power_of_two, length
 from treefold._libraries.arithmetic import processor
 from treefold._ops import joins
 from treefold._ops.gathering import only_gathers
+from treefold._ops.initial import NO_INITIAL
 from treefold._ops.plan import OpPlan
+from treefold._ops.trial import TRIAL_ITEMS, WithTrials, trial_stop
 from treefold._options import CallOptions
 from treefold._pack.packet import copy_memory, payload_for, to_message
 from treefold._partials.encoding import encode
@@ -65,6 +67,8 @@ class CheckpointedJob(PackedJob):
         self._digests: dict[Span, bytes] = {}
         self._stage = Stage("", (0, self.count))
         self._operands: dict[Span, Any] = {}
+        self._first_values: dict[int, Any] = {}
+        """Those of stages that are shorter than a trial of `op`, until a worker has merged its whole run."""
         self._earlier_bad_items: dict[int, str] = {}
 
     def detach(self, copies: Copies) -> None:
@@ -86,6 +90,9 @@ class CheckpointedJob(PackedJob):
         """It gives its root's bytes, so the driver's loop may deliver it."""
         other = copy.copy(self)
         other._stage, other.is_submitted, other._operands = stage, False, operands
+        for span, value in operands.items():
+            if first_values := self._awaiting_a_trial(span):
+                other._operands = other._operands | {span: WithTrials(value, first_values)}
         other.processor = processor or self.processor
         return other
 
@@ -127,10 +134,22 @@ class CheckpointedJob(PackedJob):
     def value_of(self, root: memoryview, span: Span) -> Any:
         stored = copy_memory(root) if root.readonly else root
         load = functools.partial(joins.load, [stored], span, self._originals(), self._frozen_op())
-        return self._as_at_the_call(load, applies_op=False)
+        value = self._as_at_the_call(load, applies_op=False)
+        for index in self._awaiting_a_trial(span):
+            if span[0] + TRIAL_ITEMS <= trial_stop(index) <= span[1]:
+                del self._first_values[index]
+        if type(value) is WithTrials:
+            self._first_values |= value.first_values
+        return value.value if type(value) is WithTrials else value
+
+    def _awaiting_a_trial(self, span: Span) -> dict[int, Any]:
+        return {index: each for index, each in self._first_values.copy().items() if span[0] <= index < span[1]}
 
     def merge_here(self, nodes_processor: str, operands: dict[Span, Any], span: Span) -> list[Any]:
         """It declines wherever a worker might do anything but the same arithmetic, such as raise."""
+        is_tried_with_initial = length(span) == 2 and span[1] <= trial_stop(span[0]) and self._initial is not NO_INITIAL
+        if is_tried_with_initial or self._awaiting_a_trial(span):
+            return []
         plan = OpPlan(op := self._frozen_op())
         for value in operands.values():
             if not (data := PlainData(value)).is_plain:

@@ -14,6 +14,8 @@ from treefold._core.job.coordinator import Coordinator
 from treefold._core.job.costs import Costs, ItemTimes
 from treefold._core.tree import Span, children, length
 
+SLOWER_YET = 3  # a stage may be given up before any of its slow items has ended
+
 
 @dataclass(eq=False)
 class Paced:
@@ -55,7 +57,8 @@ class Pace:
         rate = slots / self._unit_s if self._unit_s else 0.0
         job_s = self._costs.of((0, self._costs.count)) / rate if rate else 0.0
         seconds = stage_seconds(job_s, min(self._rounds_s) + save_s, is_hurried=is_hurried)
-        span = next_stage(gap, self._costs.sums, rate * seconds, slots)
+        item_s = self._unit_s * self._costs.of((gap[0], gap[0] + 1))
+        span = next_stage(gap, self._costs.sums, rate * seconds, slots, item_s)
         self._begun += 1
         return Paced(span, Overrun(self._costs.of(span) / rate if rate else 0.0, seconds), self._begun)
 
@@ -76,10 +79,11 @@ class Pace:
         for stage, job in stages:
             if not stage.overrun.is_too_late(job, at_once):
                 continue
-            least = least_items(at_once)
+            item_s = SLOWER_YET * stage.overrun.item_s
+            least = least_items(max(at_once, 1), item_s)
             if (count := length(stage.span)) > max(least, 2 * at_once):  # or shorter ones would be saved no sooner
                 reached = ranges.subtract([(0, count)], begun_items(job))[0][0]
-                unit_s, half = self._per_unit(stage.overrun.item_s, stage.span), length(children(stage.span)[0])
+                unit_s, half = self._per_unit(item_s, stage.span), length(children(stage.span)[0])
                 self._slowdown = _Slowdown(stage.span[0] + reached // least * least, unit_s, half)
                 self._most_at_once = at_once
                 return stage

@@ -18,16 +18,16 @@ def stage_seconds(job_s: float, saving_s: float, *, is_hurried: bool) -> float:
     return max(0 if is_hurried else min(job_s / LEAST_STAGES, LONGEST_S), SHORTEST_S, SAVES_A_STAGE * saving_s)
 
 
-def least_items(slots: float) -> int:
-    """No more than can run at once, but all those of a trial of `op`, which cannot be split between jobs."""
-    return max(floor_power_of_two(slots), TRIAL_ITEMS)
+def least_items(slots: float, item_s: float) -> int:
+    """No more than can run at once, but all those of a trial of `op` unless they would take too long."""
+    return max(floor_power_of_two(slots), TRIAL_ITEMS if TRIAL_ITEMS * item_s <= slots * LONGEST_S else 1)
 
 
-def next_stage(gap: Span, sums: Sequence[float], cost: float, slots: float) -> Span:
+def next_stage(gap: Span, sums: Sequence[float], cost: float, slots: float, item_s: float = 0.0) -> Span:
     """The first stage of the items of `gap`. `sums[i]` is the cost of the items before i, and it may have `cost`."""
     start, count = gap[0], len(sums) - 1
     most = bisect_right(sums, sums[start] + cost) - 1 - start
-    return first_span(start, gap[1], count, max(most, least_items(slots)))
+    return first_span(start, gap[1], count, max(most, least_items(slots, item_s)))
 
 
 def second_half(gap: Span) -> Span:

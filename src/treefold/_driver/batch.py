@@ -1,5 +1,6 @@
 """What a caller does for `treefold run`: it saves each job's report, and its checkpoints before a signal ends it."""
 
+import ctypes
 import logging
 import os
 import queue
@@ -7,7 +8,7 @@ import signal
 import threading
 import time
 import weakref
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -24,16 +25,39 @@ POLL_S = 0.1
 
 _sessions: weakref.WeakKeyDictionary[Session, int] = weakref.WeakKeyDictionary()
 """Each with its process, since a fork has none of its threads."""
+_saving: set[Future[Any]] = set()
+"""The running calls that have a checkpoint."""
+_get_c_handler = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi))
+_set_c_handler = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int, ctypes.c_void_p)(("PyOS_setsig", ctypes.pythonapi))
 
 
-def save_before_signals(session: Session) -> None:
+def save_before_signals(session: Session, job: Future[Any]) -> None:
     """Only the main thread can set handlers. They stay, and pass a signal straight on if there is nothing to save."""
     if not is_under_run():
         return
     _sessions[session] = os.getpid()
+    _saving.add(job)
+    job.add_done_callback(_has_ended)
     for number in SAVE_S if threading.current_thread() is threading.main_thread() else ():
         if (previous := signal.getsignal(number)) is not None and not isinstance(previous, _SaveFirst):
-            signal.signal(number, _SaveFirst(previous))
+            signal.signal(number, handler := _SaveFirst(previous))
+            handler.in_c = _get_c_handler(number) if previous == signal.SIG_DFL else None
+    _catch_only_while_saving()
+
+
+def _has_ended(job: Future[Any]) -> None:
+    _saving.discard(job)
+    _catch_only_while_saving()
+
+
+def _catch_only_while_saving() -> None:
+    """A handler in Python waits for compiled code to return. Any thread may switch the one in C, which calls it."""
+    is_caught = None
+    while is_caught != bool(_saving):  # another thread may have begun or ended a call meanwhile
+        is_caught = bool(_saving)
+        for number in SAVE_S:
+            if isinstance(handler := signal.getsignal(number), _SaveFirst) and handler.in_c:
+                _set_c_handler(number, handler.in_c if is_caught else int(signal.SIG_DFL))
 
 
 class _SaveFirst:
@@ -41,6 +65,8 @@ class _SaveFirst:
 
     def __init__(self, previous: Any) -> None:
         self._previous, self._is_saving = previous, False
+        self.in_c: int | None = None
+        """The interpreter's own handler, if the signal would otherwise end the process at once."""
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
         if self._is_saving:  # the batch system and `treefold run` may each have sent it

@@ -351,7 +351,7 @@ class Cluster:
         if folder and isinstance(packed, CheckpointedJob):
             saver = Saver.resuming(folder, packed, {link.processor_for(packed.libraries) for link in links})
             call.unless_launched = saver.work.close
-            save_before_signals(self._session)
+            save_before_signals(self._session, job)
             self._launch_in_stages(call, packed, saver, admit, updates, policy)
         else:
             self._launch(job, packed, admit, tally, policy, call=call, updates=updates)

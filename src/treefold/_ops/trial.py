@@ -4,7 +4,7 @@ import contextlib
 import functools
 import reprlib
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -25,6 +25,16 @@ _MOST_PLACED = 1 << 20  # A larger array is never sorted.
 
 Operand = Callable[[], Any]
 """It gives a new copy of one value."""
+
+
+class WithTrials(NamedTuple):
+    """A partial carries what a trial needs up the tree, to the merge in which all the trial's items meet."""
+
+    value: Any
+    first_values: dict[int, Any]
+    """For the trial of `op`."""
+    pair: Any = None
+    """For the check of `fn`."""
 
 
 def trial_stop(index: int) -> int:

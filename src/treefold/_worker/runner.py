@@ -4,7 +4,7 @@ import functools
 import pickle
 import reprlib
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from treefold._libraries import gpu_arrays
 from treefold._libraries import table as libraries
 from treefold._ops import joins
 from treefold._ops.gathering import joinable
-from treefold._ops.trial import TRIAL_ITEMS, trial_stop
+from treefold._ops.trial import TRIAL_ITEMS, WithTrials, trial_stop
 from treefold._pack.exceptions import capture, rebuild
 from treefold._pack.identity import Originals
 from treefold._pack.manifest import Manifest
@@ -32,7 +32,7 @@ from treefold._worker.inputs import FileRange, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.looks import Looks
-from treefold._worker.purity import Guard, Pair
+from treefold._worker.purity import Guard
 from treefold._worker.replays import Replayer
 
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
@@ -44,20 +44,10 @@ Operands = dict[Span, Callable[[], list[memoryview]]]
 """Each gives copy-on-write views of a stored partial."""
 
 
-class _WithTrials(NamedTuple):
-    """A partial carries what a trial needs up the tree, to the merge in which all the trial's items meet."""
-
-    value: Any
-    first_values: dict[int, Any]
-    """For the trial of `op`."""
-    pair: Pair | None
-    """For the check of `fn`."""
-
-
 def _merge(operands: Operands, span: Span, guard: Guard, job: LoadedJob) -> Any:
     def load(each: Span) -> Any:
         partial = joins.load(operands[each](), each, job, job.folder.op)
-        if type(partial) is not _WithTrials:
+        if type(partial) is not WithTrials:
             return partial
         job.folder.first_values |= partial.first_values
         guard.pair = partial.pair or guard.pair
@@ -128,6 +118,7 @@ class Runner:
         operands: Operands = {each: functools.partial(fetch, each) for each in stage.operands}
         guard = self.load()
         value = guard.merge(functools.partial(_merge, operands, stage.span, guard), stage.span)
+        self._try_a_last_run(stage.span, guard.job)
         return _ending_task({stage.span: encode(value, None, guard.job)}, guard.job)[stage.span]
 
     def fold(self, span: Span, page: memoryview | None, most_held_bytes: int = 0) -> dict[Span, Encoded]:
@@ -169,17 +160,21 @@ class Runner:
                 return True
         return False
 
+    def _try_a_last_run(self, span: Span, job: LoadedJob) -> None:
+        """The end of the items may cut a trial's run short."""
+        if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
+            job.folder.try_op()
+
     def _encode(self, value: Any, span: Span, job: LoadedJob, operand_bytes: int = 0) -> Encoded:
         folder = job.folder
-        if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
-            folder.try_op()
+        self._try_a_last_run(span, job)
         first_values = {index: each for index, each in folder.first_values.items() if span[0] <= index < span[1]}
         first_values = first_values if span[1] <= trial_stop(span[0]) else {}
         if self._guard and span == self._root:
             self._guard.check_waiting_pair(span)
         pair = self._guard and self._guard.pair
         if (pair := pair if pair and pair.waits_in(span) else None) or first_values:
-            carried = encode(_WithTrials(value, first_values, pair), None, job)
+            carried = encode(WithTrials(value, first_values, pair), None, job)
             carried.form = replace(carried.form, why_whole=_WHY_CHECKED) if pair else carried.form
             return carried
         is_awaited = folder.awaits_its_trial(value, span)
