@@ -65,6 +65,8 @@ WRONG = {
     "a late number among booleans": (lambda i: 0 if i == 150 else np.True_, operator.add, {}),
     "masks and a number in a dict": (mixed({"fold": 0}, {"fold": np.ones(3, bool)}), treefold.add, {}),
     "narrow integers and a float": (mixed(np.zeros(3), np.full(3, 20_000, np.int16)), operator.add, {}),
+    "a product of int64 from a float": (lambda i: np.int64(i + 1), lambda a, b: a * b, {"initial": 1.0}),
+    "huge float32 from a double": (lambda i: np.float32(1e37), lambda a, b: a + b + 0, {"initial": np.float64(0)}),
     "narrow sums from a wide initial": (lambda i: np.ones(3, "u1"), lambda a, b: a + b + 0, {"initial": np.zeros(3)}),
 }
 
@@ -104,6 +106,8 @@ SOUND = {
         lambda a, b: (np.minimum(a[0], b[0]), np.maximum(a[1], b[1])),
         {"initial": (math.inf, -math.inf)},
     ),
+    "int64 counts from a float": (lambda i: np.full(3, i), lambda a, b: a + b + 0, {"initial": np.zeros(3)}),
+    "float32 images from doubles": (lambda i: np.float32(noise(i)), lambda a, b: a + b + 0, {"initial": np.zeros(100)}),
     "an or of masks": (lambda i: np.arange(3) == i, operator.or_, {"initial": 0}),
     "a count by np.add": (lambda i: i % 3 == 0, np.add, {"initial": 0}),
     "a product by np.multiply": (lambda i: i + 1, np.multiply, {"initial": 1.0}),

@@ -170,10 +170,14 @@ def is_narrower(value: Any, initial: Any) -> bool:
     starts = dict(numeric_leaves(initial))
     return any(
         isinstance(own, np.dtype)
-        and own.itemsize < (8 if own.kind in "biu" else 4)
+        and (own.itemsize < (8 if own.kind in "biu" else 4) or (own.kind in "iu" and _is_inexact(starts.get(path))))
         and not (isinstance(starts.get(path), np.dtype) and starts[path] == own)
         for path, own in numeric_leaves(value)
     )
+
+
+def _is_inexact(start: Any) -> bool:
+    return start is not None and np.result_type(start).kind in "fc"
 
 
 def is_plain_sum(initial: Any, value: Any, *, leafwise: bool) -> bool:

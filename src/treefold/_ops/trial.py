@@ -13,7 +13,7 @@ from treefold._errors import NotAssociative
 from treefold._libraries.torch import is_tensor
 from treefold._ops.file_writes import refusing_writes
 from treefold._ops.initial import NO_INITIAL, number_type, numeric_leaves, numeric_parts
-from treefold._ops.variants import at_their_limit, counting, is_narrow, nudged
+from treefold._ops.variants import at_their_limit, counting, in_doubles, is_narrow, nudged
 from treefold._values.compare import clear_differences, differences, distances, last_place, summarize
 from treefold._values.ownership import Ownership
 
@@ -21,6 +21,7 @@ TRIAL_ITEMS = 8
 LARGEST_TRIAL_BYTES = 1 << 20
 """Larger values are not kept until the trial. Two of them are tried where they meet."""
 _SURELY_ROUNDING, _NOISE_TIMES, _NUDGES = 64, 16, 3
+_DOUBLINGS, _OVERFLOW_GAP = 20, 0.01
 _MOST_PLACED = 1 << 20  # A larger array is never sorted.
 
 Operand = Callable[[], Any]
@@ -72,8 +73,13 @@ class Trial:
             serial, narrow = _Described(self._loop(values)), dict[str, Any]()
             self._compare(serial, lambda: self._loop(values), lambda: self._grouped(values, narrow), values)
             for path, wide in serial.types.items():
-                is_suspect = _overflows_sooner(narrow.get(path), wide) and serial.shape == _shape(values[0]())
-                if is_suspect and self._may_overflow(values[0]):
+                if not (_has_less_range(own := narrow.get(path), wide) and serial.shape == _shape(values[0]())):
+                    continue
+                if (
+                    self._may_overflow(values[0])
+                    if is_narrow(own)
+                    else len(values) > 2 and self._outgrows(values, path)
+                ):
                     raise _error(f"A loop would accumulate `result{path}` in {wide}, and the tree in {narrow[path]}")
 
     def on_a_pair(self, left: Operand, right: Operand, *, are_unlike: bool = False) -> None:
@@ -163,6 +169,20 @@ class Trial:
                 return True
         return False
 
+    def _outgrows(self, values: list[Operand], path: str) -> bool:
+        """Whether some millions of such values would overflow an int64 or a float32. A product's would."""
+        narrow = self._tree(values)
+        wide = self._tree([self.operand(in_doubles(each())) for each in values])
+        with np.errstate(all="ignore"):
+            for _ in range(_DOUBLINGS):
+                own, right = (dict(numeric_parts(each))[path] for each in (narrow, wide))
+                if not np.allclose(own, right, 0, _OVERFLOW_GAP * np.max(np.abs(right)), equal_nan=True):
+                    return True
+                if not np.isfinite(right).all() or np.shape(own) != np.shape(dict(numeric_parts(values[0]()))[path]):
+                    break
+                narrow, wide = (self._tree([self.operand(each)] * 2) for each in (narrow, wide))
+        return False
+
     def _apply(self, left: Any, right: Any) -> Any:
         if self._nudging:
             left, right = nudged(left, self._nudging), nudged(right, self._nudging)
@@ -220,8 +240,10 @@ def _shape(value: Any) -> Any:
     return len(value) if isinstance(value, list | tuple) else getattr(value, "shape", None)
 
 
-def _overflows_sooner(narrow: Any, wide: Any) -> bool:
-    return is_narrow(narrow) and isinstance(wide, np.dtype) and wide.itemsize > narrow.itemsize
+def _has_less_range(narrow: Any, wide: Any) -> bool:
+    if not (isinstance(narrow, np.dtype) and isinstance(wide, np.dtype)):
+        return False
+    return wide.itemsize > narrow.itemsize or (narrow.kind in "iu" and wide.kind in "fc")
 
 
 def _error(evidence: str) -> NotAssociative:

@@ -42,6 +42,16 @@ def at_their_limit(value: Any, *, is_upper: bool) -> Any:
     return _with_numbers(value, fill)
 
 
+def in_doubles(value: Any) -> Any:
+    """Its numpy numbers have the widest of the usual types."""
+    return _with_numbers(
+        value,
+        lambda part: (
+            part.astype(np.promote_types(part.dtype, float)) if isinstance(part, np.ndarray | np.generic) else part
+        ),
+    )
+
+
 def counting(value: Any, reversed_axis: int | None = None) -> Any:
     """Each of its arrays counts its own elements."""
 
