@@ -50,7 +50,26 @@ def test_rare_seeds_with_departures_keep_every_promise(offset):
 
 
 @pytest.mark.parametrize(
-    "seed", [1525, 23606, 29302, 30570, 37246, 55000, 56961, 65942, 67165, 97869, 99963, 101594, 111041, 306912]
+    "seed",
+    [
+        1525,
+        2589,
+        4176,
+        5007,
+        23606,
+        29302,
+        30570,
+        37246,
+        55000,
+        56961,
+        65942,
+        67165,
+        97869,
+        99963,
+        101594,
+        111041,
+        306912,
+    ],
 )
 def test_seeds_that_reach_rare_states_keep_every_promise(seed):
     assert try_seed(seed) == ""

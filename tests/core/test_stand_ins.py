@@ -103,3 +103,13 @@ def test_a_node_that_once_stood_in_is_not_awaited_for_ever():
     world, coordinator = play(healthy_job(2, 1, 32, 0.5, "even"), *faults, on_error={15: "errs"}, partial_bytes=8)
     assert any(record.has_stood_in for record in coordinator.attempts._records.values())
     assert (world.ended["job0"].bad_items, world.clock.now < 60) == ({15}, True)
+
+
+@pytest.mark.parametrize("on_error", [None, {}], ids=["plain", "on_error"])
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_no_outage_of_any_length_earns_a_verdict(nodes, on_error):
+    for step in range(1, 25):
+        outage = Fault("raise_always", "map", 0.3, 0.02 * step**1.5, tuple(range(nodes)), 0)
+        world, _ = play(healthy_job(nodes, 2, 40 * nodes, 0.05, "even"), outage, on_error=on_error, partial_bytes=8)
+        assert world.ended["job0"].coordinator.items_done() == 40 * nodes
+        assert world.ended["job0"].bad_items == set()

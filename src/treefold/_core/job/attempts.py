@@ -133,8 +133,12 @@ class Attempts:
             self._undecided_merges[self._merges[span]] = None
         elif failure.work != "span":
             record.recent.append(attempt)
+            if record.recent[0].has_company or record.recent[0].failure.span != span:
+                for each in record.recent[-1:] if record.recent[0].has_company else record.recent:
+                    each.has_company = True
         if failure.work == "item":
             work = self._items.setdefault(span, WorkRecord(span))
+            attempt.follows_success = work.was_confirmed
             work.attempts.append(attempt)
             work.runner = member if self._stays(attempt) else None
             if not work.runner:
@@ -228,12 +232,14 @@ class Attempts:
     def _has_a_past(self, member: Member) -> bool:
         return member in self._records and bool(self._records[member].against)
 
+    def _is_void(self, attempt: Attempt) -> bool:
+        return attempt.is_void or attempt.spell in self._records[attempt.member].void_spells
+
     def _is_credible(self, attempt: Attempt, *, has_rival: bool) -> bool:
         """Whether a failure can count against its work. `has_rival`: a node with a clean record has yet to try it."""
         member = attempt.member
         if (
-            attempt.is_void
-            or attempt.spell in self._records[member].void_spells
+            self._is_void(attempt)
             or member.is_failing
             or Cause.SICK in member.causes
             or (has_rival and self._has_a_past(member))
@@ -260,20 +266,29 @@ class Attempts:
         has_rival &= len(failures) <= 2 * (self._retries + 1)  # or it may be too busy ever to try
         credible = [attempt for attempt in failures if self._is_credible(attempt, has_rival=has_rival)]
         if len(credible) <= self._retries or (self._retries and has_rival and len(failed_on) == 1):
-            return True
+            # A spell whose failures are void ends only with a success, so until a probe further tries would be in vain.
+            last = failures[-1]
+            is_in_vain = self._is_void(last) and last in self._records[last.member].recent and bool(self._sound)
+            can_probe = last.member.live and bool(last.member.is_idle or last.member.retry_plan.probe)
+            needs_probe = is_in_vain and can_probe and not last.member.is_failing
+            self._witnesses.update([last.member] * needs_probe)
+            return not needs_probe
         if self._awaits_another_node(work):
             return False
         has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
-        if may_replace and len(confirmed) > self._retries:
-            in_fn = [attempt for attempt in confirmed if not attempt.failure.is_outside_fn]
-            if len(in_fn) > self._retries:
-                self._suspect(work, _typical(in_fn))
-            elif len(confirmed) - len(in_fn) > self._retries:
-                self.fatal = _typical([attempt for attempt in confirmed if attempt.failure.is_outside_fn])
-            else:
-                return True
+        may_be_an_outage = any(a.has_company for a in confirmed) and not any(a.follows_success for a in confirmed)
+        if len(confirmed) > self._retries > 0 and may_be_an_outage:
+            self._witnesses.update(attempt.member for attempt in credible if attempt.follows_success)
+            return not any(attempt.follows_success for attempt in credible)
+        outside_fn = [attempt for attempt in confirmed if attempt.failure.is_outside_fn]
+        if may_replace and len(confirmed) - len(outside_fn) > self._retries:
+            self._suspect(work, _typical([attempt for attempt in confirmed if attempt not in outside_fn]))
             return False
+        if may_replace and len(outside_fn) > self._retries:
+            self.fatal = _typical(outside_fn)
+        elif may_replace and len(confirmed) == len(credible):
+            return True
         # While there is a sound item to probe with, failures everywhere may be an outage's.
         if not may_replace and ((has_failed_everywhere and not self._sound) or len(confirmed) > self._retries):
             self.fatal = _typical(credible)
@@ -317,13 +332,12 @@ class Attempts:
         may_get_items = self._roster.changed or self._roster.has_loose_items  # those of a lost node
         return bool(member.mapping or member.unstarted or may_get_items) and record.failed_trials < SCATTERED_TRIALS
 
-    def _needs_a_probe(self, member: Member, record: NodeRecord) -> bool:
-        is_doubted = member.live and bool(member.is_failing or (member.retry_plan.probe and record.recent))
-        return (
-            bool(self._replaces or (self._sound and not self._available))
-            and is_doubted
-            and self._may_prove_sound(member)
-        )
+    def _needs_a_probe(self, member: Member, record: NodeRecord, now: float) -> bool:
+        if not (member.live and (member.is_failing or (member.retry_plan.probe and record.recent))):
+            return False
+        if self._sound and not self._available:  # Only a probe that is repeated shows the end of an outage.
+            return all(now >= attempt.at + RETRY_S for attempt in record.recent if attempt.failure.work == "probe")
+        return self._replaces and self._may_prove_sound(member)
 
     def _suspect(self, work: WorkRecord, typical: Attempt) -> None:
         """Its failures no longer count against their nodes."""
@@ -397,7 +411,7 @@ class Attempts:
             if not (live or (self._roster.live and self._may_retry_in_vain(now))):
                 return
             record.stand_in = min(live or self._roster.live, key=rank)
-        work.runner = record.stand_in
+        work.runner, work.was_confirmed = record.stand_in, any(attempt.is_confirmed for attempt in work.attempts)
         self._roster.give(record.stand_in, work.span)
 
     def _may_retry_in_vain(self, now: float) -> bool:
@@ -464,7 +478,7 @@ class Attempts:
             plan.only_retried = member.is_failing and record.is_held
             if plan.only_retried and (trial := record.trial(member, now, is_scattered=is_scattered)):
                 plan.retried.append(trial)
-            if member in self._witnesses or self._needs_a_probe(member, record):
+            if member in self._witnesses or self._needs_a_probe(member, record, now):
                 probe, serial = member.retry_plan.probe, record.last_serial
                 if probe and probe.after == serial:
                     plan.probe = probe

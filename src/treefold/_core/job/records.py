@@ -44,6 +44,10 @@ class Attempt:
     """Failures with no success between them share this number."""
     first: int = 0
     """The call's index of the job's item 0."""
+    has_company: bool = False
+    """Other items failed in its spell."""
+    follows_success: bool = False
+    """It began after an earlier failure of its work was confirmed, so no one outage can have caused both."""
     is_void: bool = False
     """Its node has been shown to fail at sound items, so it does not count against its work."""
 
@@ -72,6 +76,8 @@ class WorkRecord:
     attempts: list[Attempt] = field(default_factory=list)
     runner: Member | None = None
     is_reopened: bool = False
+    was_confirmed: bool = False
+    """Whether a failure was, when it was last handed out."""
 
     @property
     def failures(self) -> list[Attempt]:
