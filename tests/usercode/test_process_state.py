@@ -13,6 +13,8 @@ import pytest
 from threadpoolctl import threadpool_info
 
 import treefold
+from treefold._call import answers
+from treefold._pack import working_folder
 
 
 def test_numpy_errors_in_fn_and_in_any_merge(cluster):
@@ -99,6 +101,8 @@ def test_relative_paths_do_not_fall_back_on_the_nodes_folder(tmp_path, monkeypat
         gone.rmdir()
         assert not cluster.map_reduce(fn, max, range(1))
         monkeypatch.setattr(os, "getcwd", lambda: str(gone))  # as if only the caller's machine had the folder
+        assert not cluster.map_reduce(fn, max, range(1))  # The caller finds no such file there either.
+        monkeypatch.setattr(answers, "find", lambda *_: working_folder.Found("a file", 0))
         with pytest.raises(treefold.EnvironmentMismatch, match="gone"):
             cluster.map_reduce(fn, max, range(1))
         monkeypatch.undo()

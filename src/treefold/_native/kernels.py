@@ -11,6 +11,11 @@ TILE_ELEMENTS = 4096
 fold = find_nonzero = refuse
 
 
+def describe(arrays, /):
+    rows = [(each.__array_interface__["data"][0], each.nbytes, each.flags.num, True) for each in arrays]
+    return np.array(rows, np.int64)  # To call every form new only costs time.
+
+
 def is_normal(array, /):
     return False  # The caller then makes a normal copy.
 
