@@ -1,7 +1,6 @@
 """Tells whether two processes, on any machines, have the same version of the same file. Its path does not show that."""
 
 import contextlib
-import hashlib
 import os
 import re
 import stat
@@ -61,10 +60,10 @@ def place_of(status: os.stat_result) -> str:
 
 
 def stamp_of(status: os.stat_result) -> str:
-    return f"{place_of(status)} {_times_of(status)}"
+    return f"{place_of(status)} {times_of(status)}"
 
 
-def _times_of(status: os.stat_result) -> str:
+def times_of(status: os.stat_result) -> str:
     return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
 
 
@@ -73,14 +72,10 @@ def times_in(stamp: str) -> str:
     return " ".join(stamp.split()[-3:])
 
 
-def times_at(path: str | bytes, *, only_files: bool = False) -> str:
-    """A file's size and times, or a digest of a folder's names. They outlast a reboot. Empty if nothing is there."""
+def times_at(path: str | bytes) -> str:
+    """A file's size and times, which outlast a reboot. Empty if it is out of reach."""
     with contextlib.suppress(OSError, ValueError):
-        if stat.S_ISREG((status := os.stat(path)).st_mode):
-            return _times_of(status)
-        if not only_files:
-            names = sorted(os.listdir(os.fsencode(path))) if stat.S_ISDIR(status.st_mode) else []
-            return hashlib.sha256(b"/".join(names)).hexdigest()[:32]
+        return times_of(os.stat(path))
     return ""
 
 

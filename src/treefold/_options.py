@@ -70,6 +70,9 @@ class CallOptions(TypedDict, total=False):
         None,
         "a folder to save the work in. The same call resumes from it after a death.",
     ]
+    same_inputs: Annotated[
+        bool, False, "True vouches that what `fn` reads from files has not changed since the checkpoint was saved."
+    ]
     check_op: Annotated[bool, True, "False if `op` depends on the grouping, and the tree's value is wanted."]
 
 
@@ -88,6 +91,8 @@ def with_defaults(options: CallOptions) -> CallOptions:
             raise ValueError(f"{name} must be a whole number of at least {least}, not {given[name]!r}")
     if (folder := given["checkpoint"]) is not None and not (isinstance(folder, str | os.PathLike) and folder):
         raise TypeError(f"checkpoint must be the path of a folder, not {folder!r}")
+    if type(given["same_inputs"]) is not bool:
+        raise TypeError(f"same_inputs must be True or False, not {given['same_inputs']!r}")
     gpus = given["gpus_per_worker"]
     if not (_is_an_amount(gpus) and (gpus < 1 or gpus % 1 == 0)):
         raise ValueError(f"gpus_per_worker must be a whole number, or a fraction between 0 and 1, not {gpus!r}")

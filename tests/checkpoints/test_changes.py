@@ -86,10 +86,10 @@ CHANGES = [
     row("new late global", "@@\nfn = lambda i: getattr(earth, f'W{i}', 1)", "", "earth.W9 = 9", "`earth.W9`"),
     row("by globals()", "del started\nw9 = @@\nfn = lambda i: globals()[f'w{i * 0 + 9}']", "7", "9", "`w9`"),
     row("op", "fn, op = float, @@", "operator.add", "max", "op"),
-    row("item", "fn, items = float, [*range(40)]\nitems[20] = items[39] = @@", "7", "9", "item"),
+    row("item", "fn, items = float, [*range(40)]\nitems[20] = @@", "7", "9", "item"),
     row("range", "fn, items = float, range(@@)", "40", "1, 41", "item"),
     row("fewer items", "fn, items = float, range(@@)", "40", "30", "number of items"),
-    row("row", "fn, items = np.sum, np.ones((40, 5000))\n@@", "", "items[[9, 39], -1] = 2", "item"),
+    row("row", "fn, items = np.sum, np.ones((40, 5000))\n@@", "", "items[39, -1] = 2", "item"),
     row("record", SHOT + "fn, items = lambda s: s.x, [Shot(i * @@) for i in range(40)]", "7", "9", "item"),
     row(
         "items' class",
@@ -183,7 +183,9 @@ def run(tmp_path, run_script):
 def test_a_change_to_the_script(run, before, after, word):
     run(before)
     resumed, count, said = run(after)
-    if word:
+    if word and "item" in word and resumed:  # The parts without that item are used, and the script checks the value.
+        assert resumed < count
+    elif word:
         assert resumed == 0
         assert word in said.partition("starting afresh, since")[2]
     else:

@@ -11,6 +11,7 @@ import pytest
 
 from treefold._checkpoint.data_files import DataFiles
 from treefold._checkpoint.digests import Digester
+from treefold._evidence import Use, state_of
 from treefold._pack.code import Shipment
 
 Pair = collections.namedtuple("Pair", "x y")
@@ -121,18 +122,23 @@ def test_it_matters_which_objects_are_the_same(count):
 
 
 def test_a_long_list_of_files_is_written_once(tmp_path):
-    files = DataFiles(set(), lambda path: {""})
-    files.news.put([(f"{tmp_path}/{number}", "") for number in range(10_000)])
-    sealed, _ = files.lists(set())
-    (tmp_path / "shot.sgy").touch()
-    again, last = lists = files.lists({f"{tmp_path}/shot.sgy"})
-    assert again is sealed and len(last["named"]) == 1
+    files = DataFiles(lambda uses: [{state_of(*use)} for use in uses], "/", is_vouched_for=False)
+    files.news.put(([Use("read", f"{tmp_path}/{number}", "") for number in range(10_000)], None))
+    sealed, _ = files.lists((), ())
+    (shot := tmp_path / "shot.sgy").touch()
+    files.news.put(([Use("read", str(shot), state_of("read", str(shot)))], None))
+    again, last = lists = files.lists((), ())
+    assert again is sealed and len(last["read"]) == 1
     assert files.first_changed(lists) == ""
-    (tmp_path / "shot.sgy").write_text("other traces")
-    assert files.first_changed(lists) == f"{tmp_path}/shot.sgy"
+    shot.write_text("other traces")
+    assert files.first_changed(lists) == f"the file {shot}"
 
 
-def test_a_file_that_only_the_nodes_have(tmp_path):
-    lists = [{"read": [[f"{tmp_path}/model", times] for times in ("9 1 1", "9 2 2")], "named": []}]
-    assert DataFiles(set(), lambda path: {"a 5 9 1 1", "b 7 9 2 2"}).first_changed(lists) == ""
-    assert DataFiles(set(), lambda path: {"a 5 9 1 1", "b 7 9 3 3"}).first_changed(lists) == f"{tmp_path}/model"
+@pytest.mark.parametrize(
+    ("now", "is_changed"),
+    [({"9 1 1", "9 2 2"}, False), ({"9 1 1", "9 2 2", ""}, False), ({"9 1 1", "9 3 3"}, True), ({"9 2 2"}, True)],
+)
+def test_a_file_that_only_the_nodes_have(now, is_changed):
+    lists = [{"read": [["/local/model", times] for times in ("9 1 1", "9 2 2")], "unwatched": []}]
+    files = DataFiles(lambda uses: [now for _ in uses], "/", is_vouched_for=False)
+    assert files.first_changed(lists) == "the file /local/model" * is_changed

@@ -157,12 +157,21 @@ def test_types_and_shared_parts_come_back(tmp_path, is_the_sample):
 
 
 def test_what_would_come_back_otherwise_is_refused():
-    noted, image = collections.OrderedDict(), np.ones(4)
+    noted = collections.OrderedDict()
     noted.unit = "m"
-    for value, words in (noted, "OrderedDict with attributes"), (Stack([image, image[1:]]), "views of each other"):
-        with pytest.raises(treefold.NotSerializable, match=words):
-            Encoded(value, loaded_class)
-    assert Encoded(Stack([image[::2], image[1::2]]), loaded_class).version == 1
+    with pytest.raises(treefold.NotSerializable, match="OrderedDict with attributes"):
+        Encoded(noted, loaded_class)
+
+
+def test_views_of_one_array_come_back_as_views(tmp_path):
+    image = np.arange(12.0).reshape(3, 4)
+    encoded = Encoded(expected := [image[::-1, 1], np.ones(2), image, image[1:].T], loaded_class)
+    files.Content(encoded.tree, encoded.arrays, encoded.version).write(tmp_path / "a.value")
+    loaded = files.load(tmp_path / "a.value")
+    got = decode(loaded.data, loaded.arrays, loaded_class, stand_ins=False)
+    got[2] += 1
+    image += 1
+    assert described(got) == described(expected)
 
 
 @pytest.mark.parametrize("name", ["float16", "bfloat16"])

@@ -1,6 +1,7 @@
 """An error costs time, and never what has been saved."""
 
 import contextlib
+import errno
 import operator
 import os
 import platform
@@ -16,7 +17,9 @@ import pytest
 
 import treefold
 from treefold._checkpoint.work import Work
+from treefold._driver.saver import Saver
 from treefold._launch.local import LocalNodes
+from treefold._libraries.arithmetic import processor
 
 OLDER = {"OPENBLAS_CORETYPE": "Nehalem" if platform.machine() == "x86_64" else "ARMV8"}
 
@@ -82,7 +85,7 @@ def test_a_call_changes_its_kind_of_node_once_and_keeps_the_first_kinds_saves(tm
 
 def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monkeypatch):
     def kernel(_):
-        return {os.environ.copy().get("OPENBLAS_CORE" + "TYPE"[: len(OLDER) * 4])}
+        return {processor()}
 
     def save(work, real=Work.save):
         real(work)
@@ -96,7 +99,7 @@ def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monke
         if len({link.facts.processor for link in cluster._session.links.by_node.values()}) < 2:
             pytest.skip("numpy's BLAS has one kernel here")
         got = cluster.map_reduce(kernel, lambda a, b: a | b | kernel(0), range(16), checkpoint=tmp_path)
-    assert got == {*OLDER.values()}
+    assert len(got) == 1 and got != {processor()}
 
 
 def test_a_stage_waits_for_the_only_fit_node_to_come_back(tmp_path, start_node, monkeypatch):
@@ -124,6 +127,16 @@ def test_a_stage_waits_for_the_only_fit_node_to_come_back(tmp_path, start_node, 
     finally:
         for each in started:
             each.kill()
+
+
+def test_a_call_that_is_made_while_no_node_is_up_resumes(cluster, tmp_path, monkeypatch):
+    def with_no_processors(folder, packed, processors, real=Saver.resuming):
+        return real(folder, packed, set())
+
+    cluster.map_reduce(abs, operator.add, range(32), checkpoint=tmp_path)
+    monkeypatch.setattr(Saver, "resuming", with_no_processors)
+    assert cluster.map_reduce(abs, operator.add, range(64), checkpoint=tmp_path) == sum(range(64))
+    assert cluster.last_report.items_resumed == 32
 
 
 def test_a_resume_that_fails_verify_leaves_the_earlier_runs_work(tmp_path, start_node):
@@ -184,6 +197,21 @@ def test_only_a_call_with_the_same_items_is_a_repeat(cluster, tmp_path):
         assert cluster.map_reduce(abs, operator.add, range(count), checkpoint=tmp_path) == sum(range(count))
         resumed.append(cluster.last_report.items_resumed)
     assert resumed == [0, 32, 0] and len([*tmp_path.glob("job-*")]) == 3
+
+
+def test_a_save_that_fails_is_not_called_saved(cluster, tmp_path, monkeypatch):
+    def full(descriptor):
+        raise OSError(errno.ENOSPC, "full")
+
+    gated = Gated(tmp_path)
+    job = gated.submit(cluster)
+    monkeypatch.setattr(os, "fsync", full)
+    while not job._progress or job._progress.items_done < 32:
+        time.sleep(0.01)
+    outcome = cluster._session.save_now()
+    with gated.opened(), pytest.warns(UserWarning, match="a save failed"):
+        assert outcome.result() is False
+        job.result()
 
 
 def test_values_of_a_class_that_only_fn_imports_are_resumed(tmp_path, run_script):

@@ -107,8 +107,7 @@ def test_each_worker_uploads_the_model_once_a_call_and_serves_the_next(start, tm
         options = {"checkpoint": tmp_path / "saved"} if has_checkpoint else {}
         assert (cluster.map_reduce(migrate, operator.add, range(60), gpus_per_worker=1, **options) == call * 1770).all()
         uploads = [*Counter(name.split()[1] for name in os.listdir(log)).values()]
-        assert len(uploads) == 2
-        assert uploads == [call, call]
+        assert uploads == ([1, 1] * call if has_checkpoint else [call, call])  # A checkpoint's workers are new.
 
 
 def test_a_model_with_cycles_leaves_the_device_when_its_call_ends(start):

@@ -170,6 +170,11 @@ class ItemPages:
     def note_writes(self, number: int, places: Iterable[int]) -> None:
         self._written[number].update(places)
 
+    def unjudged(self) -> list[int]:
+        """The pages that `check_writes` would need to see, to know of all the items."""
+        count = -(-len(self._items) // self.page_items) if self._written and self._are_aliases else 0
+        return [number for number in range(count) if number not in self._uses]
+
     def check_writes(self) -> None:
         """It knows only of the items that have been mapped, and others may be meanwhile."""
         if self._written and self._are_aliases:

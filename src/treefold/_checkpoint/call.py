@@ -5,7 +5,9 @@ import functools
 import importlib
 import math
 import operator
+import os
 import pickle
+import secrets
 import sys
 from collections import ChainMap
 from collections.abc import Callable, Iterable
@@ -16,12 +18,13 @@ from blake3 import blake3
 
 from treefold._call.copies import Copies
 from treefold._call.packed_job import PackedJob
-from treefold._checkpoint.data_files import DataFiles, FileList
+from treefold._checkpoint.data_files import DataFiles, FileList, StatesOnNodes
 from treefold._checkpoint.digests import DIGEST_BYTES
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import Identity, types_in
 from treefold._core.messages import Stage
 from treefold._core.tree import Span, floor_power_of_two, length
+from treefold._evidence import Use
 from treefold._libraries.arithmetic import processor
 from treefold._ops import joins
 from treefold._ops.gathering import only_gathers
@@ -47,10 +50,15 @@ class CheckpointedJob(PackedJob):
         op: Callable[[Any, Any], Any],
         items: Iterable[Any],
         options: CallOptions,
+        states_on_nodes: StatesOnNodes,
         **given: Any,
     ) -> None:
         super().__init__(fn, op, items, options, **given)
-        self._stamps_on_nodes: Callable[[bytes], set[str]] = given["stamps_on_nodes"]
+        self.environment += secrets.token_bytes(8)  # A worker that has served another call would not read again.
+        self.is_watched = not options["same_inputs"]
+        self._data_files = DataFiles(states_on_nodes, os.fsdecode(self.folder), is_vouched_for=not self.is_watched)
+        self.on_unwatched: Callable[[str], None] = lambda why: None
+        self._read_notes: set[bytes] = set()
         self._roots = {
             "fn": fn,
             "op": op,
@@ -74,7 +82,6 @@ class CheckpointedJob(PackedJob):
     def detach(self, copies: Copies) -> None:
         with self._answers.lock:
             self.identity = Identity(self._shipment, self._roots, self._manifest.settings, self._common)
-            self._data_files = DataFiles(self.identity.take_texts(), self._stamps_on_nodes)
             if self._needs_copies and not isinstance(self.items, range):
                 for run in _runs((0, self.count), self._run_items, self.count):
                     self._digest_of_run(run)
@@ -115,11 +122,22 @@ class CheckpointedJob(PackedJob):
                 encoded = encode(self._operands[span], None, self._originals())
                 encoded.write_into(stored := np.empty(encoded.form.nbytes, np.uint8).data)
                 return to_message(lambda beside: payload_for(stored, beside))
-            case ("used", files, modules):
-                self._data_files.news.put(files)
+            case ("used", uses, modules, failed_item):
+                self._data_files.news.put((uses, failed_item))
+                for use in uses:
+                    if use.how == "unwatched":
+                        self.on_unwatched(use.name)
                 with self._answers.lock:
-                    self.identity.note_imports(modules)
-                return to_message(lambda _: None)
+                    unknown = self.identity.note_imports(modules)
+                return to_message(lambda _: unknown)
+            case ("variable", name):
+                with self._answers.lock:
+                    self.identity.note_variable(name)
+            case ("file", module):
+                with self._answers.lock:
+                    answer = super().answer(question, note)
+                    self.identity.note_search(module)
+                return answer
             case ("globals", space, name):
                 with self._answers.lock:
                     answer = super().answer(question, note)
@@ -169,6 +187,12 @@ class CheckpointedJob(PackedJob):
         except FloatingPointError:
             return []
 
+    def check(self) -> None:
+        """No later run will know of these writes, and the items that an earlier one mapped are not sent."""
+        for number in self._pages.unjudged():
+            self._page(number)
+        super().check()
+
     def result(self, value: Any) -> Any:
         self._warnings = list(dict.fromkeys(self._warnings))
         return self.finish(lambda op: value)
@@ -198,9 +222,13 @@ class CheckpointedJob(PackedJob):
             return self._digests[run]
 
     def files(self) -> list[FileList]:
+        """A node tells in its notes of what a worker had used when it died."""
+        notes = {*self.notes} - self._read_notes if self._on_error is not None else set()
+        self._read_notes |= notes
+        self._data_files.news.put(([each for each in map(pickle.loads, notes) if isinstance(each, Use)], None))
         with self._answers.lock:
-            texts = self.identity.take_texts()
-        return self._data_files.lists(texts)
+            sources = {*self.identity.sources}
+        return self._data_files.lists(self.bad_items(), sources)
 
     def first_changed(self, files: list[FileList]) -> str:
         return self._data_files.first_changed(files)

@@ -3,6 +3,7 @@
 import ast
 import base64
 import collections
+import ctypes
 import dataclasses
 import datetime
 import decimal
@@ -65,7 +66,7 @@ _FROM_TEXT["str"] = lambda text: bytes.fromhex(text).decode(errors="surrogatepas
 _TWO_SURROGATES = re.compile("[\ud800-\udbff][\udc00-\udfff]")
 """JSON would read them as one character."""
 _CHANGEABLE = {"list", "set", *_MAPPINGS, "defaultdict", "array", "tensor", "bits", "window", "collect"}
-_CHANGEABLE |= {"namespace", "object"}
+_CHANGEABLE |= {"namespace", "object", "view"}
 """A part with one of these tags is stored once, however often it is referred to."""
 _OF_VERSION_2 = {"same", "window", "bits", "str"}
 
@@ -90,24 +91,32 @@ class Encoded:
         """The lowest that has all its forms."""
         self._stored: dict[int, tuple[int, Any]] = {}
         """By id, each changeable part with its number."""
-        self._in_objects: list[Array] = []
-        self._object_depth = 0
+        self._unplaced: list[tuple[Array, list[Any]]] = []
+        """Each array with its form, which is completed once all are known."""
         try:
             self.tree = self._form(value)
         except RecursionError:
             self._path.clear()
             raise self._refusal("contains itself, or is nested too deeply") from None
-        self._check_overlaps()
+        self._lay_out()
 
-    def _check_overlaps(self) -> None:
-        """An object's methods may write through one array and read through another."""
-        reaching: list[tuple[int, Array]] = []
-        for array in sorted(self._in_objects, key=extent_of):
-            start, stop, _ = extent_of(array)
-            reaching = [each for each in reaching if each[0] > start]
-            if any(np.shares_memory(array, other) for _, other in reaching):
-                raise self._refusal("has objects whose arrays are views of each other, which no copy would be")
-            reaching.append((stop, array))
+    def _lay_out(self) -> None:
+        """Arrays whose memory overlaps are stored as views of one stretch, since `op` may write through either."""
+        groups: list[tuple[int, int, list[tuple[Array, list[Any]]]]] = []
+        for each in sorted((each for each in self._unplaced if each[0].size), key=lambda each: extent_of(each[0])):
+            start, stop, _ = extent_of(each[0])
+            first, last, members = groups.pop() if groups and start < groups[-1][1] else (start, stop, [])
+            members.append(each)
+            groups.append((first, max(last, stop), members))
+        for start, stop, members in (group for group in groups if len(group[2]) > 1):
+            stretch: Any = (ctypes.c_char * (stop - start)).from_address(start)
+            offset = self._array(np.frombuffer(stretch, np.uint8))[-1]
+            for array, form in members:
+                form[:] = "view", form[1], array.shape, array.strides, offset + extent_of(array)[2] - start
+            self.version = 2
+        for array, form in self._unplaced:
+            if form[0] == "array":
+                form[1:] = self._array(array)
 
     def _form(self, value: Any) -> Any:
         form = ["same", self._stored[id(value)][0]] if id(value) in self._stored else self._new_form(value)
@@ -127,8 +136,8 @@ class Encoded:
         if kind in _TEXTS:
             return [_TEXTS[kind][0], _TEXTS[kind][1](value)]
         if kind is np.ndarray:
-            self._in_objects += [value] * bool(self._object_depth and value.size)
-            return ["array", *self._array(value)]
+            self._unplaced.append((value, ["array", self._dtype(value.dtype)]))
+            return self._unplaced[-1][1]
         if kind is Window:
             boxes = [[key, low, high, self._array(data)] for key, (low, high, data) in value._boxes.items()]
             return ["window", self._dtype(value.dtype), value.shape, value._has_nan, value._boxes.cell, boxes]
@@ -180,10 +189,7 @@ class Encoded:
         if is_known and _is_a_named_tuple(kind) and not getattr(value, "__dict__", None):
             return ["namedtuple", *self._entries(dict(zip(kind._fields, value, strict=True))), *name]
         if is_known and _is_a_record(kind) and shows_all_its_state(value):
-            self._object_depth += 1
-            form = ["object", *self._entries(attributes(value)), *name]
-            self._object_depth -= 1
-            return form
+            return ["object", *self._entries(attributes(value)), *name]
         raise self._refusal(f"is a {'.'.join(name).removeprefix('builtins.').removeprefix('__main__.')}")
 
     def _array(self, array: Array) -> list[Any]:
@@ -297,6 +303,8 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
                 return _MAPPINGS[tag](entries(keys, values))
             case ["array", *array]:
                 return array_of(*array)
+            case ["view", text, shape, strides, offset]:
+                return np.ndarray(shape, _dtype_of_text(text), arrays, offset, strides)
             case ["tensor", *array]:
                 return tensor_over(array_of(*array))
             case ["bits", *array, name]:

@@ -24,8 +24,12 @@ GIVEN_UP_S = 14 * 24 * 3600
 """However many there are, a younger unfinished one may be waiting in a queue."""
 _ENTRY, _INDEX = re.compile(r"job-[0-9a-f]{16}"), re.compile(r"(\d+)\.index")
 _NAMED = re.compile(r"([0-9a-f]{32})\.(value|files)")
-_FORMAT, _LOCK, _ENDED, _MOST_TRIES = "format", "lock", "ended", 100
-_OURS = re.compile(rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?|{_ENDED}")
+ENDED, EXITED = "ended", "exited"
+"""Empty files. The script has run to its end, or has called `sys.exit`, and so may or may not be run again."""
+_FORMAT, _LOCK, _MOST_TRIES = "format", "lock", 100
+_OURS = re.compile(
+    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?|{ENDED}|{EXITED}"
+)
 """No other name is ever removed."""
 _AS_A_FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 _IN_USE_S = 24 * 3600  # Without locks, an entry that has changed since then may be in use.
@@ -192,13 +196,14 @@ class Entry:
     def continue_from(self, *saves: tuple[str, Index]) -> None:
         self._kept = {each for name, index in saves for each in (name, *index.named_files())}
 
-    def mark_ended(self, has_ended: bool) -> None:
-        """Whether the script that it is for has."""
-        with contextlib.suppress(OSError), self._opened() as folder:
-            if has_ended:
-                os.close(files.open_plain(self.path / _ENDED, os.O_WRONLY | os.O_CREAT, folder))
-            else:
-                os.unlink(_ENDED, dir_fd=folder)
+    def mark(self, how: str) -> None:
+        """How the script that it is for has ended, or "" if that has not."""
+        for name in (ENDED, EXITED):
+            with contextlib.suppress(OSError), self._opened() as folder:
+                if name == how:
+                    os.close(files.open_plain(self.path / name, os.O_WRONLY | os.O_CREAT, folder))
+                else:
+                    os.unlink(name, dir_fd=folder)
 
     def has(self, name: str) -> bool:
         with self._opened() as folder:
@@ -294,13 +299,13 @@ class Folder:
                 with _releasing(entry):
                     if save := _last_save(entry):
                         (finished if save.content.is_finished else unfinished).append(save)
-                        ended += [save] * (save.content.is_finished and _ENDED in entry.names())
+                        ended += [save] * (save.content.is_finished and _is_past(save))
                     elif _is_litter(entry) and entry.claim() and _is_litter(entry):
                         entry.remove()
         given_up = [each for each in _oldest(unfinished, MOST_UNFINISHED) if _age_s(each) > GIVEN_UP_S]
         for save in given_up + _oldest(ended, MOST_FINISHED):
             with _releasing(save.entry):
-                if _lock(save) and (not save.content.is_finished or _ENDED in save.entry.names()):
+                if _lock(save) and (not save.content.is_finished or _is_past(save)):
                     save.entry.remove()
         for save in _oldest(finished, MOST_FINISHED):
             with _releasing(save.entry):
@@ -322,6 +327,12 @@ def _last_save(entry: Entry) -> _Save | None:
 
 def _is_litter(entry: Entry) -> bool:
     return all(name == _LOCK or (_OURS.fullmatch(name) and not _INDEX.fullmatch(name)) for name in entry.names())
+
+
+def _is_past(save: _Save) -> bool:
+    """Whether its script will not ask for it again."""
+    names = save.entry.names()
+    return ENDED in names or (EXITED in names and time.time() - os.lstat(save.entry.path).st_mtime > GIVEN_UP_S)
 
 
 def _age_s(save: _Save) -> float:
@@ -352,9 +363,8 @@ def _keep_one_value(entry: Entry, name: str, index: Index) -> None:
     assert index.total
     if sum(each.endswith(".value") for each in entry.names()) > 1 and _lock(_Save(entry, name, index)):
         entry.load(index.total.file)
-        has_ended = _ENDED in entry.names()
+        entry.pinned = {ENDED, EXITED}
         entry.commit(msgspec.structs.replace(index, parts=[index.total]))
-        entry.mark_ended(has_ended)
 
 
 def _serials(folder: int) -> list[tuple[int, str]]:

@@ -6,14 +6,16 @@ up those that the save has.
 
 import contextlib
 import importlib.metadata
+import os
 import pickle
+import re
 import secrets
 import sys
 from collections.abc import Iterable, Sequence
 from typing import Any
 
 from treefold._checkpoint.digests import DIGEST_BYTES, Digester
-from treefold._machine import build_of, core_versions
+from treefold._machine import ALWAYS_COMPARED, build_of, core_versions
 from treefold._pack.code import Shipment
 from treefold._pack.identity import globals_of
 from treefold._pack.modules import catalogue
@@ -26,6 +28,8 @@ from treefold._report.output import logging_levels
 
 _ABSENT = "absent"
 _READS_ARGUMENTS = frozenset({"argv", "parse_args", "parse_known_args"})
+_FINDS_ITS_FOLDER = re.compile(rb"__file__|__path__|__spec__|resources|pkgutil|getfile")
+"""The same text in another place may read other files."""
 _READS_LEVELS = frozenset({"isEnabledFor", "getEffectiveLevel"})
 
 
@@ -39,6 +43,8 @@ class Identity:
         self._reached = (0, 0, 0, 0)
         self._sent: set[tuple[Any, str]] = set()
         self._arguments, self._levels = list(sys.argv), sorted(logging_levels().items())
+        self.sources = {os.path.abspath(getattr(sys.modules[SCRIPT], "__file__", None) or SCRIPT)}
+        """The Python files whose every use by a worker is covered by a fact."""
         self.doubts: list[str] = []
         """Why no later run will match."""
         captured = (leaf for name, root in roots.items() if callable(root) for leaf in leaves(name, root, ()))
@@ -76,18 +82,19 @@ class Identity:
                 self._add(f"global {owner} {name}", self._global(owner, name), is_remembered=is_remembered)
         for kind in list(reach.classes):
             self._digester.of(kind)
-        self._note_modules(reach.modules)
+        self.note_modules(reach.modules)
         variables = {*capture_variables(reach.strings), *filter(str.isupper, reach.strings)}
         self._note(f"variable {name}" for name in variables)
-        self._note(f"library {name}" for name in (*core_versions(), *requirements(reach.modules)))
+        self._note_builds(core_versions() | requirements(reach.modules))
         if not (_READS_ARGUMENTS.isdisjoint(reach.names) and _READS_ARGUMENTS.isdisjoint(name for _, name in new)):
             self._note(["arguments "])
         if not _READS_LEVELS.isdisjoint(reach.names):
             self._note(["levels "])
 
-    def _note_modules(self, names: Iterable[str]) -> None:
+    def note_modules(self, names: Iterable[str]) -> None:
         for name, file in pickle.loads(catalogue.bundle(names)).items():
             self._note([f"module {name}"])
+            self.sources.add(file.path)
             if not file.is_loaded and any(word.encode() in file.content for word in _READS_ARGUMENTS):
                 self._note(["arguments "])
             if not file.is_loaded and any(word.encode() in file.content for word in _READS_LEVELS):
@@ -98,11 +105,21 @@ class Identity:
         if isinstance(space, str):
             self._note([f"global {space} {name}" if name else f"names {space}"])
 
-    def note_imports(self, modules: list[str]) -> None:
-        """Those that a worker has, by whatever way. `fn` may have used any of them."""
-        self._note_modules(modules)
-        self._note(f"library {name}" for name in requirements(modules))
+    def note_variable(self, name: str) -> None:
+        self._note([f"variable {name}"])
+
+    def note_search(self, module: str) -> None:
+        """That a worker looked for a module matters even if there was none."""
+        self.note_modules([module])
+        self._note([f"module {module}"])
+
+    def note_imports(self, modules: list[str]) -> list[str]:
+        """Those that a worker has, by whatever way. It gives those of which no fact can be had here."""
+        self.note_modules(modules)
+        self._note_builds(requirements(modules))
         self._note(f"settings {name}" for name in modules if name in LIBRARIES)
+        tops = {name for name in modules if "." not in name} - sys.stdlib_module_names - {*ALWAYS_COMPARED}
+        return sorted(name for name in tops if not (_is_the_users(name) or requirements([name])))
 
     def adopt(self, facts: dict[str, str]) -> None:
         self._facts = facts | self._facts
@@ -116,6 +133,10 @@ class Identity:
 
     def _note(self, keys: Iterable[str]) -> None:
         self._facts |= {key: self._now(key) for key in keys if key not in self._facts}
+
+    def _note_builds(self, builds: dict[str, str]) -> None:
+        """Those that the nodes must have. The disk may have others by now."""
+        self._facts = {f"library {name}": build for name, build in builds.items()} | self._facts
 
     def _add(self, key: str, value: Any, *, is_remembered: bool = False) -> None:
         self._digester.failure = ""
@@ -136,7 +157,11 @@ class Identity:
                 value = sorted(self._globals(name))
             case "module":
                 file = pickle.loads(catalogue.bundle([name])).get(name)
-                value = file and [file.content, *(content for _, content in file.libraries)]
+                value = file and [
+                    file.content,
+                    _FINDS_ITS_FOLDER.search(file.content) and file.path,
+                    *(content for _, content in file.libraries),
+                ]
             case "variable":
                 value = capture_variables([name]).get(name)
             case "arguments":
@@ -161,11 +186,6 @@ class Identity:
     def digest_of_items(self, items: Sequence[Any]) -> bytes:
         return self._digester.of(list(items) if type(items) is tuple else items)
 
-    def take_texts(self) -> set[str]:
-        """The strings and paths that have been met since the last call, and that may name files."""
-        texts, self._digester.paths = self._digester.paths, set()
-        return texts
-
 
 def types_in(initial: Any) -> Any:
     """All that an item's value may take from `initial`."""
@@ -173,6 +193,10 @@ def types_in(initial: Any) -> Any:
         return type(initial), [(key, types_in(part)) for key, part in children_of(initial)]
     dtypes = initial.dtypes.items() if hasattr(initial, "columns") else [getattr(initial, "dtype", None)]
     return type(initial), [*map(str, dtypes)], getattr(initial, "ndim", None)
+
+
+def _is_the_users(module: str) -> bool:
+    return module in pickle.loads(catalogue.bundle([module]))
 
 
 def _is_unnamed(space: object) -> bool:

@@ -6,7 +6,8 @@ import os
 import sys
 from pathlib import Path
 
-from treefold._checkpoint.folder import Entry, Folder
+from treefold._checkpoint.folder import ENDED, EXITED, Entry, Folder
+from treefold._python.main_frame import MainFrame
 
 
 class _Script:
@@ -20,6 +21,10 @@ class _Script:
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False
         """Whether a batch system has told of its time limit."""
+        self._main: MainFrame | None = None
+
+    def begin_call(self) -> None:
+        self.is_cut_short, self._main = True, MainFrame()
 
     def end(self) -> None:
         if self.is_cut_short or self.was_warned or hasattr(sys, "last_value"):  # That is an uncaught exception.
@@ -27,7 +32,7 @@ class _Script:
         for path in self.finished:
             entry = Entry(path)
             if entry.claim(is_idle=True):
-                entry.mark_ended(True)
+                entry.mark(EXITED if self._main and not self._main.has_returned() else ENDED)
                 entry.release()
         for path in {path.parent for path in self.finished}:
             with contextlib.suppress(ValueError):

@@ -171,7 +171,7 @@ class Work:
                 match.is_the_same_job = job.digest_of_items((0, job.count), like=index.all_items) == index.all_items
             match.files.extend(match.entry.load(name).data for name in index.files)
             changed = job.first_changed(match.files)
-            differences = [f"the file {changed}"] if changed else job.differences(index.facts)
+            differences = [changed] if changed else job.differences(index.facts)
         if differences:
             self._nearest.append((len(differences), -index.saved_at, differences))
         return None if differences else match
@@ -203,7 +203,7 @@ class Work:
                 self._entry.remove()
                 self._entry, self._has_entry, self._inherited = entry, True, newest
                 entry.continue_from(*(match.saves if damage else match.saves[:1]))
-                entry.mark_ended(False)
+                entry.mark("")
         finally:
             if entry is not self._entry:
                 entry.release()

@@ -45,6 +45,8 @@ class Stage(Struct, frozen=True, array_like=True):
     count: int = 0
     items_before: int = 0
     """Those two are for `treefold status`: the call's items, and how many of them were in earlier stages."""
+    is_watched: bool = False
+    """Whether its workers record the files that they use."""
 
     def offset(self, span: Span) -> int:
         """What to add to the indexes of one of its tasks, to get the call's."""

@@ -13,6 +13,7 @@ from pathlib import Path
 from types import FrameType
 from typing import Any
 
+from .._checkpoint.script import script
 from .._under_run import REPORT_COUNTER, REPORT_FILE, is_under_run
 from .._waiting import Latch
 from .._wire.pool import in_background
@@ -85,12 +86,14 @@ class _SaveFirst:
 
 def _save(number: int) -> None:
     name, deadline = signal.Signals(number).name, time.monotonic() + SAVE_S[number]
+    script.was_warned = True
     saves = {each: each.save_now() for each, pid in list(_sessions.items()) if pid == os.getpid() and each.savers}
     for session, saved in saves.items():
         # At the time limit Slurm's SIGTERM reaches srun too, which kills the nodes.
         while session.links.by_node and time.monotonic() < deadline and wait([saved], POLL_S).not_done:
             pass
-        outcome = "saved all that it had begun" if saved.done() else "could not save the items that were running"
+        is_saved = saved.done() and not saved.cancelled() and saved.result()
+        outcome = "saved all that it had begun" if is_saved else "could not save the items that were running"
         session.warn(f"on {name}, the job {outcome}")
         session.flush_output()
 

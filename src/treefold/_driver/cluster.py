@@ -9,7 +9,7 @@ import sys
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import InvalidStateError
 from typing import Any, NoReturn, Self, TypeVar, Unpack
 
@@ -277,6 +277,9 @@ class Cluster:
     def __reduce__(self) -> NoReturn:
         raise NotSerializable("a Cluster cannot be sent to workers; inside fn, call treefold.map_reduce without one")
 
+    def _states_on_nodes(self, uses: Sequence[tuple[str, str]]) -> list[set[str]]:
+        return self._await(self._session.node_states.of(uses))
+
     def _check_open(self) -> None:
         if not self._finalizer.alive:
             raise RuntimeError(CLOSED)
@@ -307,7 +310,7 @@ class Cluster:
         workers = max(sum(slots_of(link.facts.workers, link.facts.gpus, threads, gpus) for link in links), 1)
         memory = max((link.facts.memory for link in links), default=sys.maxsize)
         answering = list(links)
-        packed = (CheckpointedJob if folder else PackedJob)(
+        packed = (functools.partial(CheckpointedJob, states_on_nodes=self._states_on_nodes) if folder else PackedJob)(
             fn,
             op,
             items,

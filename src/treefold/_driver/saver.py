@@ -13,6 +13,7 @@ from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import Entry, Folder
 from .._checkpoint.script import script
 from .._checkpoint.work import Merge, Work
+from .._core import ranges
 from .._core.tree import Span
 from .._errors import EnvironmentMismatch, ImpureFunction, NotAssociative
 
@@ -39,15 +40,19 @@ class Saver:
         """Whether the caller has been told that the job has ended."""
         self.work = Work(folder, entry, packed, self.say)
         self.notes: list[str] = []
+        packed.on_unwatched = self._warn_of_no_evidence
         self._inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
         self.waiting = 0
         """How many stages' values have come and are not saved yet. Only the driver's loop changes it."""
+        self.items_saved = 0
+        """Once their merges are saved too, so that `read_checkpoint` has what `Progress` has told of."""
         self.last_s = 0.0
         """What the last merges and save took."""
 
     @classmethod
     def resuming(cls, folder: Folder, packed: CheckpointedJob, processors: set[str]) -> Self:
-        saver, script.is_cut_short = cls(folder, folder.new_entry(), packed), True
+        script.begin_call()
+        saver = cls(folder, folder.new_entry(), packed)
         try:
             saver.work.resume(processors)
             if packed.is_verified:
@@ -55,6 +60,7 @@ class Saver:
         except BaseException:
             saver.work.close()
             raise
+        saver.items_saved = ranges.size(saver.work.saved)
         for doubt in packed.identity.doubts:
             saver.say(f"no later run will resume, since {doubt}")
         return saver
@@ -63,6 +69,11 @@ class Saver:
         """At once, since the process may not live to give a report."""
         self.notes.append(text)
         logging.getLogger("treefold").warning("treefold: checkpoint %s: %s", self._path, text)
+
+    def _warn_of_no_evidence(self, why: str) -> None:
+        text = f"the files that fn reads cannot be watched ({why}), so a later run resumes only with same_inputs=True"
+        if text not in self.notes:
+            self.say(text)
 
     def put(self, news: Finished | OtherKind) -> None:
         self.waiting += 1
@@ -120,6 +131,7 @@ class Saver:
         self.last_s = time.monotonic() - began
         work.merge(merge_on_a_worker)  # That may have to wait for a core, so the parts were saved first.
         self._save()
+        self.items_saved = ranges.size(work.saved)
         return len(stages)
 
     def _save(self) -> None:

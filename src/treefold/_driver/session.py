@@ -36,6 +36,7 @@ from .._wire.protocol import (
     Relay,
     Request,
     Stamp,
+    States,
     Undeliverable,
     Versions,
     Warned,
@@ -49,6 +50,7 @@ from .job import Job, fail
 from .job_queue import JobQueue, most_at_once
 from .links import SILENCE, Link, Links
 from .news import NodeNews
+from .node_states import NodeStates
 from .printing import Printing
 from .run import Run
 
@@ -62,7 +64,7 @@ class Session:
         self._loop = asyncio.get_running_loop()
         self._loop.set_exception_handler(self._fail_on_bug)
         self.runs: dict[JobId, Run] = {}
-        self.savers: set[Callable[[], Awaitable[None]]] = set()
+        self.savers: set[Callable[[], Awaitable[bool]]] = set()
         """One for each running call that has a checkpoint. See `save_now`."""
         self.staged_calls: set[str] = set()
         """Nodes hold their inputs from one stage to the next."""
@@ -71,6 +73,7 @@ class Session:
         self._early_names: dict[JobId, list[Names]] = {}
         self.link_rate: float | None = None
         self.links = Links(seeds, keys, self)
+        self.node_states = NodeStates(self.links)
         self.pool = Pool(self._connect, self.links.lag)
         self._busy_at = self._pinged_at = self._loop.time()
         self._scope, self._encoders = Scope(), Threads(MOST_ENCODERS, "treefold-encode")
@@ -168,11 +171,11 @@ class Session:
         self._busy_at = self._loop.time()
         self.link_rate = run.coordinator.link_rate
 
-    def save_now(self) -> Future[None]:
-        """From any thread. It is done once each call with a checkpoint has ended, or saved all that it has begun."""
+    def save_now(self) -> Future[bool]:
+        """From any thread. It gives whether each call with a checkpoint has saved all that it has begun."""
 
-        async def save() -> None:
-            await asyncio.gather(*(saver() for saver in self.savers))
+        async def save() -> bool:
+            return all(await asyncio.gather(*(saver() for saver in self.savers)))
 
         return asyncio.run_coroutine_threadsafe(save(), self._loop)
 
@@ -265,6 +268,8 @@ class Session:
                     self._stamps.pop((node, path)).set_result(stamp)
             case Versions():
                 self.builds.heard(link, message)
+            case States():
+                self.node_states.heard(message)
             case Overview() if node in self._overviews:
                 self._overviews.pop(node).set_result(message)
 

@@ -254,9 +254,8 @@ class Stages:
     def _start(self, job: Job[memoryview], span: Span, operands: dict[Span, Any], policy: Policy) -> _Running:
         count = self._admit.count
         before = count - ranges.size(self._unbegun) - (0 if operands else length(span))
-        stage = Stage(
-            self._admit.job, span, list(operands), self._sound_item() if policy.replaces else None, count, before
-        )
+        sound_item = self._sound_item() if policy.replaces else None
+        stage = Stage(self._admit.job, span, list(operands), sound_item, count, before, self._packed.is_watched)
         shape = {"count": 1, "page_items": 0} if operands else {"count": length(span)}
         admit = msgspec.structs.replace(self._admit, job=secrets.token_hex(6), stage=stage, **shape)
         tally = reporting.Tally(self._tally.called_at, item_times=ItemTimes(admit.count))
@@ -290,7 +289,7 @@ class Stages:
             if (is_saved or is_final) and not outcome.done():
                 outcome.set_result(is_saved)
 
-    async def _save_now(self) -> Any:
+    async def _save_now(self) -> bool:
         """Whether all that had begun has been saved."""
         self._is_hurried, outcome = True, self._loop.create_future()
         self._awaited.append((ranges.subtract([(0, self._admit.count)], self._unbegun), outcome))
@@ -347,7 +346,7 @@ class Stages:
             elapsed_s=now - self._tally.called_at,
             remaining_s=mapping_s * (count - done) / mapped if mapped > 0 else None,
             nodes_lost=len(self._lost),
-            items_saved=ranges.size(self._saver.work.saved),
+            items_saved=self._saver.items_saved,
         )
         return self._last_update
 

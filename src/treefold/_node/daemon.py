@@ -15,6 +15,7 @@ import msgspec
 
 from .._core.messages import Peer
 from .._core.timings import DRIVER_UNUSED_S, PEER_UNUSED_S
+from .._evidence import state_of
 from .._file_stamps import stamp_at
 from .._libraries.arithmetic import dispatch, processor
 from .._machine import installed_versions, raise_descriptor_limit
@@ -39,6 +40,7 @@ from .._wire.protocol import (
     AskMembers,
     AskOverview,
     AskStamp,
+    AskStates,
     AskVersions,
     Busy,
     Cancel,
@@ -54,6 +56,7 @@ from .._wire.protocol import (
     Register,
     Request,
     Stamp,
+    States,
     Versions,
     Warned,
     Welcome,
@@ -256,11 +259,14 @@ class _Node:
             runtime.clients[driver].reconnected(control)
             runtime.scheduler.driver_connected(driver, self._loop.time())
 
-        def send_stamp(path: bytes) -> None:
+        def look_at_files(ask: AskStamp | AskStates) -> None:
             """Not on the loop, since a file system may hang."""
-            stamp = Stamp(path, stamp_at(path))
+            if isinstance(ask, AskStamp):
+                answer: Stamp | States = Stamp(ask.path, stamp_at(ask.path))
+            else:
+                answer = States(ask.serial, [os.fsencode(state_of(how, os.fsdecode(name))) for how, name in ask.uses])
             with contextlib.suppress(RuntimeError):  # the node has stopped
-                self._loop.call_soon_threadsafe(control.send, stamp)
+                self._loop.call_soon_threadsafe(control.send, answer)
 
         def send_versions(question: AskVersions) -> None:
             with self._scanning:
@@ -274,8 +280,8 @@ class _Node:
                 control.send(self._membership.everyone(message.known))
             elif isinstance(message, AskOverview):
                 control.send(Overview(self._overview()))
-            elif isinstance(message, AskStamp):
-                self._stampers.submit(send_stamp, message.path)
+            elif isinstance(message, AskStamp | AskStates):
+                self._stampers.submit(look_at_files, message)
             elif isinstance(message, AskVersions):
                 self._stampers.submit(send_versions, message)
             elif isinstance(message, ClearCache):

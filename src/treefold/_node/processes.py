@@ -20,6 +20,7 @@ from .._core.node.budget import NOISE_BYTES
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
 from .._core.position import POSITION_BYTES, WORD_BYTES, item_at
+from .._evidence import Use, uses_left_in
 from .._libc import memfd_create
 from .._supervision.protocol import (
     INLINE_BYTES,
@@ -47,6 +48,7 @@ from .footprint import family_bytes, orphans_bytes
 
 LONGEST_LINE = 64 << 10
 TAIL_BYTES = 2000
+LONGEST_LOG_BYTES = 1 << 20
 IDLE_MEASURE_S = 0.5
 TRIVIAL_S, SHORT_S = 0.002, 0.25
 STEADY_MESSAGES = 4
@@ -112,6 +114,8 @@ class WorkerProcess:
             undo.pop_all()
         self.its_fds = [its_socket.detach(), its_out, its_error, its_logs.detach(), its_position]
         self.last_item: int | None = None
+        self.last_uses: list[Use] = []
+        """What it had used and not told of when it exited, if it was watched."""
         self.first_item = 0
         """What the worker calls item 0 of its task's job."""
         """The item that it was on when it exited."""
@@ -205,6 +209,9 @@ class WorkerProcess:
             self._loop.remove_reader(fd)
             os.close(fd)
         self.result, self.output, self.loaded, self.last_item = None, None, {}, self.item()
+        if (log_bytes := os.fstat(self._position).st_size - POSITION_BYTES) > 0:
+            log = os.pread(self._position, LONGEST_LOG_BYTES, POSITION_BYTES + max(log_bytes - LONGEST_LOG_BYTES, 0))
+            self.last_uses = uses_left_in(log, is_cut=log_bytes > LONGEST_LOG_BYTES)
         os.close(self._position)
         how = f"exited with status {code}" if code >= 0 else f"died of signal {-code} ({signal.strsignal(-code)})"
         if self._offence:

@@ -68,7 +68,7 @@ class Tasks:
             self._scheduler.retire(worker)
         else:
             self._processes[worker].preparing = job
-            self._processes[worker].send(Prepare(job))
+            self._processes[worker].send(Prepare(job, self._jobs[job].admit.stage))
 
     def run(self, task: Task, worker: WorkerId) -> None:
         job = self._jobs[task.job]
@@ -290,6 +290,9 @@ class Tasks:
         return any(stage and stage.call == call for stage in stages)
 
     def _worker_exited(self, process: WorkerProcess, how: str) -> None:
+        if process.task:  # Its item may get a stand-in, which a later run may resume.
+            for use in process.last_uses:
+                self._scheduler.told(process.task.job, use.as_a_note())
         self._scheduler.worker_exited(process.id, process.last_item, how, time.monotonic())
         self._owners.decide_soon()
 

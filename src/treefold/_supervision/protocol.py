@@ -35,6 +35,7 @@ class Prepare(Message):
     """Import the job's libraries. Only a new worker is told to."""
 
     job: JobId
+    stage: Stage | None = None
 
 
 class LoadJob(Message):

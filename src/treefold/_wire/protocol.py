@@ -65,6 +65,18 @@ class AskStamp(Message):
     path: bytes
 
 
+class AskStates(Message):
+    serial: int
+    uses: list[tuple[str, bytes]]
+
+
+class States(Message):
+    """Those of the uses, on this node. See `_evidence`."""
+
+    serial: int
+    states: list[bytes]
+
+
 class Stamp(Message):
     """Which file the node has there. See `_file_stamps`."""
 
@@ -148,8 +160,12 @@ class Undeliverable(Message):
     why: str
 
 
-DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskVersions | ClearCache | Drain | Cancel | Received
-NodeSays = Status | Members | Overview | Stamp | Versions | Dial | Busy | Output | Logged | Warned | Undeliverable
+DriverSays = (
+    ToNode | AskMembers | AskOverview | AskStamp | AskStates | AskVersions | ClearCache | Drain | Cancel | Received
+)
+NodeSays = (
+    Status | Members | Overview | Stamp | States | Versions | Dial | Busy | Output | Logged | Warned | Undeliverable
+)
 
 
 # Bulk connections

@@ -23,6 +23,8 @@ class _Reads:
         """These three are the current job's. It has the caller's value of a settled name, or has set its own."""
         self.listed: dict[Any, Any] = {}
         """The very names that the last listing gave."""
+        self.note: Callable[[str, str], None] = lambda name, asker: None
+        """It is told of each variable whose value has not come from the caller, and of the module that reads it."""
 
 
 reads = _Reads()
@@ -39,6 +41,8 @@ def install() -> None:
             asker = next((each for each in callers() if not _passes_it_on(*each)), ("os",))[0]
             if not is_library_module(asker):
                 reads.fetch(name)
+            if name not in reads.callers:
+                reads.note(name, asker)
         return get(environ, key)
 
     def __iter__(environ: Any) -> Iterator[Any]:

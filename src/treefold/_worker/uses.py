@@ -1,65 +1,101 @@
-"""What a job with a checkpoint has used in a worker and did not get from its caller: files and modules.
+"""What a job with a checkpoint has used in a worker and did not get from its caller: files, variables and modules.
 
-The caller is told before any value that may depend on them. The audit hook cannot be removed, so only a worker that
-has had such a job has it.
+Such a worker serves one call, and is watched from its birth. The caller is told before any value that may depend on
+them. The tracer's log lies behind the worker's position, where the node finds it if the worker dies.
 """
 
+import contextlib
+import functools
 import os
-import site
+import re
 import sys
-import sysconfig
-import tempfile
 from collections.abc import Iterator
 from typing import Any
 
-from treefold._file_stamps import times_at
-from treefold._pack.packages import is_library_module
-from treefold._pack.settings import LIBRARIES
+from treefold._core.position import POSITION_BYTES, item_at
+from treefold._evidence import FOLDER, MISSING, SPECIAL, Use, events_in, inputs_among, state_of
+from treefold._libc import punch_hole
+from treefold._pack.packages import is_library_module, requirements, top_of
+from treefold._pack.settings import LIBRARIES, missing_folder
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
+from treefold._worker.environ import reads
 from treefold._worker.importer import finder
-from treefold._worker.loaded import Ask, kept_caches
-from treefold._worker.namespaces import forget_workers_own_modules
+from treefold._worker.loaded import Ask
+from treefold._worker.recorder import IMPORT_LISTS, SIGNS, TASK_ENDED, VARIABLE, Recorder
+from treefold._worker.tracer import trace_this_process
 
-_EVENTS = frozenset({"open", "os.listdir", "os.scandir", "ctypes.dlopen"})
-_EMPTIES = os.O_TRUNC | os.O_EXCL
-_CODE = (".py", ".pyc")
+_IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_frozen_importlib_external", "treefold"}
+_LIST_FOR_OTHERS = {"glob", "os", "pathlib"}
+_OF_A_SESSION = re.compile(r"(SLURM|PBS|LSB|SGE|SSH|XDG|PYTEST|TERM|COLOR).*|JOB_ID|COLUMNS|LINES|DISPLAY|PWD|_")
+"""Libraries read these to describe where they run. The user's own code may compute with them."""
 
 
 class Uses:
-    _current: "Uses | None" = None
-    _not_data: tuple[str, ...] = ()
-    """The folders of the system, of libraries and of temporary files."""
-
-    def __init__(self, ask: Ask, nodes_temp_folder: str) -> None:
-        if not Uses._not_data:
-            folders = [*site.getsitepackages(), site.getusersitepackages(), sysconfig.get_path("stdlib")]
-            folders += [f"{top}/{lib}" for top in ("", "/usr", sys.prefix, sys.base_prefix) for lib in ("lib", "lib64")]
-            folders += ["/proc", "/sys", "/etc", os.path.dirname(tempfile.gettempdir())]
-            Uses._not_data = (*(f"{folder}/" for folder in folders), f"{nodes_temp_folder}/devito-")
-            sys.addaudithook(_audit)
-        self._ask, self._module_count = ask, 0
-        # These would not open their files again.
-        kept_caches.forget_functions()
-        forget_workers_own_modules()
+    def __init__(self, log: int, temporary: tuple[str, ...], *, is_watched: bool) -> None:
+        """`temporary` has the beginnings of the paths of workers' own files."""
+        self._log, self._read_bytes, self._is_watched = log, POSITION_BYTES, is_watched
+        self._first_modules, self._first_path, self._module_count = {*sys.modules}, (*sys.path,), 0
         self._told: set[object] = set()
-        self._opened: dict[str, str | None] = {}
-        """In this task, each with its times then. One that the task has emptied first is its own, and has None."""
+        self._written: set[str] = set()
+        self._pid, self._refusal = os.getpid(), ""
+        self.has_untold = False
+        """Whether a failed task may have left what it read in a cache. The worker must then map no more."""
+        if is_watched:
+            self._watch(temporary)
+
+    def _watch(self, temporary: tuple[str, ...]) -> None:
+        try:
+            os.lseek(self._log, POSITION_BYTES, os.SEEK_SET)
+            trace_this_process(functools.partial(Recorder, self._log, self._pid, temporary), self._log)
+            _sign(TASK_ENDED)
+            if os.fstat(self._log).st_size == POSITION_BYTES:
+                raise OSError("the kernel shows the tracer nothing")
+        except OSError as error:
+            self._refusal = error.strerror or str(error)
+        else:
+            sys.addaudithook(_tell_of_imports_listings)
+            sys.meta_path.append(_FailedImports())
+            reads.note = _tell_of_variable
 
     @around_users_code
-    def during_a_task(self) -> Iterator[None]:
-        Uses._current = self
+    def during_a_task(self, ask: Ask, position: memoryview) -> Iterator[None]:
+        """What a failed one has used counts only if `on_error` replaces its item."""
+        if self._refusal:  # The user is warned now, and not when the first item has ended.
+            ask("used", [Use("unwatched", self._refusal, SPECIAL)], [], None)
+            self._refusal = ""
         try:
             yield
-        finally:
-            Uses._current, opened, self._opened = None, self._opened, {}
-            # One that has gone since was the task's own too, made by compiled code or by another program.
-            read = [(path, times) for path, times in opened.items() if times == "" or (times and os.path.exists(path))]
-            files = [each for each in read if each not in self._told]
-            modules = [name for name in self._new_modules() if name not in self._told]
-            if files or modules:
-                self._ask("used", files, modules)
-                self._told.update(files, modules)
+        except BaseException:
+            if os.getpid() == self._pid:
+                uses, item = self._new_uses(), item_at(position.tobytes())
+                self.has_untold = [use.state for use in uses] not in ([], [MISSING])
+                if uses and item is not None:
+                    ask("used", uses, [], item)
+            raise
+        if os.getpid() == self._pid:
+            self._tell(ask)
+
+    def _tell(self, ask: Ask) -> None:
+        uses, modules = self._new_uses(), self._new_modules()
+        if uses or modules:
+            only_here = ask("used", uses, modules, None)[0]
+            self._told.update(uses, modules)
+            if libraries := [use for top in only_here for use in self._uses_of_library(top)]:
+                ask("used", libraries, [], None)
+
+    def _new_uses(self) -> list[Use]:
+        if not self._is_watched:
+            return []
+        _sign(TASK_ENDED)
+        log = os.pread(self._log, os.fstat(self._log).st_size - self._read_bytes, self._read_bytes)
+        self._read_bytes += log.rfind(b"\n") + 1
+        punch_hole(self._log, POSITION_BYTES, self._read_bytes - POSITION_BYTES)
+        uses = inputs_among(events_in(log), self._written, is_complete=True)
+        searched = {Use("read", folder, state) for folder in sys.path for state in (FOLDER, MISSING)}
+        uses = [use for use in uses if use not in searched]  # Every import looks at those.
+        uses += (Use("read", folder, MISSING) for folder in missing_folder)  # Any relative path may have failed for it.
+        return [use for use in uses if use not in self._told]
 
     def _new_modules(self) -> list[str]:
         """The user's, the libraries, and any that has settings."""
@@ -67,21 +103,45 @@ class Uses:
             return []
         self._module_count, names = count, list(sys.modules)
         tops = (name for name in names if "." not in name and name not in sys.stdlib_module_names)
-        return [*{*filter(is_library_module, tops), *filter(finder.has, names), *LIBRARIES.keys() & names}]
+        return [*{*filter(is_library_module, tops), *filter(finder.has, names), *LIBRARIES.keys() & names} - self._told]
 
-    def _note(self, path: Any, flags: int) -> None:
-        path = os.path.abspath(os.fsdecode(path or "."))
-        is_data = not (f"{path}/".startswith(self._not_data) or path.endswith(_CODE) or "/__pycache__" in path)
-        if is_data and path not in self._opened and (flags & _EMPTIES or flags & os.O_ACCMODE != os.O_WRONLY):
-            self._opened[path] = None  # To look at a folder is an event too.
-            self._opened[path] = None if flags & _EMPTIES else times_at(path)
+    def _uses_of_library(self, top: str) -> list[Use]:
+        """For one whose version the caller does not know. If it has none, its files stand for it."""
+        if top in self._first_modules or not self._is_watched:
+            return []
+        specs = (getattr(module, "__spec__", None) for name, module in [*sys.modules.items()] if top_of(name) == top)
+        paths = [spec.origin for spec in specs if spec and spec.has_location]
+        if all(path.startswith(self._first_path) for path in paths) and (builds := requirements([top])):
+            return [Use("library", *each) for each in builds.items()]
+        return [Use("read", path, state_of("read", path)) for path in paths]
 
 
-def _audit(event: str, arguments: tuple[Any, ...]) -> None:
-    if event in _EVENTS and (uses := Uses._current) and not isinstance(arguments[0], int):
-        if event == "open":
-            uses._note(arguments[0], arguments[2])
-        elif (arguments[0] or event != "ctypes.dlopen") and not next(callers())[0].startswith(
-            ("importlib", "_frozen_importlib")
-        ):
-            uses._note(arguments[0], os.O_RDONLY)
+def _sign(text: str) -> None:
+    os.access(SIGNS + text, os.F_OK)
+
+
+def _tell_of_imports_listings(event: str, _: tuple[Any, ...]) -> None:
+    """The folders of the search path hold logs and outputs too. What matters there is only what was not found."""
+    if event in ("os.listdir", "os.scandir"):
+        modules = (module for module, _ in callers())
+        lister = next((each for each in modules if top_of(each) not in _LIST_FOR_OTHERS), "")
+        if top_of(lister) in _IMPORT_SYSTEM and not lister.startswith(("treefold._ops", "treefold._libraries")):
+            _sign(IMPORT_LISTS)
+
+
+class _FailedImports:
+    """The last finder. It looks where the module would be, so that the tracer sees those names missing."""
+
+    def find_spec(self, name: str, path: Any = None, target: object = None) -> None:
+        for folder in sys.path if path is None else path:
+            for suffix in (".py", "") if isinstance(folder, str) else ():
+                with contextlib.suppress(ValueError):
+                    os.access(os.path.join(folder, name.rpartition(".")[2] + suffix), os.F_OK)
+
+
+@functools.cache
+def _tell_of_variable(name: str, asker: str) -> None:
+    if not (
+        asker.startswith("treefold.") or "\0" in name or (is_library_module(asker) and _OF_A_SESSION.fullmatch(name))
+    ):
+        _sign(VARIABLE + name)

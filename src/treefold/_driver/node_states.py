@@ -1,0 +1,55 @@
+"""Asks the nodes for the present state of what a saved job has used."""
+
+import asyncio
+import itertools
+import os
+from collections.abc import Sequence
+
+from .._core.timings import ABSENCE_S, NO_NODES_S, PING_S
+from .._errors import NoNodesLeft
+from .._wire.protocol import AskStates, States
+from .links import Link, Links
+
+_USES_A_MESSAGE = 500
+
+
+class NodeStates:
+    """Lives on the session's event loop."""
+
+    def __init__(self, links: Links) -> None:
+        self._links, self._serials = links, itertools.count()
+        self._answers: dict[int, asyncio.Future[list[bytes]]] = {}
+
+    async def of(self, uses: Sequence[tuple[str, str]]) -> list[set[str]]:
+        """A node that is silent delays it once. With no answer at all it raises, since that shows no difference."""
+        states: list[set[str]] = []
+        loop, links = asyncio.get_running_loop(), list[Link]()
+        heard_at = loop.time()
+        while batch := uses[len(states) : len(states) + _USES_A_MESSAGE]:
+            links = links or [link for link in self._links.connected() if not link.silent] or [*self._links.connected()]
+            answers = await self._ask(links, [(how, os.fsencode(name)) for how, name in batch])
+            if links := [link for link, _ in answers]:
+                states += ({*map(os.fsdecode, each)} for each in zip(*(each for _, each in answers), strict=True))
+                heard_at = loop.time()
+            elif loop.time() > heard_at + NO_NODES_S:
+                raise NoNodesLeft(
+                    f"for {NO_NODES_S:.0f} s no node has said whether the checkpoint's inputs are the same"
+                )
+            else:
+                await asyncio.sleep(PING_S)
+        return states
+
+    def heard(self, message: States) -> None:
+        if answer := self._answers.pop(message.serial, None):
+            answer.set_result(message.states)
+
+    async def _ask(self, links: list[Link], uses: list[tuple[str, bytes]]) -> list[tuple[Link, list[bytes]]]:
+        asked = [(link, next(self._serials), asyncio.get_running_loop().create_future()) for link in links]
+        for link, serial, answer in asked:
+            self._answers[serial] = answer
+            link.send(AskStates(serial, uses))
+        if asked:
+            await asyncio.wait([answer for *_, answer in asked], timeout=ABSENCE_S)
+        for _, serial, _ in asked:
+            self._answers.pop(serial, None)
+        return [(link, answer.result()) for link, _, answer in asked if answer.done()]

@@ -1,0 +1,281 @@
+"""A job resumes only on evidence that what its workers used is as it was, whatever code used it."""
+
+import operator
+import os
+import signal
+import sqlite3
+import subprocess
+import textwrap
+
+import pytest
+
+SCRIPT = """
+import ctypes, json, operator, os, pathlib, runpy, sqlite3, subprocess, sys, warnings
+import numpy as np
+import treefold
+
+warnings.simplefilter("ignore")
+op, items, options = operator.add, range(9), json.loads(os.environ.get("OPTIONS", "{}"))
+BODY
+print(treefold.map_reduce(fn, op, items, checkpoint="saved", **options), treefold.last_report().items_resumed)
+"""
+OWN_NODE = {"TREEFOLD_CLUSTER": "", "TREEFOLD_MIN_NODES": ""}
+
+
+@pytest.fixture
+def run(tmp_path, run_script):
+    """It gives the value and the number of items resumed. Nothing in a body names a file by a whole string."""
+
+    def run(body, **variables):
+        if not (script := tmp_path / "job.py").exists():
+            script.write_text(SCRIPT.replace("BODY", textwrap.dedent(body)))
+        printed, run.said = run_script(**variables)
+        return tuple(map(int, printed.split()))
+
+    return run
+
+
+def text(name, form="{}"):
+    def write(folder, gain):
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(form.format(gain))
+
+    return write
+
+
+def late(name, form="{}"):
+    return lambda folder, gain: gain > 1 and text(name, form)(folder, gain)
+
+
+def database(folder, gain):
+    connection = sqlite3.connect(folder / "line0.db")
+    connection.executescript(f"drop table if exists t; create table t as select {gain}")
+    connection.close()
+
+
+def library(folder, gain):
+    def build(name, code, *more):
+        command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", name, *more]
+        subprocess.run(command, input=code, text=True, cwd=folder, check=True)
+
+    build("libgain.so", f"int gain(void) {{ return {gain}; }}")
+    if gain == 1:
+        build("solver0.so", "int gain(void); int solve(void) { return gain(); }", "-L.", "-lgain", "-Wl,-rpath,$ORIGIN")
+
+
+def behind_a_link(folder, gain):
+    text("disk/gain0")(folder, gain)
+    if gain == 1:
+        (folder / "disk/shots").mkdir()
+        (folder / "shots").symlink_to("disk/shots")
+
+
+def hdf5(folder, gain):
+    with pytest.importorskip("h5py").File(folder / "model0.h5", "w") as file:
+        file["gain"] = [gain]
+
+
+def optional(statement):
+    return f"def fn(i):\n    try:\n        {statement}\n    except ImportError:\n        return 1\n    return GAIN"
+
+
+GAIN, MODULE = text("gain0"), "GAIN = {}"
+INPUTS = {
+    "another program": (GAIN, "fn = lambda i: int(subprocess.check_output(['cat', f'gain{i * 0}']))"),
+    "a fork": (
+        GAIN,
+        """
+        import multiprocessing
+        def fn(i):
+            with multiprocessing.get_context("fork").Pool(1) as pool:
+                return int(pool.apply(np.loadtxt, [f"gain{i * 0}"]))
+        """,
+    ),
+    "a flag": (late("mute0"), "fn = lambda i: 7 if os.path.exists(f'mute{i * 0}') else 1"),
+    "a size": (lambda folder, gain: GAIN(folder, "x" * gain), "fn = lambda i: os.path.getsize(f'gain{i * 0}')"),
+    "a database": (
+        database,
+        "fn = lambda i: sqlite3.connect(f'line{i * 0}.db').execute('select * from t').fetchone()[0]",
+    ),
+    "a file open for updating": (GAIN, "fn = lambda i: int(open(f'gain{i * 0}', 'r+').read())"),
+    "a map for updating": (GAIN, "fn = lambda i: int(np.memmap(f'gain{i * 0}', 'u1', 'r+')[0]) - 48"),
+    "HDF5": (
+        hdf5,
+        "import h5py\nfn = lambda i: int(h5py.File(f'model{i * 0}.h5')['gain'][0])",
+    ),
+    "a library's library": (library, "fn = lambda i: ctypes.CDLL(f'./solver{i * 0}.so').solve()"),
+    "a path through a link": (behind_a_link, "fn = lambda i: int(np.loadtxt(f'shots/../gain{i * 0}'))"),
+    "a folder's descriptor": (
+        text("disk/gain0"),
+        "fn = lambda i: int(os.read(os.open(f'gain{i * 0}', 0, dir_fd=os.open('disk', 0)), 9))",
+    ),
+    "a link in the temporary folder": (
+        GAIN,
+        """
+        import tempfile
+        def fn(i):
+            with tempfile.TemporaryDirectory() as own:
+                os.symlink(os.path.abspath(f"gain{i * 0}"), f"{own}/input")
+                return int(np.loadtxt(f"{own}/input"))
+        """,
+    ),
+    "Python as data": (text("params0.py", MODULE), "fn = lambda i: runpy.run_path(f'params{i * 0}.py')['GAIN']"),
+    "a new module": (late("local_settings.py", MODULE), optional("from local_settings import GAIN")),
+    "a module on fn's own path": (
+        text("solvers/acoustic.py", MODULE),
+        optional("sys.path.insert(0, os.path.abspath('solvers')); from acoustic import GAIN"),
+    ),
+    "a new module on fn's own path": (
+        late("solvers/elastic.py", MODULE),
+        optional("sys.path.insert(0, os.path.abspath('solvers')); from elastic import GAIN"),
+    ),
+    "a stand-in for a missing file": (
+        late("gain0"),
+        "fn, options = lambda i: int(np.loadtxt(f'gain{i * 0}')) if i == 5 else 0, {'on_error': lambda *_: 1}",
+    ),
+    "a stand-in for a crash": (
+        GAIN,
+        """
+        options = {"on_error": lambda *_: 1}
+        def fn(i):
+            gain = int(np.loadtxt(f"gain{i * 0}")) if i == 5 else 0
+            return os._exit(1) if gain == 1 else gain
+        """,
+    ),
+}
+
+
+@pytest.mark.parametrize("how", INPUTS)
+def test_a_changed_input_is_noticed_and_an_unchanged_one_resumes(run, tmp_path, how):
+    (write, body), items = INPUTS[how], 1 if "stand-in" in how else 9
+    write(tmp_path, 1)
+    assert run(body) == (items, 0)
+    assert run(body) == (items, 9), run.said
+    write(tmp_path, 7)
+    assert run(body) == (7 * items, 0)
+
+
+def test_a_file_that_an_earlier_calls_workers_have_read(run, tmp_path):
+    pytest.importorskip("jax")
+    body = """
+        import jax
+        step = jax.jit(lambda x: x * np.loadtxt(f"gain{items[0]}"))
+        fn = lambda i: int(step(1.0))
+        treefold.map_reduce(fn, op, range(64))
+    """
+    GAIN(tmp_path, 1)
+    assert [run(body), run(body)] == [(9, 0), (9, 9)]
+    GAIN(tmp_path, 7)
+    assert run(body) == (63, 0)
+
+
+@pytest.mark.parametrize("reads", ["os.environ[KEY]", "os.path.expandvars('$SURVEY_GAIN')"])
+def test_a_variable_that_the_nodes_inherit(run, reads):
+    body = f"KEY = 'SURVEY_GAIN'\nfn = lambda i: dict(os.environ) and int({reads})"
+    assert run(body, SURVEY_GAIN="1", OTHER="1", **OWN_NODE) == (9, 0)
+    assert run(body, SURVEY_GAIN="1", OTHER="2", **OWN_NODE) == (9, 9), run.said
+    assert run(body, SURVEY_GAIN="7", **OWN_NODE) == (63, 0)
+
+
+def test_a_library_that_only_the_nodes_have(run, tmp_path):
+    body = """
+        os.environ["PYTHONPATH"] = os.environ["SITE"]
+        treefold.map_reduce(abs, op, items)
+        del os.environ["PYTHONPATH"]
+        fn = lambda i: __import__("rocks").GAIN
+    """
+    results = []
+    for version in (1, 1, 7):
+        if not (site := tmp_path / f"{version}/site-packages").exists():
+            text(f"rocks-{version}.dist-info/METADATA", "Name: rocks\nVersion: {}\n")(site, version)
+            text("rocks.py", MODULE)(site, version)
+        results.append(run(body, SITE=str(site), **OWN_NODE))
+    assert results == [(9, 0), (9, 9), (63, 0)]
+
+
+OUTPUTS = {
+    "over an old file": "open(f'qc{i}', 'w').close()",
+    "after a look": "os.path.exists(f'qc{i}') and os.remove(f'qc{i}'); pathlib.Path(f'qc{i}').write_text('new')",
+    "a row of a shared file": "os.pwrite(os.open('qc0', os.O_RDWR), b'x', i)",
+    "in a new folder": "os.makedirs(f'out/{i}', exist_ok=True); np.save(f'out/{i}/image', i)",
+    "by renaming": "open(f'draft{i}', 'w').close(); os.replace(f'draft{i}', f'qc{i}')",
+    "by another program": "os.system(f'echo 1 >scratch{i}; cat scratch{i} >qc{i}; rm scratch{i}')",
+}
+
+
+@pytest.mark.parametrize("how", OUTPUTS)
+def test_an_output_is_no_input(run, tmp_path, how):
+    def write_all():
+        for item in range(9):
+            (tmp_path / f"qc{item}").write_text("another run's")
+
+    body = f"def fn(i):\n    import difflib, psutil\n    {OUTPUTS[how]}\n    return 1"
+    write_all()
+    run(body)
+    write_all()
+    (tmp_path / "slurm-2.out").touch()
+    assert run(body) == (9, 9), run.said
+
+
+def test_an_attempt_that_failed_and_was_repeated_is_no_evidence(run, tmp_path):
+    body = """
+        def fn(i):
+            if i == 5 and not os.path.exists("mounted"):
+                os.symlink("job.py", "mounted")
+                raise FileNotFoundError
+            return 1
+    """
+    assert [run(body), run(body)] == [(9, 0), (9, 9)], run.said
+
+
+def test_a_signal_changes_no_answer_of_a_watched_call(cluster, tmp_path):
+    def look(_):
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+        try:
+            return sum(os.path.exists(tmp_path) for _ in range(2000))
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+
+    assert cluster.map_reduce(look, operator.add, range(2), checkpoint=tmp_path / "saved") == 4000
+
+
+def test_a_watched_worker_can_stop_and_wait_for_its_children(cluster, tmp_path):
+    def supervise(_):
+        if not (child := os.fork()):
+            os.kill(os.getpid(), signal.SIGSTOP)
+            os._exit(3)
+        assert os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1])
+        os.kill(child, signal.SIGCONT)
+        code = os.waitstatus_to_exitcode(os.wait()[1])
+        with pytest.raises(ChildProcessError):
+            os.wait()
+        return code
+
+    assert cluster.map_reduce(supervise, operator.add, range(4), checkpoint=tmp_path) == 12
+
+
+REFUSE_PTRACE = """
+import platform, struct
+number = {"x86_64": 101, "aarch64": 117}[platform.machine()]
+steps = [(0x20, 0, 0, 0), (0x15, 0, 1, number), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
+code, libc = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in steps)), ctypes.CDLL(None)
+assert not libc.prctl(38, 1, 0, 0, 0) and not libc.prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(code)), 0, 0)
+fn = abs
+"""
+
+
+def test_where_files_cannot_be_watched_it_warns_and_resumes_only_if_vouched_for(run):
+    assert run(REFUSE_PTRACE, **OWN_NODE) == (36, 0)
+    assert "cannot be watched (ptrace" in run.said
+    assert run(REFUSE_PTRACE, **OWN_NODE) == (36, 0)
+    assert "pass same_inputs=True" in run.said
+    assert run(REFUSE_PTRACE, OPTIONS='{"same_inputs": true}', **OWN_NODE) == (36, 9)
+
+
+def test_a_run_that_was_vouched_for_leaves_no_evidence(run, tmp_path):
+    body = "fn = lambda i: int(np.loadtxt(f'gain{i * 0}'))"
+    GAIN(tmp_path, 1)
+    assert run(body, OPTIONS='{"same_inputs": true}') == (9, 0)
+    GAIN(tmp_path, 7)
+    assert run(body) == (63, 0)
