@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.core.test_sharing_a_node import Node
 from tests.memory.gauge import MB, wait_until
 from tests.nodes.test_limits import FULL_DISK, AlteredNode
 from treefold._call import iterators
@@ -107,3 +108,14 @@ def test_damage_to_the_callers_file_of_records_is_found(monkeypatch, tmp_path):
     with AlteredNode("") as node, pytest.raises(treefold.JobError, match="gave back other bytes"):
         monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
         node.cluster.map_reduce(np.sum, operator.add, records(), timeout=60)
+
+
+def test_a_large_answer_leaves_the_memory_to_tasks_while_the_disk_takes_it():
+    node = Node(1, 1000 * MB)
+    node.submit("job", "driver")
+    node.decide()
+    places = [
+        node.scheduler.place_answer("job", size * MB, is_last_resort=must)
+        for size, must in ((1, False), (300, False), (300, True))
+    ]
+    assert places == [True, False, True]

@@ -273,7 +273,7 @@ class Attempts:
             needs_probe = is_in_vain and can_probe and not last.member.is_failing
             self._witnesses.update([last.member] * needs_probe)
             return not needs_probe
-        if self._awaits_another_node(work):
+        if self._recall_the_unasked(now) or self._awaits_another_node(work):
             return False
         has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
@@ -294,6 +294,13 @@ class Attempts:
             self.fatal = _typical(credible)
         self._witnesses.update(attempt.member for attempt in credible if not attempt.is_confirmed)
         return False
+
+    def _recall_the_unasked(self, now: float) -> bool:
+        """A node that an earlier stage found sick may have recovered, and be the only one that can map an item."""
+        sick = (member for member in self._roster.set_aside() if member.cause is Cause.SICK)
+        if unasked := [member for member in sick if not (member.recalls or self._records[member].failures)]:
+            self._roster.recall(unasked, now)
+        return bool(unasked)
 
     def _awaits_another_node(self, work: WorkRecord) -> bool:
         """One that has not tried it, and has only just gone silent or has stood in for nodes that keep failing.
@@ -365,7 +372,9 @@ class Attempts:
         for span, (work, _) in list(self._suspects.items()):
             doubted = [attempt for attempt in work.attempts if attempt.is_void or self._has_a_past(attempt.member)]
             untried = (member for member in healers if not work.tries_on(member))
-            healer = next((m for m in untried if doubted or m.is_newcomer or Cause.SILENT in m.past_causes), None)
+            healer = next(
+                (m for m in untried if doubted or m.is_newcomer or m.recalls or Cause.SILENT in m.past_causes), None
+            )
             if ranges.contains(self._done, span):  # a spare copy has succeeded
                 del self._suspects[span]
             elif healer and not work.is_reopened:

@@ -54,6 +54,7 @@ from .workers import WorkerTable
 LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
 COUNT_WAITING_S = 0.02  # idle slots are sampled, since a count at each event would slow short tasks
 JOBS_AT_EASE = 32  # with many more, a node's time goes on switching between them
+ANSWERS_SHARE = 1 / 64
 _RECENT_JOBS = 16
 
 
@@ -136,14 +137,18 @@ class Scheduler:
     def place_answer(self, job_id: JobId, nbytes: int, *, is_last_resort: bool) -> bool | None:
         """Whether a driver's answer is to be in memory, where it stays until its job ends. None if that has.
 
-        Workers keep it mapped, so it cannot be spilled later. Unless the disk refuses, it leaves half the memory free.
+        Workers keep it mapped, so it cannot be spilled when a task needs the room. So unless the disk refuses, a job's
+        answers take only a small share.
         """
         if (job := self._admitted(job_id)) is None:
             return None
-        keep_free = job.working_bytes if is_last_resort else max(job.working_bytes, self.usable // 2)
         unused = self.ledger.cached_bytes + sum(worker.private_bytes for worker in self.workers.idle())
-        is_ample = nbytes + keep_free <= self.budget.free_bytes() + unused
-        return is_ample and not self._place(self.ledger.reserve(job_id, 0), nbytes)
+        is_allowed = is_last_resort or job.answer_bytes + nbytes <= ANSWERS_SHARE * self.usable
+        if not is_allowed or nbytes + job.working_bytes > self.budget.free_bytes() + unused:
+            return False
+        on_disk = self._place(self.ledger.reserve(job_id, 0), nbytes)
+        job.answer_bytes += 0 if on_disk else nbytes
+        return not on_disk
 
     def fetched(self, job_id: JobId, value: ValueId, nbytes: int, makers: Makers = ()) -> bool:
         """A page or a piece has come. False if it is no longer wanted."""
