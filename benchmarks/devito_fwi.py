@@ -6,7 +6,6 @@ after its operators are built, and those shots also check the bits.
 
 import argparse
 import time
-import warnings
 
 import numpy as np
 from devito import Function, configuration, norm
@@ -20,7 +19,6 @@ for option, default in {"cells": 321, "shots": 64, "iterations": 5, "workers": 8
     parser.add_argument(f"--{option}", type=int, default=default)
 args = parser.parse_args()
 configuration["log-level"] = "WARNING"
-warnings.filterwarnings("ignore", "fn changed")
 
 spacing = 1000 / (args.cells - 1)
 grid = {"shape": (args.cells, args.cells), "spacing": (spacing, spacing), "origin": (0, 0), "nbl": 40}
@@ -48,7 +46,8 @@ def fwi_gradient(map_reduce, shots):
         return 0.5 * norm(residual) ** 2, np.array(gradient.data)
 
     began = time.perf_counter()
-    return *map_reduce(shot, treefold.add, range(shots)), time.perf_counter() - began
+    work_space = [solver, geometry, residual, observed, modelled]
+    return *map_reduce(shot, treefold.add, range(shots), scratch=work_space), time.perf_counter() - began
 
 
 calls_s = []

@@ -97,6 +97,7 @@ def ricker(frequency, samples):
 
 
 cached_solver = functools.cache(Solver)  # building one takes seconds, so each process keeps its own
+WORK_SPACE = [cached_solver]  # every shot overwrites a solver's fields before it reads them
 
 
 def solver_for(velocity, shot):

@@ -2,7 +2,7 @@
 
 import numpy as np
 import survey
-from acoustic import misfit_and_gradient
+from acoustic import WORK_SPACE, misfit_and_gradient
 from scipy.optimize import Bounds, minimize
 
 import treefold
@@ -33,7 +33,7 @@ def objective(x):
         misfit, gradient = misfit_and_gradient(velocity, shot, FREQUENCY)
         return misfit, treefold.Window(gradient, offset=(shot.columns.start, 0), shape=velocity.shape)
 
-    misfit, gradient = options.map_reduce(one_shot, treefold.add, shots)
+    misfit, gradient = options.map_reduce(one_shot, treefold.add, shots, scratch=WORK_SPACE)
     print(f"misfit {misfit!r}, gradient digest {survey.digest(gradient)}", flush=True)
     return misfit, (gradient * -2 / velocity**3 * scale).ravel()
 

@@ -4,7 +4,7 @@ import operator
 
 import numpy as np
 import survey
-from acoustic import misfit_and_gradient
+from acoustic import WORK_SPACE, misfit_and_gradient
 from scipy.ndimage import laplace
 
 import treefold
@@ -24,7 +24,7 @@ def migrate(shot):
 
 
 print(f"migrating {segy}", flush=True)
-image = options.map_reduce(migrate, operator.add, survey.read_shots(segy))
+image = options.map_reduce(migrate, operator.add, survey.read_shots(segy), scratch=WORK_SPACE)
 print("image digest", survey.digest(image))
 
 section = laplace(image) * np.arange(image.shape[1]) * ~survey.is_water(true)  # less backscatter, more at depth

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import segyio
-from acoustic import SPACING, STEP, Shot, solver_for
+from acoustic import SPACING, STEP, WORK_SPACE, Shot, solver_for
 from PIL import Image
 from scipy.ndimage import gaussian_filter
 from segyio import TraceField
@@ -66,7 +66,7 @@ def write_survey(path, velocity, frequency, options):
         return [shot]
 
     source_cells = np.linspace(5, len(velocity) - 6, options.shots).round().astype(int)
-    shots = options.map_reduce(model_shot, operator.add, source_cells)
+    shots = options.map_reduce(model_shot, operator.add, source_cells, scratch=WORK_SPACE)
 
     spec = segyio.spec()
     spec.format, spec.samples = segyio.SegySampleFormat.IEEE_FLOAT_4_BYTE, STEP * np.arange(samples)

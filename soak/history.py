@@ -9,7 +9,7 @@ from itertools import pairwise
 from operator import itemgetter
 from typing import NamedTuple
 
-from soak.jobs import Spec, state_name
+from soak.jobs import Spec
 from soak.record import Event
 
 HARMLESS_NOTES = ("", "its link was slow")  # load alone can cause these
@@ -114,10 +114,6 @@ class History:
     def was_killed(self, driver: str) -> bool:
         pid = self.start_of(driver)["pid"]
         return any(fault["kind"].endswith("driver killed") and fault["pid"] == pid for fault in self.faults)
-
-    def warning(self, call: Call) -> str:
-        """The one that names the variable which its `fn` changes, if there was any."""
-        return next((event["text"] for event in self.events["warning"] if state_name(call.spec) in event["text"]), "")
 
     def stalled_s(self, driver: str, start: float, stop: float) -> float:
         """For how much of this time the driver's process was not running."""

@@ -19,6 +19,7 @@ KINDS = {"hash": 5, "list": 1, "striped": 4, "maximum": 1, "whole": 2, "in place
 KINDS |= {"unseeded": 2}
 ARRAY_KINDS = {"striped": "f4", "maximum": "f4", "whole": "f8", "in place": "f4"}
 HABITS = {"": 75, "work array": 12, "listed work array": 6, "impure": 7}
+REFUSED_HABITS = ("work array", "impure")
 RECORD_SHAPES = [(60, 20_000), (700, 1000), (150, 2), (9000, 1), (17_000, 100)]  # items, and words in each
 TROUBLES = {"": 80, "cancel": 5, "timeout": 4, "raises": 4, "crashes": 4, "too large": 3}
 METERED_MODEL_BYTES = 64 * MIB
@@ -70,7 +71,7 @@ def build(
 
 
 def state_name(spec: Spec) -> str:
-    """Of the variable that `fn` changes. It tells which call a warning is about."""
+    """Of the variable that `fn` changes."""
     return f"state{spec['seed']}"
 
 

@@ -7,7 +7,7 @@ from itertools import combinations, pairwise
 
 from soak import reference
 from soak.history import AFTERMATH_S, Attempt, Call, History
-from soak.jobs import ARRAY_KINDS, METERED_MODEL_BYTES, MIB, state_name
+from soak.jobs import ARRAY_KINDS, METERED_MODEL_BYTES, MIB, REFUSED_HABITS, state_name
 from soak.record import Event
 from testbed.sickness import IN_FN, SICKNESSES
 
@@ -49,7 +49,9 @@ def _ending(call: Call) -> str:
 
 
 def _ended_with(history: History, trouble: str) -> list[Call]:
-    return [call for call in history.calls if call.spec["trouble"] == trouble and "end" in call.later]
+    """An `fn` that writes may be refused before its trouble comes."""
+    ended = (call for call in history.calls if call.spec["trouble"] == trouble and "end" in call.later)
+    return [call for call in ended if not (call.spec["habit"] in REFUSED_HABITS and call.raised("ImpureFunction"))]
 
 
 def _blames_an_item(call: Call) -> bool:
@@ -63,7 +65,7 @@ def _running_s(history: History, call: Call, since: float) -> float:
 
 def same_bits(history: History) -> Findings:
     sound = (call for call in history.succeeded if call.spec["bad_item"] is None or call.spec["replaced"])
-    calls = [call for call in sound if call.spec["habit"] != "impure"]
+    calls = [call for call in sound if call.spec["habit"] not in REFUSED_HABITS]
     with ProcessPoolExecutor(CHECKING_PROCESSES) as pool:
         for call, right in zip(calls, pool.map(reference.expected, [call.spec for call in calls]), strict=True):
             yield _unless(call.result == right, call, f"the result is {call.result}, but the tree gives {right}")
@@ -76,24 +78,11 @@ def one_attempt_in_every_cell(history: History) -> Findings:
 
 
 def impure_fn_is_caught(history: History) -> Findings:
-    """Every item depends on those before it, so no sample can miss that."""
-    for call in (call for call in _ended_with(history, "") if call.spec["habit"] == "impure"):
-        if not call.result:
+    """Only a call's own trouble, or an error that `sick_nodes_end_no_job` judges, may come before the refusal."""
+    for call in (call for call in history.calls if call.spec["habit"] in REFUSED_HABITS and "end" in call.later):
+        if call.result or call.raised("ImpureFunction") or not (call.spec["trouble"] or _blames_an_item(call)):
             named = call.raised("ImpureFunction") and state_name(call.spec) in call.error["message"]
             yield _unless(named, call, _ending(call))
-            continue
-        may_have_raised = any(fault["kind"] == "raising" for fault in history.faults_during(call.start, call.stop))
-        facts = {
-            "it gave a result, and no word that a loop may differ": "another answer" in history.warning(call),
-            "its result follows the schedule": may_have_raised or call.result == reference.expected(call.spec),
-        }
-        yield _all_hold(facts, call)
-
-
-def lost_update_is_named(history: History) -> Findings:
-    for call in (call for call in history.succeeded if call.spec["habit"].endswith("work array")):
-        text = history.warning(call)
-        yield _unless(bool(text) == (call.spec["habit"] == "work array"), call, text or "there was no warning")
 
 
 def writable_result(history: History) -> Findings:
@@ -115,7 +104,7 @@ def no_hang(history: History) -> Findings:
 
 def finishes(history: History) -> Findings:
     for call in _ended_with(history, ""):
-        if not _blames_an_item(call) and call.spec["habit"] != "impure":
+        if not _blames_an_item(call) and call.spec["habit"] not in REFUSED_HABITS:
             yield _unless(call.result, call, _ending(call))
 
 
@@ -314,8 +303,6 @@ def striped_if_elementwise(history: History) -> Findings:
         due = {"striped" if call.spec["kind"] in STRIPED_KINDS else "whole"}
         if call.spec["kind"] == "list":
             due.add("gathered")
-        if call.spec["habit"] in ("work array", "impure") and "check of fn" in call.report["reduction_reason"]:
-            due.add("whole")
         yield _unless(call.report["reduction"] in due, call, f"its reduction was {call.report['reduction']}")
 
 
@@ -489,7 +476,6 @@ PROMISES: list[Callable[[History], Findings]] = [
     same_bits,
     one_attempt_in_every_cell,
     impure_fn_is_caught,
-    lost_update_is_named,
     writable_result,
     no_hang,
     finishes,

@@ -119,9 +119,8 @@ class SoundRecord:
         tiny = {"count": 1, "model": {"seed": 2, "bytes": 800, "texture": "noise", "edits": []}}
         self.unseeded = self.call(kind="unseeded", **tiny)
         self.impure = self.call(error("ImpureFunction", "fn changes `state5`"), habit="impure", seed=5, **tiny)
-        self.unchecked, self.refilled = self.call(habit="impure", **tiny), self.call(habit="work array", seed=6, **tiny)
-        self.doubt = self.add("warning", text=f"fn changed `{jobs.state_name(SPEC)}`; a loop may give another answer")
-        self.warning = self.add("warning", text="fn changed `state6`")
+        self.unlisted = self.call(error("ImpureFunction", "fn changes `state6`"), habit="work array", seed=6, **tiny)
+        self.refilled = self.call(habit="listed work array", seed=7, **tiny)
         self.memory = self.add("memory", address=NODE, peak_bytes=10**9, limit_bytes=10**9, disk_bytes=0)
         saving, self.resumed = self.call(saved=True, **tiny), self.call(saved=True, **tiny)
         self.add("saved", call=saving["call"]["call"], items=1)
@@ -220,15 +219,14 @@ PLANTED = {
     "another grouping": ("same_bits", lambda r: r.plain["end"].update(result=result_of(range(7), left_fold))),
     "a stale model": ("same_bits", lambda r: r.first["call"]["spec"]["model"]["edits"].append(5)),
     "halves of two attempts": ("one_attempt_in_every_cell", lambda r: r.unseeded["end"].update(draws=2)),
-    "an impure fn passed in silence": ("impure_fn_is_caught", lambda r: r.without(r.doubt)),
-    "bits that follow the schedule": ("impure_fn_is_caught", lambda r: r.unchecked["end"].update(result="other")),
-    "an impure variable not named": ("impure_fn_is_caught", lambda r: r.impure["end"]["error"].update(message="")),
-    "a work array refused": ("finishes", lambda r: r.fail(r.refilled, "ImpureFunction", "JobError")),
-    "a lost update": ("lost_update_is_named", lambda r: r.without(r.warning)),
-    "a warning of scratch": (
-        "lost_update_is_named",
-        lambda r: r.refilled["call"]["spec"].update(habit="listed work array"),
+    "an impure fn passed": ("impure_fn_is_caught", lambda r: r.refilled["call"]["spec"].update(habit="impure")),
+    "a lost update": ("impure_fn_is_caught", lambda r: r.refilled["call"]["spec"].update(habit="work array")),
+    "a write with another error": (
+        "impure_fn_is_caught",
+        lambda r: r.unlisted["end"]["error"].update(types=["KeyError"]),
     ),
+    "an impure variable not named": ("impure_fn_is_caught", lambda r: r.impure["end"]["error"].update(message="")),
+    "a listed work array refused": ("finishes", lambda r: r.fail(r.refilled, "ImpureFunction", "JobError")),
     "memory that a node did not count": ("within_memory_by_kernel", lambda r: r.memory.update(peak_bytes=10**9 + 1)),
     "a read-only result": ("writable_result", lambda r: r.plain["end"].update(writable=False)),
     "no ending": ("no_hang", lambda r: r.without(r.raises["end"])),
@@ -261,10 +259,6 @@ PLANTED = {
     "a needless relay": ("driver_link_spared", lambda r: r.last["report"].update(driver_bytes_relayed=1)),
     "a second model sent": ("driver_link_spared", lambda r: r.last["report"].update(driver_model_bytes_sent=2 << 24)),
     "a sum merged whole": ("striped_if_elementwise", lambda r: r.plain["report"].update(reduction="whole")),
-    "a sum merged whole for a check that it needed not": (
-        "striped_if_elementwise",
-        lambda r: r.plain["report"].update(reduction="whole", reduction_reason="the check of fn needed it"),
-    ),
     "a cache miss": ("only_changes_travel", lambda r: r.plain["node"].update(model_bytes_received=MODEL_BYTES)),
     "a good item replaced": ("only_bad_items_replaced", lambda r: r.plain["report"].update(bad_items={"3": "OSError"})),
     "a bad item not listed": ("only_bad_items_replaced", lambda r: r.replaced["report"].update(bad_items={})),

@@ -29,7 +29,6 @@ def home(request):
 @pytest.fixture
 def check(clusters, layout, home, tmp_path):
     with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "fn changed")
         warnings.filterwarnings("ignore", "Pickle, copy.* itertools", DeprecationWarning)
         yield Check(clusters(layout), layout.items, home, tmp_path)
 

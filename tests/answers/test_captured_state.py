@@ -1,10 +1,10 @@
-"""fn may write to what it captures, if no item's value depends on that."""
+"""fn may write to what it captures only if `scratch=` lists it."""
 
+import textwrap
 import warnings
 
 import pytest
 from program_tables import LAYOUTS, Check, Program, table
-from serial_loop import plain
 
 import treefold
 
@@ -104,45 +104,24 @@ VIEWS = {
     """,
 }
 
-HARMLESS = {
-    "defaultdict": "statics = collections.defaultdict(float, {3: 0.5})\nfn = lambda i: statics[i]",
-    "memo": "memo = {}\nfn = lambda i: memo.setdefault(i % 3, (i % 3) ** 2)",
-    "log": "seen = []\nfn = lambda i: seen.append(i) or i",
-    "table built on first use": """
-        lookup = None
-        def fn(i):
-            global lookup
-            if lookup is None:
-                lookup = np.arange(SIZE)
-            return int(lookup[i % 6])
-    """,
-    "value with a timing": """
-        import time
-        calls = [0]
-        def timed(i):
-            calls[0] += 1
-            return i, time.perf_counter()
-        program = lambda run: run(timed, treefold.add, range(COUNT))[0]
-    """,
-    "set of plain objects": """
-        class Pick:
-            def __init__(self, time):
-                self.time = time
-        memo = {}
-        picks = lambda i: {Pick(memo.setdefault(i, i * i) + k) for k in range(20)}
-        program = lambda run: sorted(pick.time for pick in run(picks, operator.or_, range(COUNT)))
+LISTED = {
+    "defaultdict": "kept = collections.defaultdict(float, {3: 0.5})\nfn = lambda i: kept[i]",
+    "memo": "kept = {}\nfn = lambda i: kept.setdefault(i % 3, (i % 3) ** 2)",
+    "log": "kept = []\nfn = lambda i: kept.append(i) or i",
+    "array": "kept = np.zeros(SIZE)\nfn = lambda i: kept.fill(i + 1) or float(kept.sum())",
+    "RandomState reseeded": "kept = np.random.RandomState()\nfn = lambda i: kept.seed(i) or [kept.rand()]",
+    "Random reseeded": "kept = random.Random()\nfn = lambda i: kept.seed(i) or [kept.random()]",
+    "frame": """
+        # needs: pandas
+        import pandas
+        kept = pandas.Series(np.zeros(12))
+        fn = lambda i: kept.update({i: 1}) or i
     """,
     "matrix that spsolve sorts": """
         # needs: scipy
         import scipy.sparse.linalg
-        matrix = scipy.sparse.csr_matrix(([1.0, 4.0, 5.0, 1.0], [1, 0, 1, 0], [0, 2, 4]))
-        fn = lambda i: [scipy.sparse.linalg.spsolve(matrix, np.array([i, 1.0]))]
-    """,
-    "frame with caches": """
-        # needs: pandas
-        import pandas as pd
-        picks = pd.DataFrame({"time": np.arange(240.0)}, index=np.arange(240) % 24)
-        fn = lambda i: float(picks.loc[i, "time"].sum())
+        kept = scipy.sparse.csr_matrix(([1.0, 4.0, 5.0, 1.0], [1, 0, 1, 0], [0, 2, 4]))
+        fn = lambda i: [scipy.sparse.linalg.spsolve(kept, np.array([i, 1.0]))]
     """,
 }
 
@@ -242,8 +221,6 @@ SEEDED = {
     "random's global": "fn = lambda i: random.seed(i) or [random.random()]",
     "the same seed each time": "fn = lambda i: np.random.seed(0) or [np.random.rand() + i]",
     "own generator": "fn = lambda i: [np.random.default_rng([7, i]).random()]",
-    "captured and reseeded": "rng = np.random.RandomState()\nfn = lambda i: rng.seed(i) or [rng.rand()]",
-    "captured Random reseeded": "rng = random.Random()\nfn = lambda i: rng.seed(i) or [rng.random()]",
     "a generator for each item": "items = np.random.default_rng(0).spawn(COUNT)\nfn = lambda rng: [rng.random()]",
 }
 
@@ -262,24 +239,9 @@ UNSEEDED = {
     """,
 }
 
-WARNED = {
-    "dict": "kept = {}\nfn = lambda i: kept.setdefault(i, i * i)",
-    "list": "kept = []\nfn = lambda i: kept.append(i) or i",
-    "array": "kept = np.zeros(SIZE)\nfn = lambda i: kept.fill(i + 1) or float(kept.sum())",
-}
-
 MAPPED = 'out = np.memmap("out.bin", float, "w+", shape=12)\nfn = lambda i: out.put(i, 1) or i\n'
 DRAWING = "fn = lambda item: [item[1].random()]\n"
 LOST_UPDATES = {
-    "number": ("calls = 0\ndef fn(i):\n    global calls\n    calls += 1\n    return i", "`calls`"),
-    "frame": (
-        "# needs: pandas\nimport pandas\nout = pandas.Series(np.zeros(12))\nfn = lambda i: out.update({i: 1}) or i",
-        "`out`",
-    ),
-    "fn that cannot be repeated": (
-        "seen = []\nfn = lambda i: os.mkdir(str(i)) or seen.append(i) or i",
-        "No other item",
-    ),
     "memory map under scratch=True": (MAPPED + "options = dict(scratch=True)", "memory map"),
     "memory map that is listed": (MAPPED + "options = dict(scratch=[out])", ""),
     "generators that the caller holds": (
@@ -297,14 +259,18 @@ LOST_UPDATES = {
 }
 
 
+WORK_ARRAYS = ["field", "left", "right", "words", "headers", "row", "raw", "samples", "grid", "work"]
+WORK_SPACE = f"[globals()[name] for name in {WORK_ARRAYS} if name in globals()]"
+
+
+def with_scratch(program, scratch):
+    return program._replace(text=f"{textwrap.dedent(program.text)}\noptions = dict(scratch={scratch})")
+
+
 @table(VIEWS)
 def test_views_and_work_arrays(check, program):
-    check.same(program)
-
-
-@table(HARMLESS)
-def test_harmless_writes(check, program):
-    check.same(program)
+    """Views of what is listed need not be."""
+    check.same(with_scratch(program, "[grid.field]" if "grid.py" in program.text else WORK_SPACE))
 
 
 @table(IMPURE, "program, name")
@@ -322,13 +288,12 @@ def test_unseeded_draws_are_refused(check, program):
     check.refused(program, treefold.ImpureFunction, "[Ss]eed")
 
 
-@table(WARNED)
-@pytest.mark.parametrize("scratch", ["False", "[kept]", "True"])
-def test_a_change_is_named_in_a_warning_unless_it_is_scratch(check, program, scratch):
-    with warnings.catch_warnings(record=True) as seen:
-        warnings.simplefilter("always")
-        check.same(program._replace(text=f"{program.text}\noptions = dict(scratch={scratch})"))
-    assert any("kept" in str(each.message) for each in seen) == (scratch == "False")
+@table(LISTED)
+def test_a_change_is_refused_unless_it_is_scratch(check, program):
+    check.refused(program, treefold.ImpureFunction, "kept")
+    with warnings.catch_warnings(action="error", category=UserWarning):
+        check.same(with_scratch(program, "[kept]"))
+        check.same(with_scratch(program, "True"))
 
 
 LONG_ITEMS = """
@@ -341,13 +306,8 @@ LONG_ITEMS = """
 """
 
 
-def test_long_items_are_checked_as_short_ones_are(clusters, tmp_path):
-    Check(clusters(LAYOUTS[0]), 3, "script", tmp_path).refused(Program(LONG_ITEMS), treefold.ImpureFunction, "seen")
-
-
-def test_with_a_worker_for_each_long_item_all_start_from_the_callers_state(clusters, tmp_path):
-    with pytest.warns(Warning, match="`seen`.*a loop may give another answer"):
-        assert Check(clusters(LAYOUTS[1]), 3, "script", tmp_path).by_cluster(Program(LONG_ITEMS)) == plain([1, 1, 1])
+def test_long_items_are_checked_as_short_ones_are(clusters, layout, tmp_path):
+    Check(clusters(layout), 3, "script", tmp_path).refused(Program(LONG_ITEMS), treefold.ImpureFunction, "seen")
 
 
 SLOW_TO_READ = {
@@ -373,8 +333,7 @@ def fn(i):
 
 @table({name: LATE_CHANGE.format(*row) for name, row in SLOW_TO_READ.items()})
 def test_one_late_change_is_seen_in_state_that_is_slow_to_read(clusters, tmp_path, program):
-    with pytest.warns(Warning, match="fn changed `state`"):
-        Check(clusters(LAYOUTS[1]), 12, "script", tmp_path).same(program)
+    Check(clusters(LAYOUTS[1]), 12, "script", tmp_path).refused(program, treefold.ImpureFunction, "changes `state`")
     with warnings.catch_warnings(action="error"):
         unchanged = program._replace(text=program.text.replace("i == 290", "i < 0"))
         Check(clusters(LAYOUTS[1]), 12, "script", tmp_path).same(unchanged)
@@ -387,35 +346,6 @@ def test_a_lost_update_is_never_silent(clusters, tmp_path, program, name):
         Check(clusters(LAYOUTS[1]), 12, "script", tmp_path).same(program)
     said = " ".join(str(each.message) for each in seen if "fn changed" in str(each.message))
     assert name in said if name else not said
-
-
-SWITCHES = {
-    "float": ("s = 0.0", "work[:] *= s", "s = 0.5"),
-    "number of a mode": ("s = 1", "s == 1 and work.fill(0)", "s = 2"),
-    "entry": ("s = {'clear': True}", "s['clear'] and work.fill(0)", "s['clear'] = False"),
-    "enum": ("import enum\nM = enum.Enum('M', 'A B')\ns = M.A", "s is M.A and work.fill(0)", "s = M.B"),
-    "function": ("both = [lambda: work.fill(0),\nlambda: work.size]\ns = both[0]", "both and s()", "s = both[1]"),
-    "small array": ("s = np.zeros(4)", "work[:] *= s", "s[0] = 1"),
-    "environment": ("os.environ['C'] = '1'", "int(os.environ['C']) and work.fill(0)", "os.environ['C'] = '0'"),
-}
-THIRD_CALL = """
-work = np.zeros(4)
-{}
-def fn(i):
-    {}
-    work[:] += i + 1
-    return float(work.sum())
-def program(run):
-    global s
-    assert run(fn, operator.add, range(24)) == run(fn, operator.add, range(24))
-    {}
-    return run(fn, operator.add, range(24))
-"""
-
-
-@table({name: THIRD_CALL.format(*row) for name, row in SWITCHES.items()})
-def test_a_pass_does_not_cover_other_small_values(check, program):
-    check.refused(program, treefold.ImpureFunction, "work")
 
 
 COUNTS = "def fn(item):\n    item[1]['n'] += 1\n    return item[1]['n']\nitems = [(i, dict(n=0)) for i in range(N)]\n"
@@ -435,13 +365,13 @@ FAR_APART = {
     "item": COUNTS + "items[-9] = items[11]",
     "list": "items = [[] for _ in range(N // 2 + 1)] * 2\nfn = lambda item: item.append(1) or len(item)",
     "attribute": STATIONS + "for s in stations: s.n = 0\ndef fn(item):\n    item[0].n += 1\n    return item[0].n",
+    "memo": STATIONS + "fn = lambda item: vars(item[0]).setdefault('x', 1)",
+    "captured": "items = [[] for _ in range(N)]\nfn = lambda it: it.append(1) or len(items)",
 }
 CHANGED_ITEMS = {
-    "its own": (COUNTS, ""),
-    "beside a shared one": (COUNTS + "items[-9] += (shared := [],)\nitems[11] += (shared,)", ""),
-    "listed": (STATIONS + "fn, options = lambda it: setattr(it[0], 'x', 1) or 1, dict(scratch=stations[:])", ""),
-    "memo": (STATIONS + "fn = lambda item: vars(item[0]).setdefault('x', 1)", "may give another answer"),
-    "captured": ("items = [[] for _ in range(N)]\nfn = lambda it: it.append(1) or len(items)", "fn hold too"),
+    "its own": COUNTS,
+    "beside a shared one": COUNTS + "items[-9] += (shared := [],)\nitems[11] += (shared,)",
+    "listed": STATIONS + "fn, options = lambda it: setattr(it[0], 'x', 1) or 1, dict(scratch=stations[:])",
 }
 
 
@@ -449,16 +379,13 @@ CHANGED_ITEMS = {
 @pytest.mark.parametrize("count", [1000, 10_000])
 def test_a_change_to_an_object_that_distant_items_share_is_refused(clusters, layout, tmp_path, program, count):
     program = program._replace(text=f"N = {count}\n{program.text}")
-    Check(clusters(layout), 0, "script", tmp_path).refused(program, treefold.ImpureFunction, "items share")
+    Check(clusters(layout), 0, "script", tmp_path).refused(program, treefold.ImpureFunction, "items share|`items`")
 
 
-@table(CHANGED_ITEMS, "program, words")
-def test_other_changes_to_items_give_the_loops_value(clusters, layout, tmp_path, program, words):
-    with warnings.catch_warnings(record=True) as seen:
-        warnings.simplefilter("always")
+@table(CHANGED_ITEMS)
+def test_other_changes_to_items_give_the_loops_value(clusters, layout, tmp_path, program):
+    with warnings.catch_warnings(action="error"):
         Check(clusters(layout), 0, "script", tmp_path).same(program._replace(text=f"N = 1000\n{program.text}"))
-    said = " ".join(str(each.message) for each in seen if "fn changed" in str(each.message))
-    assert words in said if words else not said
 
 
 def test_scratch_excuses_only_what_it_lists(check):
@@ -466,7 +393,7 @@ def test_scratch_excuses_only_what_it_lists(check):
     check.refused(Program(text + "\noptions = dict(scratch=[memo])"), treefold.ImpureFunction, "seen")
 
 
-@table({"work array": WARNED["array"]})
+@table({"work array": LISTED["array"]})
 def test_the_next_job_starts_from_the_callers_state(check, program):
-    second = "\ndef program(run):\n    run(fn, max, range(COUNT))\n    kept[:] = 0\n"
+    second = "\ndef program(run):\n    run(fn, max, range(COUNT), scratch=[kept])\n    kept[:] = 0\n"
     check.same(program._replace(text=program.text + second + "    return run(lambda i: kept.max(), max, range(9))"))

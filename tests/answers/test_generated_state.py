@@ -65,7 +65,7 @@ def draw_shape(rng, count):
 
 def draw_program(rng, nbytes):
     """Each item overwrites the same cells before it reads, or restores what it changes. So none depends on another."""
-    setup, before, reads, after, between = [], [], [], [], []
+    setup, before, reads, after, between, written = [], [], [], [], [], []
     for base in range(rng.randint(1, 3)):
         dtype = rng.choice(DTYPES if nbytes > 40 else DTYPES[:2])
         shape = draw_shape(
@@ -82,7 +82,7 @@ def draw_program(rng, nbytes):
             views.append(fetch.format(**names))
         reads += (f"describe({view})" for view in views)
         target = rng.choice(views)
-        match rng.choice(["read", "overwrite", "overwrite part", "perturb"]):
+        match use := rng.choice(["read", "overwrite", "overwrite part", "perturb"]):
             case "overwrite":
                 before.append(f"{target}[...] = i")
             case "overwrite part":
@@ -90,13 +90,15 @@ def draw_program(rng, nbytes):
             case "perturb":
                 before.append(f"saved{base} = {target}.flat[-1]; {target}.flat[-1] = 100 + i")
                 after.append(f"{target}.flat[-1] = saved{base}")
+        written += views if use.startswith("overwrite") else []
         if rng.random() < 0.5:
             between.append(f"{rng.choice(views)}.flat[0] = 99")
     for statement, read in rng.sample(BOOKKEEPING, rng.randrange(3)):
         before.append(statement)
         reads.append(read)
     fn = ["def fn(i):", *before, f"value = [gain, {', '.join(reads)}]", *after, "return [value]"]
-    job = "run(fn, operator.add, range(min(COUNT, 3)))" if nbytes > 1e7 else "run(fn, operator.add, range(COUNT))"
+    scratch = "True" if "store.last" in reads else f"[calls, memo, defaults, {', '.join(written)}]"
+    job = f"run(fn, operator.add, range({'min(COUNT, 3)' if nbytes > 1e7 else 'COUNT'}), scratch={scratch})"
     program = ["def program(run):", "global gain", f"first = {job}", "gain = 2", *between, f"return first, {job}"]
     return Program("\n".join([START, *setup, "del base", "\n    ".join(fn), "\n    ".join(program)]))
 
@@ -107,7 +109,6 @@ def cases():
     return [pytest.param(seed, nbytes, id=f"seed{seed}-{nbytes}B") for seed, nbytes in enumerate(sizes)]
 
 
-@pytest.mark.filterwarnings("ignore:fn changed")
 @pytest.mark.parametrize(("seed", "nbytes"), cases())
 def test_the_cluster_gives_the_loops_answer(clusters, tmp_path, seed, nbytes):
     rng = random.Random(seed)

@@ -74,9 +74,6 @@ ITEMS = {
         items = [np.full(SIZE, i) for i in range(COUNT)]
         fn = lambda trace: np.multiply(trace, 2, out=trace)
     """,
-    "overlapping work space": TRACES
-    + "items = [(i, data[: SIZE + i]) for i in range(COUNT)]\n"
-    + "fn = lambda item: [item[1].fill(item[0]) or float(item[1].sum())]",
     "overlapping slices of a frame, which copy on write": """
         # needs: pandas
         import pandas
@@ -87,10 +84,10 @@ ITEMS = {
             rows.iloc[:, 0] += 1
             return float(rows.gain.sum())
     """,
-    "overlapping windows of a private map": TRACES
-    + "data.tofile('data')\ndata = np.memmap('data', data.dtype, 'c')\n"
-    + "items = [data[i * SIZE : (i + 2) * SIZE] for i in range(COUNT)]\n"
-    + "fn = lambda view: float(np.clip(view, 1, 2, out=view).sum())",
+    "item with a view of its own array": """
+        items = [(data, data[1:]) for data in map(np.zeros, [SIZE] * COUNT)]
+        fn = lambda item: item[0].fill(1) or float(item[1].sum())
+    """,
     "columns that fn overwrites": TRACES
     + "fn, items = lambda view: float(np.add(view, 1, out=view).sum()), list(data.reshape(SIZE, -1).T)",
     "item that is also captured": """
@@ -104,6 +101,18 @@ ITEMS = {
 }
 
 SHARED_AND_CHANGED = {
+    "overlapping work space": TRACES
+    + "items = [(i, data[: SIZE + i]) for i in range(COUNT)]\n"
+    + "fn = lambda item: [item[1].fill(item[0]) or float(item[1].sum())]",
+    "overlapping windows of a private map": TRACES
+    + "data.tofile('data')\ndata = np.memmap('data', data.dtype, 'c')\n"
+    + "items = [data[i * SIZE : (i + 2) * SIZE] for i in range(COUNT)]\n"
+    + "fn = lambda view: float(np.clip(view, 1, 2, out=view).sum())",
+    "item that fn changes and reads by another name": """
+        items = [[] for _ in range(COUNT)]
+        ref = items[3]
+        fn = lambda item: item.append(1) or [len(ref) if item is ref else 0]
+    """,
     "item that fn captures": """
         items = [{"uses": 0} for _ in range(1000)]
         ref = items[500]
@@ -198,11 +207,6 @@ IDENTITY = {
         items = [(Shot(0), np.zeros(SIZE)) for _ in range(COUNT)]
         shot, trace = items[1][0], items[2][1]
         fn = lambda item: [(item[0] is shot, item[1] is trace)]
-    """,
-    "item that fn changes and reads by another name": """
-        items = [[] for _ in range(COUNT)]
-        ref = items[3]
-        fn = lambda item: item.append(1) or [len(ref) if item is ref else 0]
     """,
     "sentinel": """
         NO_PICK = object()

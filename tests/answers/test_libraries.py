@@ -52,7 +52,7 @@ PROGRAMS = {
             return [net.weight.grad.numpy().copy()]
         def program(run):
             fns = gradient, lambda i: staging.fill(i) or float(batch.sum()), lambda i: [net(batches[i]).sum()]
-            gradients, staged, losses = (run(fn, operator.add, range(COUNT)) for fn in fns)
+            gradients, staged, losses = (run(fn, operator.add, range(COUNT), scratch=[net, staging]) for fn in fns)
             return gradients, staged, [loss.item() for loss in losses]
         never_zeroed = lambda i: net(batches[i]).sum().backward() or net.weight.grad.numpy().copy()
         try:
@@ -65,7 +65,8 @@ PROGRAMS = {
     "refitted estimator": """
         # needs: sklearn
         import sklearn.svm
-        x, model = np.random.default_rng(0).random((60, 3)), sklearn.svm.SVC()
+        x, model = np.random.default_rng(0).random((60, 3)), sklearn.svm.SVC(random_state=0)
+        options = dict(scratch=[model])
         fn = lambda i: [model.set_params(C=1 + i).fit(x, x[:, 0] > 0.5).score(x, x[:, 0] > 0.5)]
     """,
     "devito shots": """
@@ -73,6 +74,7 @@ PROGRAMS = {
         from devito import Eq, Grid, Operator, TimeFunction
         u = TimeFunction(name="u", grid=Grid(shape=(40, 40), extent=(39.0, 39.0)), space_order=2)
         diffuse = Operator(Eq(u.forward, u + 0.1 * u.laplace))
+        options = dict(scratch=[u])
         def fn(i):
             u.data[:] = 0
             u.data[0, 5 + i, 20] = 1
@@ -115,6 +117,11 @@ PROGRAMS = {
         kernel, untouched, slowness = rays @ smoother, smoother @ rays, np.random.default_rng(0).random((COUNT, 200))
         def program(run):
             shot = lambda i: [kernel @ slowness[i] / kernel.max(), untouched @ slowness[i]]
+            try:
+                run(shot, operator.add, range(COUNT))
+            except treefold.ImpureFunction as error:
+                assert "`kernel`." in str(error) and "sum_duplicates" in str(error) and not kernel.has_sorted_indices
+                kernel.sum_duplicates()
             total = run(shot, operator.add, range(COUNT))
             assert not untouched.has_sorted_indices
             return total

@@ -162,6 +162,7 @@ def square(x):
 import solvers
 solvers.GAIN = 10
 work = np.zeros(1)
+options = dict(scratch=[work])
 def fn(i):
     from solvers import AUTO, square
     work[0] = i
@@ -492,7 +493,7 @@ CACHES = {
         statics = {}
         load = functools.cache(lambda: statics.update(gain=2))
         def step(run, k):
-            return run(lambda i: load() or statics.get("gain", 0), operator.add, range(COUNT))
+            return run(lambda i: load() or statics.get("gain", 0), operator.add, range(COUNT), scratch=[statics])
     """,
     "assigns a global once": """
         gain = 0
@@ -507,7 +508,7 @@ CACHES = {
         memo = {}
         def step(run, k):
             memo.clear()
-            return run(lambda i: memo.setdefault("model", k), operator.add, range(COUNT))
+            return run(lambda i: memo.setdefault("model", k), operator.add, range(COUNT), scratch=[memo])
     """,
     "cached_property": """
         class Grid:

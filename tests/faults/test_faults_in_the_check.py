@@ -2,18 +2,14 @@
 
 import operator
 import os
-import signal
 import time
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 
-import numpy as np
 import psutil
 import pytest
 from traced_job import wait_until
 
 import treefold
-
-pytestmark = pytest.mark.filterwarnings("ignore:fn changed")
 
 
 def counting(folder):
@@ -45,7 +41,7 @@ def cluster():
     cluster.close()
 
 
-@pytest.fixture(params=[2, 8], ids=["at a merge", "in a map"])
+@pytest.fixture(params=[2, 8])
 def count(request):
     return request.param
 
@@ -104,23 +100,3 @@ def test_progress_and_the_report_wait_for_the_check(cluster, count, tmp_path):
     assert job.report.wall_s > 1
     assert isinstance(job.exception(0), treefold.ImpureFunction)
     assert "done" not in [update.phase for update in updates]
-
-
-def test_a_node_on_which_the_check_crashes_stops_trying_once_it_is_set_aside(tmp_path):
-    work = np.zeros(1_000_000, np.float32)
-
-    def fn(i):
-        node, first = str(psutil.Process().parent().ppid()), tmp_path / f"first{i}"
-        if first.exists() and first.read_text() == node and not any(tmp_path.glob("sick*")):
-            (tmp_path / f"sick{node}").touch()
-        if (tmp_path / f"sick{node}").exists():
-            os.kill(os.getpid(), signal.SIGKILL)
-        if not first.exists():
-            first.write_text(node)
-        time.sleep(1)
-        work[:] = i + 1
-        return work
-
-    with treefold.Cluster.local(nodes=3, workers=1) as cluster:
-        assert (cluster.map_reduce(fn, operator.add, range(2)) == 3).all()
-        assert sum(node.worker_crashes for node in cluster.last_report.nodes) <= 6  # two merges, and the probes

@@ -101,11 +101,10 @@ def test_submits_share_one_copy_and_no_edit_leaks_into_any(tmp_path, place):
     assert growth < 3 * 40 * MB
 
 
-@pytest.mark.filterwarnings("ignore:fn changed")
-def test_more_checked_calls_than_there_are_places_all_finish():
+def test_more_calls_than_there_are_places_all_finish():
     def call(_):
         memo = {}
-        return cluster.map_reduce(lambda item: memo.setdefault(item, item), operator.add, range(8), timeout=120)
+        return cluster.map_reduce(lambda i: memo.setdefault(i, i), operator.add, range(8), scratch=[memo], timeout=120)
 
     with treefold.Cluster.local(1, 2) as cluster, ThreadPoolExecutor(3 * USUALLY_AT_ONCE) as callers:
         assert set(callers.map(call, range(3 * USUALLY_AT_ONCE))) == {28}

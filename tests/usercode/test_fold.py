@@ -93,7 +93,7 @@ def test_fn_refills_and_returns_one_buffer(anywhere, kind, size):
         buffer[:] = i
         return wrap(buffer)
 
-    total = anywhere(fn, lambda a, b: wrap(unwrap(a) + unwrap(b)), range(8))
+    total = anywhere(fn, lambda a, b: wrap(unwrap(a) + unwrap(b)), range(8), scratch=[buffer])
     assert (unwrap(total) == 28).all()
 
 
@@ -105,7 +105,7 @@ def test_fn_reuses_a_container(anywhere):
         counts[i % 2] = i
         return counts
 
-    assert anywhere(fn, operator.iadd, range(8)) == {0: 12, 1: 16}
+    assert anywhere(fn, operator.iadd, range(8), scratch=[counts]) == {0: 12, 1: 16}
 
 
 def test_parts_that_a_value_mentions_twice_are_added_once_each(anywhere):
@@ -136,7 +136,7 @@ def test_the_step_with_initial_runs_under_the_callers_settings(anywhere):
 
 def test_op_reuses_its_output(anywhere):
     out = np.zeros(3)
-    assert anywhere(lambda i: np.full(3, i), lambda a, b: np.add(a, b, out=out), range(23))[0] == 253
+    assert anywhere(lambda i: np.full(3, i), lambda a, b: np.add(a, b, out=out), range(23), scratch=[out])[0] == 253
 
 
 @pytest.mark.parametrize("op", [operator.iadd, operator.add, add, lambda a, b: np.add(a, b, out=b)])

@@ -211,12 +211,15 @@ def test_a_modules_locks_and_libraries_work_and_a_file_that_the_caller_opened_is
     write_module("resources.py", RESOURCES)
     import resources
 
-    assert each(cluster, resources.first_letter) == "m"
+    def on_workers():
+        return cluster.map_reduce(lambda _: resources.first_letter(), max, range(4), scratch=True)
+
+    assert on_workers() == "m"
     resources.READER.gain = 2
     resources.UNITS.set("ft")
-    assert each(cluster, resources.first_letter) == resources.first_letter() == "ftft"
+    assert on_workers() == resources.first_letter() == "ftft"
     with resources.HANDLE, pytest.raises(treefold.NotSerializable, match="open it inside fn"):
-        each(cluster, resources.first_letter)
+        on_workers()
 
 
 CACHED = """

@@ -57,8 +57,8 @@ def test_native_code_may_ask_for_writable_memory_and_its_writes_are_seen(remotel
     model = np.zeros(nbytes // 8)
     with warnings.catch_warnings(action="error"):
         assert remotely(lambda i: ctypes.c_double.from_buffer(model).value + i, operator.add, range(8)) == 28
-    with pytest.warns(UserWarning, match="changed `model`"):
-        assert remotely(lambda i: ctypes.memset(model.ctypes.data, 1, 1) and i, operator.add, range(8)) == 28
+    with pytest.raises(ImpureFunction, match="changes `model`"):
+        remotely(lambda i: ctypes.memset(model.ctypes.data, 1, 1) and i, operator.add, range(8))
     with pytest.raises(ImpureFunction, match="changes `model`"):
         remotely(lambda i: ctypes.memset(model.ctypes.data + i, 1, 1) and model[:1].tobytes(), max, range(8))
     assert not model.any()
@@ -78,10 +78,10 @@ def test_op_and_items_are_watched_too(remotely):
         return left + right
 
     items = [(i, model) for i in range(8)]
-    with pytest.warns(UserWarning, match="changed `model`"):
-        assert remotely(int, op, range(8)) == 28
-    with pytest.warns(UserWarning, match="that the items share"):
-        assert remotely(lambda item: item[1].put(0, 5) or item[0], operator.add, items) == 28
+    with pytest.raises(ImpureFunction, match="changes `model`"):
+        remotely(int, op, range(8))
+    with pytest.raises(ImpureFunction, match="that the items share"):
+        remotely(lambda item: item[1].put(0, 5) or item[0], operator.add, items)
     with pytest.raises(ImpureFunction, match="that the items share"):
         remotely(lambda item: item[1].put(item[0], 5) or item[1].sum(), operator.add, items)
     assert (model == 1).all()
@@ -199,7 +199,7 @@ def test_caches_logs_and_scratch_buffers_keep_working(remotely):
         inside[:] = squares.setdefault(i % 4, (i % 4) ** 2)
         return padded.sum() + fibonacci(i)
 
-    assert remotely(fn, operator.add, range(12)) == 3 * 3 * 14 + 232
+    assert remotely(fn, operator.add, range(12), scratch=[log, squares, padded]) == 3 * 3 * 14 + 232
 
 
 @pytest.mark.parametrize("make", [np.ones, bytes])
@@ -218,24 +218,3 @@ def test_a_worker_is_replaced_only_if_an_input_is_still_in_use(make):
         seen = [cluster.map_reduce(kept, max, range(1)) for _ in range(4)]
     assert {value for _, value in seen} == {model[-1]}
     assert (seen[-1] == first) == (make is bytes)  # bytes are the worker's own copy
-
-
-def test_a_pass_is_remembered_and_checked_again_on_the_second_and_fourth_call(tmp_path):
-    work, clears = np.zeros(4), True
-
-    def fn(i):
-        with open(tmp_path / "calls", "a") as log:
-            log.write(".")
-        work[:] = i + 1 + (0 if clears else work)
-        return work.sum()
-
-    def replays():
-        (tmp_path / "calls").write_text("")
-        assert cluster.map_reduce(fn, operator.add, range(8)) == 144
-        return (tmp_path / "calls").stat().st_size - 8
-
-    with treefold.Cluster.local(workers=1) as cluster, pytest.warns(UserWarning, match="work"):
-        assert [replays() for _ in range(6)] == [2, 1, 0, 1, 0, 0]
-        clears = False
-        with pytest.raises(ImpureFunction):
-            replays()

@@ -47,8 +47,8 @@ def test_a_write_to_a_record_that_items_share_is_judged_as_any_other(cluster, or
     items = ORDERS[order](records(count))
     with pytest.raises(treefold.ImpureFunction):
         cluster.map_reduce(lambda item: np.add(item[1], 1, out=item[1])[0], operator.add, iter(items))
-    total = cluster.map_reduce(lambda item: np.minimum(item[1], 1, out=item[1])[0], operator.add, iter(items))
-    assert total == 2 * (count - 1)
+    with pytest.raises(treefold.ImpureFunction):
+        cluster.map_reduce(lambda item: np.minimum(item[1], 1, out=item[1])[0], operator.add, iter(items))
 
 
 def test_a_write_to_a_small_record_that_a_distant_item_reads(cluster):

@@ -6,6 +6,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
+import treefold
 from treefold._call.hashers import Hashers
 from treefold._driver.naming import name_blocks
 from treefold._pack.code import InputPickler
@@ -38,7 +39,7 @@ def test_it_arrives_whole_and_as_it_was_at_the_call(cluster):
 @pytest.mark.parametrize("edit", [lambda model: model[99].fill(1), list.pop, list.reverse])
 def test_a_change_to_it_is_noticed(one_worker, edit):
     model = layers()
-    with pytest.warns(UserWarning, match="fn changed `model`"):
+    with pytest.raises(treefold.ImpureFunction, match="changes `model`"):
         one_worker.map_reduce(lambda item: edit(model) is None, max, range(1))
 
 

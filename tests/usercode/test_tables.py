@@ -11,6 +11,7 @@ import weakref
 import numpy as np
 import pytest
 
+import treefold
 from treefold._pack import tables
 
 N = 10_000
@@ -63,7 +64,7 @@ def test_each_job_sees_the_callers_edits_and_no_earlier_jobs(one_worker, edit):
     def show(item):
         return repr(table)
 
-    with pytest.warns(UserWarning, match="fn changed `table`"):
+    with pytest.raises(treefold.ImpureFunction, match="changes `table`"):
         one_worker.map_reduce(lambda item: edit(table), max, range(1))
     assert one_worker.map_reduce(show, max, range(1)) == show(0)
     one_worker.map_reduce(lambda item: edit(table), max, range(1), scratch=True)
@@ -146,5 +147,5 @@ def test_a_model_with_cycles_does_not_stay_in_a_worker(one_worker, parts, nbytes
 
 def test_a_table_that_fn_has_locked_is_writable_in_the_next_job(one_worker):
     names = MAKERS["object array"]()
-    one_worker.map_reduce(lambda item: names.setflags(write=False), max, range(1))
+    one_worker.map_reduce(lambda item: names.setflags(write=False), max, range(1), scratch=True)
     assert one_worker.map_reduce(lambda item: names.flags.writeable, max, range(1))

@@ -16,21 +16,14 @@ import numpy as np
 from treefold._call.answers import Answers, LateGlobals
 from treefold._call.common import shared_objects
 from treefold._call.copies import Copies, cut_into_blocks
-from treefold._call.findings import (
-    Passes,
-    Settled,
-    conclude,
-    holds_a_generator,
-    judge_changed_items,
-    settle_changed,
-)
+from treefold._call.findings import SharedContainers, holds_a_generator
 from treefold._call.globals_at_submit import GlobalsAtSubmit
 from treefold._call.iterators import as_sequence
 from treefold._call.last_step import LastStep
 from treefold._call.pages import ItemPages
 from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
-from treefold._errors import ImpureFunction, JobError, JobTimeout, WorkerCrashed
+from treefold._errors import JobError, JobTimeout, WorkerCrashed
 from treefold._libraries.arithmetic import dispatch, for_a_job, processor
 from treefold._ops import joins
 from treefold._ops.bad_items import BadItems, warning_for
@@ -70,6 +63,7 @@ from treefold._values.ownership import Ownership
 from treefold._waiting import Readers
 
 _LARGEST_UNTRIED_INITIAL_BYTES = 4096
+_LOST_WRITE = "fn changed a memory map of a file. Workers have copies, so the file is as it was."
 
 
 class PackedJob:
@@ -86,7 +80,6 @@ class PackedJob:
         stamps_on_nodes: Callable[[bytes], set[str]] = lambda path: set(),
         deadline: float | None = None,
         in_callers_thread: InThread | None = None,
-        passes: Passes | None = None,
         late: LateGlobals | None = None,
     ) -> None:
         """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs."""
@@ -94,13 +87,12 @@ class PackedJob:
         initial, scratch, setup = options["initial"], options["scratch"], options["setup"]
         self._on_error = options["on_error"]
         check_arguments(fn, op, setup, self._on_error)
-        self._source, self._passes, self._writers = items, passes or Passes(), dict[int, int]()
+        self._source = items
         self.deadline, self.readers = deadline, Readers()
         """Any thread but the caller's is among these while it uses the inputs."""
         self._warnings: list[str] = []
-        self._changed_in_items: dict[Span, dict[int, bool]] = {}
+        self._shared: SharedContainers | None = None
         self.notes: set[bytes] = set()
-        """What workers have found as they checked `fn`, and the items that they have replaced."""
         self._bad_items: dict[int, str] = {}
         self.verdicts = ChainMap[int, Verdict]()
         """Each of the call's jobs adds its own."""
@@ -115,7 +107,7 @@ class PackedJob:
         shipment, common = Shipment(), shared_objects(items)
         self._mapped_files = MappedFiles(stamps_on_nodes, memory, is_submitted)
         shipment.reach.locate = self._mapped_files.locate
-        roots = {"fn": fn, "op": op, "setup": setup, "items": common.objects, "error_callback": np.geterrcall()}
+        roots = {"fn": fn, "op": op, "setup": setup, "items": common, "error_callback": np.geterrcall()}
         roots["scratch"] = self._scratch = [] if isinstance(scratch, bool) else list(scratch)
         if self._on_error is not None:
             roots["on_error"] = self._on_error
@@ -131,7 +123,7 @@ class PackedJob:
         parts = [shipment.add(roots), *late.send_ahead(shipment, memory)]
         self._pages = ItemPages(items, shipment, common, workers, memory, self._needs_copies)
         parts += self._pages.parts
-        self._common = common.objects
+        self._common = common
         self._shipment, self._answers = shipment, Answers(shipment, len(parts), late)
         self._expected: dict[int, tuple[str, str]] = {}
         verify = min(options["verify"], self.count)
@@ -157,12 +149,9 @@ class PackedJob:
             builds=builds,
             page_items=self._pages.page_items,
             item_count=self.count,
-            workers=workers,
             check_op=options["check_op"],
             check_fn=scratch is not True,
             verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
-            passes=self._passes.due(),
-            has_records=self._pages.has_records,
         )
         self._manifest, self._files, self._loaded_modules = manifest, files, set(shipment.reach.loaded_modules)
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
@@ -240,7 +229,9 @@ class PackedJob:
             case ("wrote", number, places):
                 return to_message(lambda _: self._pages.note_writes(number, places))
             case ("changed", span, places):
-                return to_message(lambda _: self._changed_in_items.setdefault(span, {}).update(places))
+                return to_message(lambda _: self._judge_changed_items(span, {*places}))
+            case ("wrote_to_a_file",):
+                return to_message(lambda _: self.add_warning(_LOST_WRITE))
             case ("imported", packages):
                 return to_message(lambda _: self.imported.update(packages))
             case ("imports",):
@@ -252,9 +243,6 @@ class PackedJob:
                 return to_message(lambda _: self._mapped_files.must_send(key))
             case ("map", key):
                 return to_message(lambda beside: payload_for(self._mapped_files.content(key), beside))
-            case ("pair",):  # The first writer stands for all.
-                writer = self._writers.setdefault(0, int(note))
-                return to_message(lambda _: (writer, self._pages.partner_of(writer)))
             case ("verdict", index):
                 return to_message(lambda _: tuple(self.verdicts[index]))
             case ("expected", index):
@@ -266,12 +254,7 @@ class PackedJob:
         self._warnings.append(text)
 
     def reraise(self, data: bytes, node: str) -> NoReturn:
-        if isinstance(error := rebuild(data, node, self._originals()), ImpureFunction):
-            self._passes.forget()
-            if not self._needs_copies and settle_changed(list(self.notes), self._captured()):
-                error = Settled(*error.args)
-                error.items = self.items
-        raise error
+        raise rebuild(data, node, self._originals())
 
     def fail(self, error: JobError) -> NoReturn:
         if isinstance(error, WorkerCrashed) and error.item_index is not None:
@@ -315,8 +298,6 @@ class PackedJob:
         """Raises if what workers have found shows their values to be wrong."""
         self._mapped_files.check()
         self._pages.check_writes()
-        if self._changed_in_items and isinstance(self.items, list | tuple):
-            self.add_warning(self._judge_changed_items())
 
     def finish(self, load: Callable[[Callable[[Any, Any], Any]], Any]) -> Any:
         """`load` takes `op`, and gives the root's value."""
@@ -332,21 +313,23 @@ class PackedJob:
             lambda: folder.finish(initial, load(folder.op)), applies_op=initial is not NO_INITIAL
         )
 
-    def _captured(self) -> list[tuple[str, Any]]:
-        variables = [("fn", self._fn), ("op", self._op), *self._shipment.reach.variables()]
-        return [leaf for name, value in variables for leaf in leaves(name, value, ())]
-
-    def _judge_changed_items(self) -> str:
-        reach, captured = self._shipment.reach, [value for _, value in self._captured()]
-        with_fn = {*map(id, reach.originals.values()), *map(id, self._common)}
-        return judge_changed_items(self.items, self._changed_in_items.copy(), with_fn, captured, self._scratch)
+    def _judge_changed_items(self, span: Span, places: set[int]) -> None:
+        if not isinstance(self.items, list | tuple):
+            return
+        with self._answers.lock:
+            if not self._shared:
+                reach = self._shipment.reach
+                variables = [("fn", self._fn), ("op", self._op), *reach.variables()]
+                captured = [leaf for name, value in variables for _, leaf in leaves(name, value, ())]
+                with_fn = {*map(id, reach.originals.values()), *map(id, self._common)}
+                self._shared = SharedContainers(self.items, with_fn, captured, self._scratch)
+        self._shared.refuse_changes(span, places)
 
     def _show_warnings(self) -> None:
-        is_checked = self._manifest.check_fn
-        for text in filter(None, [*self._warnings, conclude(self.notes, self._passes, is_checked and self.count > 1)]):
+        for text in filter(None, dict.fromkeys(self._warnings)):
             warn(text)
         packaging = [each for each in (self._source, self.items) if isinstance(self._source, Iterator)]
-        if is_checked and holds_a_generator(self._pages.originals, packaging, self._scratch):
+        if self._manifest.check_fn and holds_a_generator(self._pages.originals, packaging, self._scratch):
             warn(
                 "fn changed only copies of the random generators in the items, so yours will repeat their draws. "
                 "Spawn new ones for each call, or list them in scratch=."

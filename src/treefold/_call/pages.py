@@ -12,7 +12,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._call.common import Common, partner_of
 from treefold._call.copies import Copies
 from treefold._call.overlaps import Overlaps, Uses, few_uses
 from treefold._core.tree import floor_power_of_two
@@ -98,11 +97,11 @@ class ItemPages:
     """
 
     def __init__(
-        self, items: Sequence[Any], shipment: Shipment, common: Common, workers: int, memory: int, snapshot: bool
+        self, items: Sequence[Any], shipment: Shipment, common: list[Any], workers: int, memory: int, snapshot: bool
     ) -> None:
         self._items, self._shipment, self._common, self._snapshot = items, shipment, common, snapshot
         self._memory, self._workers = memory, max(workers, 1)
-        self._primed = Pickler([*common.objects, *shipment.captured])
+        self._primed = Pickler([*common, *shipment.captured])
         self._are_aliases = self._may_overlap = True
         self._seen: dict[int, _Seen] = {}
         self._uses: dict[int, Uses] = {}
@@ -168,7 +167,11 @@ class ItemPages:
         return self._message(page, self._seen[number].parts)
 
     def note_writes(self, number: int, places: Iterable[int]) -> None:
+        """Checking takes all the pages, so it is done at ever longer intervals, and at the job's end."""
+        is_new = number not in self._written
         self._written[number].update(places)
+        if is_new and len(self._written).bit_count() == 1:
+            self.check_writes()
 
     def unjudged(self) -> list[int]:
         """The pages that `check_writes` would need to see, to know of all the items."""
@@ -184,13 +187,6 @@ class ItemPages:
                     f"fn wrote to an array of {self._describe(number * self.page_items)}, in memory that other items "
                     "share. Workers have copies, so those items did not see the change. Work on a copy."
                 )
-
-    @property
-    def has_records(self) -> bool:
-        return bool(self._common.seldom or self._shared)
-
-    def partner_of(self, index: int) -> int | None:
-        return partner_of(self._items, index, self._common) if self.has_records else None
 
     def _check_size(self, start: int, nbytes: int, first_nbytes: int) -> None:
         if nbytes > _with_slack(first_nbytes):

@@ -47,10 +47,10 @@ last_blocking = LastReport()
 
 
 class Call:
-    def __init__(self, timeout: float | None, job: Job[Any] | None = None, called_at: float | None = None) -> None:
+    def __init__(self, timeout: float | None, job: Job[Any] | None = None) -> None:
         """`job` is that of `submit`."""
         self.is_submitted, self.job = job is not None, job or Job()
-        self.tally, self._timeout = Tally(called_at or time.monotonic()), timeout
+        self.tally, self._timeout = Tally(time.monotonic()), timeout
         self.deadline: float | None = None
         self.report_file: Path | None = None
         self.readers = Readers()
@@ -89,11 +89,6 @@ class Call:
             except BaseException:  # Ctrl-C, perhaps for the second time
                 self._end()
                 raise
-
-    def again(self) -> "Call":
-        """Another try, with the same deadline."""
-        self.last_reports = []
-        return Call(self._timeout, called_at=self.tally.called_at)
 
     def _end(self) -> None:
         """It may be repeated."""

@@ -16,7 +16,6 @@ from typing import Any, NoReturn, Self, TypeVar, Unpack
 from .. import _worker
 from .._call.answers import LateGlobals
 from .._call.copies import Copies
-from .._call.findings import Passes, Settled
 from .._call.hashers import Hashers
 from .._call.packed_job import PackedJob, warn
 from .._checkpoint.call import CheckpointedJob
@@ -95,7 +94,6 @@ class Cluster:
         self.address = ",".join(seeds)
         self._pid = os.getpid()
         self._jobs: set[Job[Any]] = set()
-        self._passes = Passes()
         self._late_globals = functools.lru_cache(lambda kind: LateGlobals())
         self._hashers = Hashers()
         self._copies = Copies(self._hashers)
@@ -199,9 +197,7 @@ class Cluster:
             error, left_s = job.exception(), seconds_until(call.deadline)
             is_brief = isinstance(error, IMPATIENT) or (left_s is not None and left_s < BRIEF_S)
             self._session.flush_output(BRIEF_S if is_brief else left_s)
-            if not isinstance(error, Settled):
-                return job.result()()
-        return call.again().run(lambda again: self._map_reduce(again, fn, op, error.items, options))
+            return job.result()()
 
     @shows_options(progress=False)
     def submit(
@@ -321,7 +317,6 @@ class Cluster:
             stamps_on_nodes=lambda path: self._await(self._session.stamps(answering, path)),
             deadline=call.deadline,
             in_callers_thread=call.in_callers_thread,
-            passes=self._passes,
             late=self._late_globals(kind_of_call(fn, None, 0)),
         )
         call.readers = packed.readers

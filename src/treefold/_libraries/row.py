@@ -4,6 +4,8 @@ from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
 
 Reducer = Callable[[Any], Any]
+WhatCounts = Callable[[], object]
+"""It gives the part of an object that a write changes and a read does not."""
 InstancesOf = Callable[[type], list[Any]]
 Recipe = tuple[Callable[..., Any], tuple[Any, ...]]
 """A function and its arguments, which build a cache or a kernel anew."""
@@ -33,6 +35,9 @@ class GlobalGenerator(NamedTuple):
     """Those that offer the function that seeds it."""
     function: str
     read_state: Callable[[], object]
+    restore: str
+    """Their function that sets its whole state."""
+    tell_seed: str = ""
 
 
 class OpenFile(NamedTuple):
@@ -60,8 +65,8 @@ class Library(NamedTuple):
     """For a class and its subclasses whose pickles differ from run to run: all that a value can depend on."""
     handles: Mapping[str, Callable[[Any, InstancesOf], Any]] = {}
     """By the name of a class that cannot be pickled: how a worker opens it again. A `TypeError` says why it cannot."""
-    settle: Callable[[Any], bool] | None = None
-    """For objects that tidy themselves when they are read, which changes bits. It does so, and says if it had to."""
+    lazy: Mapping[str, Callable[[Any], WhatCounts | None]] = {}
+    """For a class and its subclasses whose pickles change on a read: it is given each object once, before any."""
     after_job: Callable[[Any], None] | None = None
     """It makes the library let go of a job's files and memory."""
     readers: Collection[str] = ()

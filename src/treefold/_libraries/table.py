@@ -15,6 +15,7 @@ from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_s
 from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
 from treefold._libraries.file_events import adapt_h5py, adapt_segyio
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
+from treefold._libraries.lazy import devito_data, devito_parameters, never_written, unread_xarray_data
 from treefold._libraries.numba import adapt_numba, recipe_of_numba_kernel, reduce_typed_dict, reduce_typed_list
 from treefold._libraries.open_files import reopen_hdf5, reopen_netcdf, reopen_segy
 from treefold._libraries.row import Library, Recipe
@@ -59,6 +60,13 @@ def reducer_for(kind: Any) -> Callable[[Any], Any] | None:
     found = (row.base_reducers[each] for row, each in rows if each in row.base_reducers)
     reduce = rows[0][0].reducers.get(kind.__name__) or next(found, None)
     return reduce and functools.partial(_if_it_fits, reduce)
+
+
+@functools.lru_cache(maxsize=1024)
+def lazy_for(kind: Any) -> Callable[[Any], Any] | None:
+    """It may give `NotImplemented`, as a reducer may."""
+    found = (row_of(each.__module__).lazy.get(each.__name__) for each in kind.__mro__)
+    return (lazy := next(filter(None, found), None)) and functools.partial(_if_it_fits, lazy)
 
 
 def _if_it_fits(reduce: Callable[[Any], Any], obj: Any) -> Any:
@@ -137,18 +145,7 @@ def _close_xarrays_files(_: Any) -> None:
             manager.FILE_CACHE.popitem()[1].close()
 
 
-def _settle_sparse(matrix: Any) -> bool:
-    if not getattr(matrix, "has_sorted_indices", True):
-        matrix.sort_indices()
-    elif not getattr(matrix, "has_canonical_format", True):
-        matrix.sum_duplicates()
-    else:
-        return False
-    return True
-
-
 TABLE = {
-    "scipy": Library(settle=_settle_sparse),
     "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),
     "mpmath": Library(lambda mpmath: mpmath.mp.prec, lambda mpmath, bits: setattr(mpmath.mp, "prec", bits)),
     "torch": Library(
@@ -165,10 +162,16 @@ TABLE = {
     "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value))._replace(
         readers=("DataFrame.iterrows",)
     ),
-    "sklearn": Library(lambda sklearn: sklearn.get_config(), _set_sklearn, _set_sklearn),
+    "sklearn": Library(
+        lambda sklearn: sklearn.get_config(),
+        _set_sklearn,
+        _set_sklearn,
+        lazy=dict.fromkeys(("BinaryTree", "BinaryTree32", "BinaryTree64"), never_written),  # They count their queries.
+    ),
     "xarray": Library(
         lambda xr: dict(xr.get_options()),
         lambda xr, options: xr.core.options.OPTIONS.update(options),
+        lazy={"MemoryCachedArray": unread_xarray_data},
         after_job=_close_xarrays_files,
     ),
     "jax": _options(
@@ -188,6 +191,12 @@ TABLE = {
         reducers={"Data": lambda data: (np.asarray, (data.view(np.ndarray),))},
         base_reducers={"DiscreteFunction": reduce_devito_function},
         essences={"Operator": essence_of_operator},
+        lazy={
+            "DiscreteFunction": devito_data,
+            "Operator": devito_parameters,
+            "Grid": never_written,
+            "Dimension": never_written,
+        },
         after_job=clear_devitos_caches,
         on_import=adapt_devito,
         fixed_classes=("Grid", "Dimension"),
@@ -220,9 +229,10 @@ TABLE = {
     "h5py": Library(
         handles=dict.fromkeys(("File", "Group", "Dataset"), reopen_hdf5), on_import=adapt_h5py, guard_files=guard_h5py
     ),
-    "segyio": Library(on_import=adapt_segyio, guard_files=guard_segyio),
+    "segyio": Library(lazy={"SegyFile": never_written}, on_import=adapt_segyio, guard_files=guard_segyio),
     "_segyio": Library(handles={"segyfd": reopen_segy}),
     "ctypes": Library(handles={"CDLL": reopen_library, "PyDLL": reopen_library, "_FuncPtr": reopen_function}),
+    "concurrent": Library(lazy={"Executor": never_written}),
     "logging": Library(fixed_classes=("Logger",)),
     "polars": Library(
         reducers={"DataFrame": reduce_polars_frame, "Series": reduce_polars_series}, guard_files=guard_polars

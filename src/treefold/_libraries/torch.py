@@ -211,7 +211,7 @@ def torchs_generator(torch: Any) -> GlobalGenerator:
         """There are no generators of GPUs until CUDA has started, and this must not start it."""
         return torch.get_rng_state().numpy().tobytes(), sum(each.get_offset() for each in torch.cuda.default_generators)
 
-    return GlobalGenerator([torch, torch.random], "manual_seed", state)
+    return GlobalGenerator([torch, torch.random], "manual_seed", state, "set_rng_state", "initial_seed")
 
 
 def reload_script_function(function: Any, _: object) -> Any:

@@ -22,10 +22,11 @@ def serial_map_reduce(
     setup: Callable[[], object] | None = None,
     check_op: bool = True,
     on_error: OnError | None = None,
+    scratch: object = False,
 ) -> Any:
     """Compute in this process the same bits that `map_reduce` gives on any cluster.
 
-    Nothing is pickled, so a debugger can step into `fn` and `op`.
+    Nothing is pickled, so a debugger can step into `fn` and `op`. It refuses no write, and so ignores `scratch`.
     """
     check_arguments(fn, op, setup, on_error)
     rest = iter(items)

@@ -33,9 +33,6 @@ class WithTrials(NamedTuple):
 
     value: Any
     first_values: dict[int, Any]
-    """For the trial of `op`."""
-    pair: Any = None
-    """For the check of `fn`."""
 
 
 def trial_stop(index: int) -> int:

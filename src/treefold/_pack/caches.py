@@ -22,6 +22,9 @@ ONE_COPY_ONLY = ""
 clear_listeners: weakref.WeakSet[Any] = weakref.WeakSet()
 """Each has `cache_cleared(token)` called when the caller clears a cache that workers may have."""
 
+fill_listeners: list[Callable[[Any, Any], None]] = []
+"""Each is called with a worker's cache and a value that it is about to keep."""
+
 CACHE: Any = type(functools.cache(len))
 _MOST_SEARCHED = 200_000
 _CONTAINERS = (list, dict, set, bytearray, collections.deque, types.SimpleNamespace)
@@ -39,6 +42,14 @@ def can_reach_what_changes(cache: Any, variables: Iterable[tuple[str, Any]]) -> 
     """Whether a `functools` cache's function can reach an array or a mutable object, given its globals."""
     reached = within([cache, *(value for _, value in variables)], users_parts) if type(cache) is CACHE else ()
     return not all(is_fixed(type(each)) for each in reached)
+
+
+def results_in(cache: Any) -> list[Any]:
+    """The values that a `functools` cache holds. Only the collector shows them."""
+    parts, info = referents(cache), cache.cache_info()
+    if info.maxsize is None:
+        return [*next(each for each in parts if type(each) is dict).values()]
+    return parts[2 : 1 + 3 * info.currsize : 3]  # After its type come each entry's key, value and type.
 
 
 def token_of(cache: Any) -> str:
@@ -94,4 +105,12 @@ def users_parts(obj: Any) -> Iterable[Any]:
 
 
 def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:
-    return functools.lru_cache(**parameters)(function)
+    def fill(*arguments: Any, **keywords: Any) -> Any:
+        value = function(*arguments, **keywords)
+        for listener in fill_listeners:
+            listener(own(), value)
+        return value
+
+    cache = functools.update_wrapper(functools.lru_cache(**parameters)(fill), function)
+    own = weakref.ref(cache)  # A cycle would keep its values until a collection.
+    return cache

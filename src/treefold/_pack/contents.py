@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._pack.lazy_fields import cached_properties
 from treefold._pack.snapshot import Snapshot
 from treefold._pack.variables import is_a_generator, is_plain_user_class
 from treefold._python.containers import attributes
@@ -36,17 +37,19 @@ class Contents:
     def is_unchanged(self) -> bool:
         return self._read_outline() == self._outline and all(map(operator.is_, self._read_entries(), self._entries))
 
-    def changes(self) -> dict[int, bool]:
-        """By a changed container's place: whether it has only gained keys, as a memo does."""
-        changed, first, entries = dict[int, bool](), 0, iter(self._entries)
+    def changes(self) -> list[int]:
+        """The places of the containers that have changed. Filling a cached property is no change."""
+        changed, first, entries = dict[int, None](), 0, iter(self._entries)
+        properties = getattr(self.containers, "properties", {})
         for kind, group in () if self.is_unchanged() else self._groups:
-            may_be_a_memo = not issubclass(kind, (*_UNKEYED, collections.Counter))  # A Counter's new key is a count.
             for place, now in _flatten(enumerate(column, first) for column in _columns(kind, group)):
-                before = [*itertools.islice(entries, self._outline[0][place])]
-                if not (is_kept := all(map(operator.is_, now, before))) or len(now) != len(before):
-                    changed[place] = changed.get(place, may_be_a_memo) and is_kept and len(now) > len(before)
+                before, container = [*itertools.islice(entries, self._outline[0][place])], self.containers[place]
+                lazy = properties.get(id(container))
+                is_filled = lazy and len(now) > len(before) and lazy.keys() >= {*[*container][len(before) :]}
+                if not (all(map(operator.is_, now, before)) and (is_filled or len(now) == len(before))):
+                    changed[place] = None
             first += len(group)
-        return changed
+        return [*changed]
 
     def _read_entries(self) -> Iterator[Any]:
         return _flatten(_flatten(column for each in self._groups for column in _columns(*each)))
@@ -127,7 +130,8 @@ def hide_nothing(kind: Any, group: list[Any]) -> bool:
         return kind is not types.FunctionType
     if issubclass(kind, tuple):
         return not kind.__dictoffset__
-    return is_plain_user_class(kind) and shows_all_its_state(group[0]) and not _has_slots(kind)
+    is_plain = is_plain_user_class(kind) and shows_all_its_state(group[0])
+    return is_plain and not (_has_slots(kind) or cached_properties(kind))
 
 
 class Containers(list[Any]):
@@ -140,6 +144,8 @@ class Containers(list[Any]):
         self.ids: set[int] = set()
         self.has_repeats = False
         """Whether any is held more than once."""
+        self.properties: dict[int, dict[str, Any]] = {}
+        """The cached properties of objects, by the id of the `__dict__`."""
         level = [*values]
         while level:
             groups, level = [*_by_kind(level)], []
@@ -159,6 +165,8 @@ class Containers(list[Any]):
             return _flatten(new) if kind in (list, collections.deque) else ()
         if not (kind is types.SimpleNamespace or is_plain_user_class(kind)):
             return ()
+        if (lazy := cached_properties(kind)) and not _has_slots(kind):
+            self.properties |= dict.fromkeys(map(id, map(vars, group)), lazy)
         return _flatten(map(dict.values, map(attributes, self._add(group)))) if _has_slots(kind) else map(vars, group)
 
     def _add(self, group: list[Any]) -> list[Any]:

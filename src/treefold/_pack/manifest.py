@@ -1,6 +1,6 @@
 """What the caller and its workers exchange beside pickles. It all loads without any of the user's code."""
 
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from treefold._pack.packages import Builds
 from treefold._pack.packet import Packet, Payload
@@ -22,14 +22,9 @@ class Manifest(NamedTuple):
     builds: Builds
     page_items: int
     item_count: int
-    workers: int
     check_op: bool
     check_fn: bool
     verified: list[int]
-    passes: dict[bytes, bool]
-    """The keys under which the check of `fn` has passed before, and whether it is due again."""
-    has_records: bool
-    """Whether some objects or memory are shared by only a few items, which one worker may never get together."""
 
 
 class Imports(NamedTuple):
@@ -41,14 +36,3 @@ class Imports(NamedTuple):
     search_path: list[str]
     variables: dict[str, str | None]
     settings: Settings
-
-
-class Finding(NamedTuple):
-    """What a worker tells the caller about its check of `fn`."""
-
-    kind: Literal["changed", "passed", "raised"]
-    names: tuple[str, ...] = ()
-    shown: tuple[str, ...] = ()
-    """Those of the changed variables that get a warning even if the check passes."""
-    key: bytes = b""
-    """What to remember a pass by, if it is worth that."""

@@ -15,6 +15,7 @@ import numpy as np
 from treefold._libraries.torch import is_torch_generator
 from treefold._pack.bundles import arrays_in
 from treefold._pack.caches import recipe_of
+from treefold._pack.lazy_fields import PICKLING_HOOKS, LazyFields, WithoutLazyFields
 from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot, digest_of
 from treefold._python.containers import attributes
@@ -28,10 +29,9 @@ _DEEPEST = 4
 _MOST_PARTS = 64
 _CONTAINERS = (np.ndarray, list, dict, set, bytearray, collections.deque)
 _GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
-_PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
 
 
-def named_parts(value: Any) -> list[tuple[str, Any]] | None:
+def named_parts(value: Any, lazy: LazyFields | None = None) -> list[tuple[str, Any]] | None:
     """What a function or one of the user's plain objects holds. An attribute's name begins with a dot."""
     kind = type(value)
     if kind is types.FunctionType:
@@ -49,8 +49,11 @@ def named_parts(value: Any) -> list[tuple[str, Any]] | None:
     if kind is threading.local:
         return [(f".{name}", part) for name, part in vars(value).items()]
     if kind is types.SimpleNamespace or (is_plain_user_class(kind) and shows_all_its_state(value)):  # type: ignore[arg-type]
-        return [(f".{name}", part) for name, part in attributes(value).items()]
+        fields = lazy.without(value, attributes(value)) if lazy else attributes(value)
+        return [(f".{name}", part) for name, part in fields.items()]
     if callable(value) and not issubclass(kind, CONSTANTS) and recipe_of(value):
+        if lazy:
+            lazy.meet(value)
         return [(".__wrapped__", getattr(value, "__wrapped__", None))]
     return None
 
@@ -62,7 +65,7 @@ def extend_name(name: str, step: str) -> str:
 @functools.lru_cache(maxsize=1024)
 def is_plain_user_class(kind: type) -> bool:
     is_users = not is_library_module(kind.__module__) and not issubclass(kind, (*CONSTANTS, *_CONTAINERS, tuple))
-    return is_users and all(getattr(kind, h) is getattr(object, h) for h in _PICKLING_HOOKS)
+    return is_users and all(getattr(kind, h) is getattr(object, h) for h in PICKLING_HOOKS)
 
 
 def _held_by_function(function: types.FunctionType) -> list[tuple[str, Any]]:
@@ -78,10 +81,12 @@ def _held_by_function(function: types.FunctionType) -> list[tuple[str, Any]]:
     return held
 
 
-def leaves(name: str, value: Any, exempt: Collection[int], above: tuple[int, ...] = ()) -> Iterator[tuple[str, Any]]:
+def leaves(
+    name: str, value: Any, exempt: Collection[int], lazy: LazyFields | None = None, above: tuple[int, ...] = ()
+) -> Iterator[tuple[str, Any]]:
     if id(value) in exempt or id(value) in above:
         return
-    parts = None if type(value) in ATOMS else named_parts(value)
+    parts = None if type(value) in ATOMS else named_parts(value, lazy)
     if parts is None or len(parts) > _MOST_PARTS or len(above) > _DEEPEST:
         yield name, value
         return
@@ -93,7 +98,7 @@ def leaves(name: str, value: Any, exempt: Collection[int], above: tuple[int, ...
             or step == ".__wrapped__"
             or (type(part) is types.FunctionType and not step.startswith("."))
         ):
-            yield from leaves(extend_name(name, step), part, exempt, (*above, id(value)))
+            yield from leaves(extend_name(name, step), part, exempt, lazy, (*above, id(value)))
 
 
 def nearest_objects(values: list[Any], most: int) -> Iterator[Any]:
@@ -118,52 +123,39 @@ class Mark(NamedTuple):
     """Of an object that holds arrays: what differs whenever their data does."""
 
 
-class Change(NamedTuple):
-    is_generator: bool = False
-    is_shown: bool = True
-    """False if only the insides of a library's object have changed, and none of its array data."""
-    may_be_built: bool = False
-    """Whether it may be something that `fn` builds on first use."""
-
-    @classmethod
-    def between(cls, old: Mark, new: Mark) -> "Change":
-        is_plain = old.kind in ATOMS or issubclass(old.kind, (*_CONTAINERS, Iterator, *_GENERATORS))
-        is_internal = not is_plain and is_library_module(old.kind.__module__) and old[1:] == new[1:]
-        return cls(is_a_generator(old.kind), not is_internal, not is_plain or old.kind is type(None))
-
-
 def take_marks(
     variables: Variables,
     exempt: Sequence[Any] = (),
     of_array: Callable[[Array], bytes] = digest_of,
     known: Collection[str] = (),
     of_arrays: _Digests = lambda arrays: [*map(digest_of, arrays)],
+    lazy: LazyFields | None = None,
 ) -> dict[str, Mark]:
     """By name. `exempt` objects and the `known` names are left out. `of_arrays` is `of_array` for many."""
     marks = collections.defaultdict[str, list[Mark]](list)  # Two functions may each have a variable of one name.
     by_id: dict[int, tuple[Any, Mark]] = {}
     exempt_ids = set(map(id, exempt))
     for root, whole in variables:
-        for name, value in leaves(root, whole, exempt_ids):
+        for name, value in leaves(root, whole, exempt_ids, lazy):
             if name not in known and not issubclass(type(value), types.ModuleType):
                 if id(value) not in by_id:
-                    by_id[id(value)] = value, _mark(value, exempt, of_array, of_arrays)
+                    by_id[id(value)] = value, _mark(value, exempt, of_array, of_arrays, lazy)
                 marks[name].append(by_id[id(value)][1])
     return {name: same[0] if len(same) == 1 else same[-1]._replace(content=same) for name, same in marks.items()}
 
 
-def changes(before: dict[str, Mark], now: dict[str, Mark], known: Collection[str] = ()) -> dict[str, Change]:
-    """The variables that differ, but for the `known` names."""
-    absent = Mark(None)
-    pairs = ((name, before.get(name, absent), now.get(name, absent)) for name in before | now if name not in known)
-    return {name: Change.between(old, new) for name, old, new in pairs if old != new}
+def changes(before: dict[str, Mark], now: dict[str, Mark]) -> list[str]:
+    """The variables that differ."""
+    return [name for name in before | now if before.get(name) != now.get(name)]
 
 
 def quoted(names: Iterable[str]) -> str:
     return ", ".join(name if " " in name else f"`{name}`" for name in list(names)[:5])
 
 
-def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes], of_arrays: _Digests) -> Mark:
+def _mark(
+    value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes], of_arrays: _Digests, lazy: LazyFields | None
+) -> Mark:
     kind = type(value)
     if kind in ATOMS or issubclass(kind, CONSTANTS):
         return Mark([value if kind in (str, bytes, int) else str(value)], kind)
@@ -173,7 +165,7 @@ def _mark(value: Any, exempt: Sequence[Any], of_array: Callable[[Array], bytes],
         return Mark((value.shape, value.strides, value.dtype), kind, of_array(value))
     if (held := arrays_in(value)) and not (exempt and {*map(id, exempt)} & {*map(id, held.values)}):
         return Mark([held.keys, held.forms], kind, of_arrays(held.values))
-    snapshot = Snapshot(value, exempt, is_a_mark=True)
+    snapshot = WithoutLazyFields(value, exempt, lazy) if lazy else Snapshot(value, exempt, is_a_mark=True)
     return Mark(snapshot.digest(lambda array: b""), kind, [*map(of_array, snapshot.held_arrays())])
 
 

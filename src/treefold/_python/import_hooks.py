@@ -1,10 +1,13 @@
 """Lets settings reach a library that `fn` itself imports, before `fn` uses it."""
 
+import contextlib
 import sys
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
+
+_Context = Callable[[], contextlib.AbstractContextManager[Any]]
 
 
 def find_elsewhere(name: str, path: Any, after: object) -> ModuleSpec | None:
@@ -14,15 +17,17 @@ def find_elsewhere(name: str, path: Any, after: object) -> ModuleSpec | None:
     return next(filter(None, specs), None)
 
 
-def call_after_import(spec: ModuleSpec | None, callback: Callable[[], object]) -> ModuleSpec | None:
+def call_after_import(
+    spec: ModuleSpec | None, callback: Callable[[], object], during: _Context = contextlib.nullcontext
+) -> ModuleSpec | None:
     if spec and hasattr(spec.loader, "exec_module"):
-        spec.loader = _NotifyingLoader(spec, callback)  # type: ignore[assignment]
+        spec.loader = _NotifyingLoader(spec, callback, during)  # type: ignore[assignment]
     return spec
 
 
 class _NotifyingLoader:
-    def __init__(self, spec: ModuleSpec, callback: Callable[[], object]) -> None:
-        self._spec, self._callback = spec, callback
+    def __init__(self, spec: ModuleSpec, callback: Callable[[], object], during: _Context) -> None:
+        self._spec, self._callback, self._during = spec, callback, during
         self._loader: Any = spec.loader
 
     def __getattr__(self, name: str) -> Any:
@@ -30,5 +35,6 @@ class _NotifyingLoader:
 
     def exec_module(self, module: ModuleType) -> None:
         self._spec.loader = module.__loader__ = self._loader
-        self._loader.exec_module(module)
+        with self._during():
+            self._loader.exec_module(module)
         self._callback()

@@ -4,6 +4,7 @@ Each copy of a job has its own objects. A cache that holds one, such as a view o
 copy's writes. So it serves only the copy that filled it.
 """
 
+import types
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -38,7 +39,8 @@ class State:
         return any(all(value is not each for each in self.bindings.get(name, ())) for name, value in leaves)
 
     def is_held_by(self, cache: Any) -> bool:
-        entries = [each for each in referents(cache) if each is not cache.__wrapped__ and each is not vars(cache)]
+        fill = [each for each in referents(cache) if type(each) is types.FunctionType][-1]  # It follows the entries.
+        entries = [each for each in referents(cache) if each is not fill and each is not vars(cache)]
         held = {id(each): each for each in within(entries, referents)}
         arrays = [each for each in held.values() if issubclass(type(each), np.ndarray)]
         starts = np.array([extent_of(each)[0] for each in arrays])

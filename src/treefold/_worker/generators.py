@@ -1,19 +1,17 @@
 """Notices draws from the global random generators that an item did not seed."""
 
+import contextlib
 import ctypes
 import functools
 import pickle
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 
 from treefold._libraries.row import GlobalGenerator
-from treefold._pack.variables import is_a_generator
 
-UNLIKE_SEEDS = (15106, 39583)
-"""In `random` and in numpy the first draw is near 0 with one and near 1 with the other, so even a coin toss differs."""
 GLOBAL = "the global generator of "
 _MERSENNE_TWISTER_BYTES = 625 * 4
 
@@ -26,52 +24,96 @@ def _numpy_state() -> bytes:
 
 
 class _Generator:
-    def __init__(self, modules: list[Any], function: str, read: Callable[[], object]) -> None:
-        self.seed, self.read = getattr(modules[0], function), read
-        self.seedings, self.state, self.drew_first = 0, read(), False
+    def __init__(self, about: GlobalGenerator) -> None:
+        self._read = about.read_state
+        self.state, self.was_used = self._read(), False
+        wrappers = {about.function: self._seeding, about.restore: self._restoring, about.tell_seed: self._telling}
+        for name, wrapper in wrappers.items():
+            if name:
+                function = getattr(about.modules[0], name)
+                for module in about.modules:
+                    setattr(module, name, _wrapped(function, wrapper))
 
-        @functools.wraps(self.seed)
-        def seed_and_count(*arguments: Any, **keywords: Any) -> Any:
-            self.drew_first |= not self.seedings and read() != self.state
-            self.seedings += any(each is not None for each in (*arguments, *keywords.values()))
-            return self.seed(*arguments, **keywords)
+    def begin_item(self) -> None:
+        self.state = self._read()
 
-        for module in modules:
-            setattr(module, function, seed_and_count)
+    def look(self) -> bool:
+        """Whether any item of this task has used it without seeding it."""
+        self.was_used |= self not in _seeded and self._read() != self.state
+        return self.was_used
+
+    def _seeding(self, seed: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
+        self.look()
+        if any(each is not None for each in (*arguments, *keywords.values())):
+            _seeded.add(self)
+        else:
+            _seeded.discard(self)
+        return seed(*arguments, **keywords)
+
+    def _restoring(self, restore: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
+        self.look()
+        result = restore(*arguments, **keywords)
+        if self._read() == self.state:  # It is the worker's own again.
+            _seeded.discard(self)
+        else:
+            _seeded.add(self)
+        return result
+
+    def _telling(self, tell: Callable[..., Any]) -> Any:
+        self.was_used |= self not in _seeded
+        return tell()
+
+
+def _wrapped(function: Callable[..., Any], wrapper: Callable[..., Any]) -> Callable[..., Any]:
+    return functools.wraps(function)(lambda *arguments, **keywords: wrapper(function, *arguments, **keywords))
 
 
 _generators: dict[str, _Generator] = {}
+_seeded: set[_Generator] = set()
+"""By the running item."""
 
 
 def install() -> None:
-    _generators["random"] = _Generator([random], "seed", random.getstate)
-    _generators["numpy.random"] = _Generator([np.random], "seed", _numpy_state)
+    add("random", GlobalGenerator([random], "seed", random.getstate, "setstate"))
+    add("numpy.random", GlobalGenerator([np.random], "seed", _numpy_state, "set_state"))
 
 
 def add(library: str, generator: GlobalGenerator) -> None:
-    _generators[library] = _Generator(*generator)
+    _generators[library] = _Generator(generator)
 
 
-def begin_span() -> None:
+def watching(fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
+    """An item's seed does not serve the next."""
+
+    def watched(item: Any) -> Any:
+        while _seeded:
+            _seeded.pop().begin_item()
+        return fn(item)
+
+    return watched
+
+
+def begin_task() -> None:
+    _seeded.clear()
     for each in _generators.values():
-        each.seedings, each.state, each.drew_first = 0, each.read(), False
+        each.was_used = False
+        each.begin_item()
 
 
-def unseeded_draws(items: int) -> list[str]:
-    """The generators that have had any since `begin_span`, in which so many items were mapped."""
-    return [
-        f"{GLOBAL}`{name}`"
-        for name, each in _generators.items()
-        if each.drew_first or (each.seedings < items and each.read() != each.state)
-    ]
+@contextlib.contextmanager
+def not_counted() -> Iterator[None]:
+    """For an import that the caller has done too, or a library's. JAX's draws a number."""
+    before, seeded = {each: each.look() for each in _generators.values()}, _seeded.copy()
+    try:
+        yield
+    finally:
+        _seeded.clear()
+        _seeded.update(seeded)
+        for each, was_used in before.items():
+            each.was_used = was_used
+            each.begin_item()
 
 
-def seed_all(seed: int, captured: Iterable[Any] = ()) -> None:
-    """The global generators, and any among `captured`."""
-    for each in _generators.values():
-        each.seed(seed)
-    for generator in (each for each in captured if is_a_generator(type(each))):
-        if isinstance(bits := getattr(generator, "bit_generator", generator), np.random.BitGenerator):
-            bits.state = type(bits)(seed).state
-        else:
-            getattr(generator, "manual_seed", generator.seed)(seed)
+def unseeded_draws() -> list[str]:
+    """The generators that have had any since `begin_task`."""
+    return [f"{GLOBAL}`{name}`" for name, each in _generators.items() if each.look()]

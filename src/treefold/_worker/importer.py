@@ -70,6 +70,7 @@ def _contained(module: types.ModuleType, is_callers: bool) -> Iterator[None]:
             stack.enter_context(leftovers.noting_handles())
         if is_callers:
             stack.enter_context(namespaces.importing(module))
+            stack.enter_context(generators.not_counted())
         with import_guard.protected(module.__name__, finder.nodes_temp_folder, files.flush_all, is_callers=is_callers):
             yield
 
@@ -112,7 +113,8 @@ class _Finder(importlib.abc.MetaPathFinder):
         if name not in self._files and (not parent or parent in self._files or name in LIBRARIES):
             spec = find_elsewhere(name, path, self)
             if spec and not is_user_spec(spec):
-                return call_after_import(spec, functools.partial(self._set_up, name)) if name in _SET_UP else spec
+                set_up = functools.partial(self._set_up, name)
+                return call_after_import(spec, set_up, generators.not_counted) if name in _SET_UP else spec
             self.fetch(name)
         return self._spec(name, self._files[name], path) if name in self._files else None
 

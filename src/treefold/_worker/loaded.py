@@ -49,6 +49,7 @@ from treefold._worker.handles import Handles
 from treefold._worker.importer import finder
 from treefold._worker.inputs import FileRange, Inputs
 from treefold._worker.namespaces import Namespaces
+from treefold._worker.page_overlaps import shared_among
 from treefold._worker.page_writes import PageWrites
 
 Ask = Callable[..., tuple[Any, list[memoryview]]]
@@ -255,6 +256,8 @@ class LoadedJob(Originals):
         del self.cells[cells:]
         self._page_writes = PageWrites(page, regions) if page.homes and self.manifest.check_fn else None
         self.page_files, self.page_overlaps = (_arrays_at(each, regions) for each in (packet.files, packet.overlapping))
+        if self.page_overlaps and self.manifest.check_fn:
+            self.page_overlaps = shared_among(self._page, self.page_overlaps, primed)
 
     def _load_part(self, packet: Packet, read: Callable[[int], memoryview], view: Callable[[int], memoryview]) -> Any:
         loader, regions = self._loader(packet, read, view, ())

@@ -33,24 +33,21 @@ from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.looks import Looks
 from treefold._worker.purity import Guard
-from treefold._worker.replays import Replayer
 
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
 _MOST_MESSAGES = 100
 """Of further errors a worker tells only the type, which keeps a node's status small."""
-_WHY_CHECKED = "the check of fn needed two nodes' partials in one worker; list its work space in scratch="
 
 Operands = dict[Span, Callable[[], list[memoryview]]]
 """Each gives copy-on-write views of a stored partial."""
 
 
-def _merge(operands: Operands, span: Span, guard: Guard, job: LoadedJob) -> Any:
+def _merge(operands: Operands, span: Span, job: LoadedJob) -> Any:
     def load(each: Span) -> Any:
         partial = joins.load(operands[each](), each, job, job.folder.op)
         if type(partial) is not WithTrials:
             return partial
         job.folder.first_values |= partial.first_values
-        guard.pair = partial.pair or guard.pair
         return partial.value
 
     job.local = {}
@@ -84,22 +81,20 @@ class Runner:
         self._messages: set[str] = set()
         self._guard: Guard | None = None
         self._last_form = Form(0)
-        self._root: Span | None = None
-        """That of the task's stage, beyond which no partial can carry anything."""
         self._jobs: list[LoadedJob] = []
         self._mappings: list[Mapping] = []
         self._holders: set[tuple[int, ...]] = set()
         """These two are what closed copies of the job have left in use."""
 
     def load(self) -> Guard:
-        self._guard = self._guard or Guard(Replayer(self._load, self._discard), self._ask, self._tell)
+        self._guard = self._guard or Guard(self._load, self._discard)
         return self._guard
 
     def compute(
         self, task: Compute, operands: Sequence[Callable[[], list[memoryview]]], stage: Stage | None
     ) -> dict[Span, Encoded]:
         """The spans of the task and of its results count from the stage's first item. All others are the call's."""
-        self._root, first = (stage.span, stage.offset(task.span)) if stage else (None, 0)
+        first = stage.offset(task.span) if stage else 0
         self._replaced, self.bad_items = [shifted(each, first) for each in task.replaced], {}
         if stage and stage.operands:
             return {task.span: self._merge_for_the_driver(stage)}
@@ -117,7 +112,7 @@ class Runner:
 
         operands: Operands = {each: functools.partial(fetch, each) for each in stage.operands}
         guard = self.load()
-        value = guard.merge(functools.partial(_merge, operands, stage.span, guard), stage.span)
+        value = guard.merge(functools.partial(_merge, operands, stage.span))
         self._try_a_last_run(stage.span, guard.job)
         return _ending_task({stage.span: encode(value, None, guard.job)}, guard.job)[stage.span]
 
@@ -130,15 +125,12 @@ class Runner:
         guard = self.load()
         leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
         values = guard.fold(span, page, observers, leaves.hold)
-        if guard.pair and any(map(guard.pair.waits_in, values)):  # Held leaves cannot carry it.
-            first = min(values)
-            return _ending_task({first: self._encode(values[first], first, guard.job)}, guard.job)
         return _ending_task(leaves.encode(values, span[1]), guard.job)
 
     def merge(self, operands: Operands, span: Span) -> Encoded:
         """The value of a span from the encoded partials that it consists of."""
         guard = self.load()
-        value = guard.merge(functools.partial(_merge, operands, span, guard), span)
+        value = guard.merge(functools.partial(_merge, operands, span))
         operand_bytes = sum(len(part) for read in operands.values() for part in read())
         return _ending_task({span: self._encode(value, span, guard.job, operand_bytes)}, guard.job)[span]
 
@@ -170,13 +162,8 @@ class Runner:
         self._try_a_last_run(span, job)
         first_values = {index: each for index, each in folder.first_values.items() if span[0] <= index < span[1]}
         first_values = first_values if span[1] <= trial_stop(span[0]) else {}
-        if self._guard and span == self._root:
-            self._guard.check_waiting_pair(span)
-        pair = self._guard and self._guard.pair
-        if (pair := pair if pair and pair.waits_in(span) else None) or first_values:
-            carried = encode(WithTrials(value, first_values, pair), None, job)
-            carried.form = replace(carried.form, why_whole=_WHY_CHECKED) if pair else carried.form
-            return carried
+        if first_values:
+            return encode(WithTrials(value, first_values), None, job)
         is_awaited = folder.awaits_its_trial(value, span)
         encoded = encode(value, None if is_awaited or folder.has_stricter_errors() else folder.plan, job, span)
         if not is_awaited:
@@ -216,9 +203,9 @@ class Runner:
             error._is_in_a_value = True
             raise error
 
-    def _load(self, check_op: bool = True) -> LoadedJob:
+    def _load(self) -> LoadedJob:
         self._jobs.append(job := LoadedJob(self._manifest, self._variables, self._buffers, self._ask))
-        job.start(self._position, check_op=check_op and self._manifest.check_op)
+        job.start(self._position, check_op=self._manifest.check_op)
         if job.bad_items:
             job.bad_items.verdict = functools.partial(self._verdict, job)
         return job
@@ -228,9 +215,6 @@ class Runner:
         inputs, holders = job.close()
         self._holders = set(map(collector.likeness, holders if inputs.mappings or self._mappings else ()))
         del holders
-        if self._jobs and (gpu_arrays.has_own_gpus or any(mapping.is_in_use() for mapping in inputs.mappings)):
-            libraries.let_go()  # Otherwise a replay's work arrays would stay beside the job's own until it ends.
-            collector.collect()
         self._mappings = [each for each in (*self._mappings, *inputs.mappings) if each.is_in_use()]
 
     def _cut_leftovers(self) -> None:

@@ -1,6 +1,8 @@
 """Notices changes to one copy of a job's state."""
 
+import enum
 import time
+from typing import Any
 
 import numpy as np
 
@@ -8,14 +10,27 @@ from treefold._errors import ImpureFunction
 from treefold._pack.arrays import extent_of
 from treefold._pack.bundles import arrays_in
 from treefold._pack.contents import Contents, all_containers, hide_nothing
+from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.snapshot import Snapshot
-from treefold._pack.variables import Change, Mark, Variables, changes, quoted, take_marks
+from treefold._pack.variables import Mark, Variables, changes, is_a_generator, leaves, quoted, take_marks
+from treefold._python.objects import walk
 from treefold._values.arrays import Array
+from treefold._worker.cached_values import CachedValues
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 
-_A_FILE = "a memory map of a file"
+_MOST_SEARCHED = 1000
 _LONG = 1024
 """So many plain objects, such as a list of shots, are quicker to compare by identity than to pickle."""
+
+
+class Write(enum.Enum):
+    """The kinds that have different remedies."""
+
+    PLAIN = enum.auto()
+    GLOBAL = enum.auto()
+    """A global or a closure's variable was bound to another object, so `scratch=` cannot list it."""
+    DRAW = enum.auto()
+    SPARSE = enum.auto()
 
 
 class Watch:
@@ -32,8 +47,10 @@ class Watch:
             is_long = type(value) in (list, tuple, dict) and len(value) >= _LONG and not arrays_in(value)
             if is_long and (containers := all_containers(value, hide_nothing, exempt)):
                 self._plain.append(Contents(containers, self._digests))
-        self.changed: dict[str, Change] = {}
-        self._marks = self._take(job.variables()) if job.manifest.check_fn else {}
+        self._lazy, self._marks = LazyFields(), dict[str, Mark]()
+        self.cached = CachedValues(self._lazy, self._mark_of)
+        self._bindings: dict[str, int] = {}
+        self._mark([*job.variables()])
         self._files = self._digests(job.files)
         self._page: tuple[list[bytes], list[bytes]] = [], []
         self.look_s = 0.0
@@ -43,29 +60,48 @@ class Watch:
     def before_first_item(self) -> None:
         self._page = self._digests(self._job.page_files), self._digests(self._job.page_overlaps)
 
-    def look(self) -> dict[str, Change]:
-        """The variables that have newly changed."""
+    def look(self) -> dict[str, Write]:
+        """The variables that have changed."""
         job, used_s = self._job, time.thread_time()
         if not job.manifest.check_fn:
-            if not (job.files or job.page_files):
-                return {}
-            job.inputs.scan()
-            return {_A_FILE: Change()} if self._wrote_to_a_file() else {}
+            if job.files or job.page_files:
+                job.inputs.scan()
+                if self._wrote_to_a_file():
+                    job.ask("wrote_to_a_file")
+            return {}
         job.inputs.scan()
-        new = changes(self._marks, self._take(job.variables()), self.changed)
+        now = self._take(job.variables(), self._exempt(), is_first=False)
+        names = [*changes(self._marks, now), *sorted(self.cached.changes())]
         self.look_s = time.thread_time() - used_s
+        if any(map(job.namespaces.is_in_a_workers_own_module, names)):
+            job.namespaces.keep_workers_own_modules()
         if self._wrote_to_a_file():
             raise ImpureFunction(
-                f"fn or op wrote to {quoted(new) or 'an item'}, {_A_FILE} or a very large array "
+                f"fn or op wrote to {quoted(names) or 'an item'}, a memory map of a file or a very large array "
                 "in which items overlap. Workers have copies, so the file or the other items would stay as they are. "
                 "Work on a copy and return the values, or open the file inside fn."
             )
-        if SHARED_MEMORY not in self.changed and self._digests(job.page_overlaps) != self._page[1]:
-            new[SHARED_MEMORY] = Change()
-        if any(map(job.namespaces.is_in_a_workers_own_module, new)):
-            job.namespaces.keep_workers_own_modules()
-        self.changed |= new
-        return new
+        names += [SHARED_MEMORY] * (self._digests(job.page_overlaps) != self._page[1])
+        return self._sorted_by_kind(names) if names else {}
+
+    def _sorted_by_kind(self, names: list[str]) -> dict[str, Write]:
+        bindings, values = self._bindings_of([*self._job.variables()]), dict(self._job.leaves())
+        rebound = [name for name in bindings | self._bindings if bindings.get(name) != self._bindings.get(name)]
+        writes = {}
+        for name in names:
+            if owner := next((each for each in rebound if f"{name}.".startswith(f"{each}.")), None):
+                writes[owner] = Write.GLOBAL
+            elif is_a_generator(type(value := values.get(name))):
+                writes[name] = Write.DRAW
+            else:
+                is_sparse = any(hasattr(type(part), "sum_duplicates") for part in walk([value], most=_MOST_SEARCHED))
+                writes[name] = Write.SPARSE if is_sparse else Write.PLAIN
+        return writes
+
+    def _bindings_of(self, variables: list[tuple[str, Any]]) -> dict[str, int]:
+        """Of the globals, and of the closures that they hold. They only choose a remedy, so an id will do."""
+        parts = (leaf for name, value in variables for leaf in leaves(name, value, ()))
+        return {name: id(value) for name, value in [*(each for each in parts if "." not in each[0]), *variables]}
 
     def _wrote_to_a_file(self) -> bool:
         return (
@@ -74,14 +110,26 @@ class Watch:
         )
 
     def _add(self, variables: Variables) -> None:
-        self._marks |= self._take(variables) if self._job.manifest.check_fn else {}
+        self._mark([*variables])
         self._files += self._digests(self._job.files[len(self._files) :])
 
-    def _take(self, variables: Variables) -> dict[str, Mark]:
+    def _mark(self, variables: list[tuple[str, Any]]) -> None:
+        if self._job.manifest.check_fn:
+            self._marks |= self._take(variables, self._exempt(), is_first=True)
+            self._bindings |= self._bindings_of(variables)
+            self.cached.add_new_caches()
+
+    def _mark_of(self, value: Any, is_first: bool) -> object:
+        return self._take([("", value)], self._scratch + [each.containers[0] for each in self._plain], is_first)
+
+    def _exempt(self) -> list[Any]:
         # One that has changed is marked as anything else is. The others keep their places in the list.
-        unchanged = [each.containers[0] if each.is_unchanged() else each for each in self._plain]
+        return [*self._scratch, *(each.containers[0] if each.is_unchanged() else each for each in self._plain)]
+
+    def _take(self, variables: Variables, exempt: list[Any], is_first: bool) -> dict[str, Mark]:
         of_array = self._digest if self._scratch_arrays else self._job.inputs.digest
-        return take_marks(variables, self._scratch + unchanged, of_array, self.changed, self._digests)
+        with self._lazy.marking(is_first):
+            return take_marks(variables, exempt, of_array, (), self._digests, self._lazy)
 
     def _digests(self, arrays: list[Array]) -> list[bytes]:
         return [*map(self._digest, arrays)] if self._scratch_arrays or not arrays else self._job.inputs.digests(arrays)

@@ -1,0 +1,7 @@
+# Writes to a cached value, or to a field that `__getstate__` drops, went unseen
+- **Found by:** independent model testers, at b040fc4 (`cached_value_written_by_fn`, `state_that_getstate_drops_is_unwatched`).
+- **How it showed:** a warm start kept in a `functools.cache`, or in a solver that leaves it out of its pickle, gave other values in each run, with no warning.
+- **Cause:** the watch saw only a cache's function, and only an object's pickle.
+- **Fix:** a value of a cached function or property is marked as it is made, so a write by the very item that made it shows. An object with a pickling hook of the user's is watched by its attributes.
+- **Cost:** a cached array is hashed when it is made and after every task, unless `scratch=` lists its function. A miss takes one more Python frame. An object that opens a dropped handle on first use needs `scratch=` or a `cached_property`.
+- **Test:** `tests/answers/test_writes_are_refused.py::test_a_write_is_refused_with_its_remedy`

@@ -1,0 +1,43 @@
+"""Libraries' objects that a read changes in ways that the names of their fields do not show. See `Library.lazy`."""
+
+import functools
+from typing import Any
+
+import numpy as np
+
+from treefold._libraries.row import WhatCounts
+
+
+def never_written(_: Any) -> WhatCounts:
+    return lambda: True
+
+
+def devito_data(function: Any) -> WhatCounts:
+    """Building an Operator fills its symbols' assumptions. Its zeros come on first use, and may be too many to make."""
+    if function.function is not function:  # `u.forward`, for example
+        return lambda: function.function
+    others = [getattr(function, name) for name in getattr(function, "_sub_functions", ())]
+    if function._data is None and function._initializer is None:
+        return lambda: (function._data is not None and bool(function._data.view(np.ndarray).any()), others)
+    _ = function.data_ro_domain
+    return lambda: (function._data.view(np.ndarray), others)
+
+
+def devito_parameters(operator: Any) -> WhatCounts:
+    """It also keeps its timings and its compiled code."""
+    return lambda: operator.input
+
+
+def unread_xarray_data(holder: Any) -> WhatCounts | None:
+    """A variable of a file keeps its values once they have all been read."""
+    if type(source := holder.array).__name__ != "CopyOnWriteArray" or source._copied:
+        return None
+    stored = functools.cache(lambda: hash(np.asarray(source.get_duck_array()).tobytes()))
+
+    def is_unwritten() -> bool:
+        if source._copied or holder.array is source:
+            return not source._copied
+        values = np.asarray(holder.array.get_duck_array())
+        return values.dtype.hasobject or hash(values.tobytes()) == stored()
+
+    return is_unwritten

@@ -1,0 +1,150 @@
+"""Fields that an object fills when they are first read. That is no change, so marks leave them out."""
+
+import contextlib
+import functools
+import re
+import threading
+import types
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from treefold._libraries.row import WhatCounts
+from treefold._libraries.table import lazy_for
+from treefold._pack.caches import CACHE
+from treefold._pack.packages import is_library_module
+from treefold._pack.snapshot import Snapshot
+from treefold._python.containers import attributes
+from treefold._python.objects import CONSTANTS, shows_all_its_state
+
+PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
+_NAME_OF_A_CACHE = re.compile(r"cache|memo(?!ry)|lazy|reify", re.IGNORECASE)
+
+
+@functools.lru_cache(maxsize=1024)
+def cached_properties(kind: type) -> dict[str, Any]:
+    """By name: those of `functools`, and their like in other libraries."""
+    members = {name: member for base in reversed(kind.__mro__) for name, member in vars(base).items()}
+    return {
+        name: member
+        for name, member in members.items()
+        if isinstance(member, functools.cached_property)
+        or (type(member) is not CACHE and _NAME_OF_A_CACHE.search(type(member).__name__) and _is_a_descriptor(member))
+    }
+
+
+def _is_set(value: Any) -> bool:
+    return value is not None and value is not False
+
+
+def _is_a_descriptor(member: Any) -> bool:
+    return hasattr(type(member), "__get__")
+
+
+@functools.lru_cache(maxsize=1024)
+def _is_a_librarys(kind: type) -> bool:
+    return kind is not types.SimpleNamespace and is_library_module(kind.__module__)
+
+
+@functools.lru_cache(maxsize=1024)
+def _chooses_its_state(kind: type) -> bool:
+    """Whether the user has written how it is pickled."""
+    own = [base for base in kind.__mro__ if not is_library_module(base.__module__)]
+    return any(hook in vars(base) for base in own for hook in PICKLING_HOOKS)
+
+
+class LazyFields:
+    """It learns which fields each object has when it is first marked.
+
+    Of those that it lacked, a user's object may gain its cached properties. A library's may also gain private fields,
+    and what it calls a cache never counts.
+    """
+
+    def __init__(self) -> None:
+        self._thread = threading.local()
+        self.caches: dict[int, Any] = {}
+        """The cached functions that it has met, by id."""
+        self.filled: dict[tuple[int, str], Any] = {}
+        """What `functools.cached_property` has computed, by its object's id and its name."""
+        self._had: dict[int, tuple[Any, frozenset[str]]] = {}
+        self._readers: dict[int, tuple[Any, WhatCounts | None]] = {}
+
+    @contextlib.contextmanager
+    def marking(self, is_first: bool) -> Iterator[None]:
+        """It learns only from first marks, since pickling makes new objects each time. Any thread may fill a cache."""
+        outer, self._thread.is_first = self._is_learning, is_first
+        try:
+            yield
+        finally:
+            self._thread.is_first = outer
+
+    @property
+    def _is_learning(self) -> bool:
+        return getattr(self._thread, "is_first", False)
+
+    def knows(self, obj: Any) -> bool:
+        kind: Any = type(obj)
+        return id(obj) in self._had and not _is_a_librarys(kind)
+
+    def meet(self, obj: Any) -> None:
+        if type(obj) is CACHE and self._is_learning:
+            self.caches[id(obj)] = obj
+
+    def what_counts(self, obj: Any) -> WhatCounts | None:
+        """For an object of a class that `Library.lazy` has."""
+        kind: Any = type(obj)
+        if not (make := lazy_for(kind)):
+            return None
+        if self._is_learning and id(obj) not in self._readers:
+            self._readers[id(obj)] = obj, reader if callable(reader := make(obj)) else None
+        return self._readers.get(id(obj), (obj, None))[1]
+
+    def without(self, obj: Any, fields: dict[Any, Any]) -> dict[Any, Any]:
+        """The `fields` of `obj` that count."""
+        kind: Any = type(obj)
+        is_a_librarys, properties = _is_a_librarys(kind), cached_properties(kind)
+        if not (is_a_librarys or properties):
+            return fields
+        if self._is_learning and id(obj) not in self._had:
+            self._had[id(obj)] = obj, frozenset(name for name, each in fields.items() if _is_set(each))
+        had = self._had[id(obj)][1] if id(obj) in self._had else fields
+
+        def is_lazy(name: Any, value: Any) -> bool:
+            if type(name) is not str:
+                return False
+            if is_a_librarys:
+                is_new = not _is_set(value) or name not in had
+                return (is_new and (name.startswith("_") or name in properties)) or bool(_NAME_OF_A_CACHE.search(name))
+            if name in had or name not in properties:
+                return False
+            is_told = type(properties[name]) is functools.cached_property
+            return not is_told or self.filled.get((id(obj), name), self) is value
+
+        return {name: each for name, each in fields.items() if not is_lazy(name, each)}
+
+
+class WithoutLazyFields(Snapshot):
+    """It also has the fields that a user's `__getstate__` leaves out."""
+
+    def __init__(self, value: Any, primed: Sequence[Any], lazy: LazyFields) -> None:
+        self._lazy = lazy
+        super().__init__(value, primed, is_a_mark=True)
+
+    def reducer_override(self, obj: Any) -> Any:
+        self._lazy.meet(obj)
+        if what_counts := self._lazy.what_counts(obj):
+            return *self._itself(obj), [what_counts()]
+        reduction = super().reducer_override(obj)
+        if type(reduction) is not tuple or issubclass(type(obj), CONSTANTS):
+            return reduction
+        make, arguments, state, *rest = (*reduction, None) if len(reduction) == 2 else reduction
+        if type(state) is tuple and len(state) == 2 and type(state[1]) is dict and type(state[0] or {}) is dict:
+            state = (state[0] or {}) | state[1]  # It has slots.
+        kind: Any = type(obj)
+        if _chooses_its_state(kind):
+            state = [self._lazy.without(obj, attributes(obj)), None if shows_all_its_state(obj) else state]
+        elif type(state) is dict or (state is None and kind.__dictoffset__):
+            state = self._lazy.without(obj, state or {})
+        elif type(state) is tuple and state and (type(state[-1]) is dict or kind.__dictoffset__):
+            has_fields = type(state[-1]) is dict  # Extension types put them last, if there are any.
+            state = [*state[: len(state) - has_fields], self._lazy.without(obj, state[-1] if has_fields else {})]
+        return make, arguments, None if type(state) is dict and not state else state, *rest

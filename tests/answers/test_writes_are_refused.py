@@ -1,0 +1,318 @@
+"""A write to captured state ends the job with advice that fits it. A read never does, whatever it fills."""
+
+import operator
+
+import pytest
+from program_tables import LAYOUTS, Check, Program, table
+
+import treefold
+
+
+@pytest.fixture
+def once(clusters, home, tmp_path):
+    return Check(clusters(LAYOUTS[1]), 12, home, tmp_path)
+
+
+SOLVER = """
+class Solver:
+    field = None
+    def shoot(self, i):
+        self.field = (self.field or 0) + i + 1
+        return self.field
+    def __getstate__(self):
+        return {}
+"""
+LAZY = """
+class Shot:
+    @functools.cached_property
+    def samples(self):
+        return np.zeros(3)
+shot = Shot()
+"""
+WARM_START = """
+@functools.{}
+def last(i):
+    return np.zeros(3)
+def fn(i):
+    last(i)[:] += i + 1
+    return float(last(i).sum())
+"""
+
+# Each has the words of its message, and whether that may offer scratch=.
+WRITES = {
+    "few stations recur": (
+        "seen, items = set(), [*range(300), 20]\nfn = lambda i: [i not in seen, seen.add(i)][0]",
+        "`[\\w.]*seen`.*Return the value instead, or work on a copy",
+        False,
+    ),
+    "work array": ("work = np.zeros(3)\nfn = lambda i: work.fill(i + 1) or work.sum()", "work`.*a copy.*no item", True),
+    "a single item": ("kept, items = [], [1]\nfn = lambda i: kept.append(i)", "kept`", True),
+    "cannot be repeated": ("seen = []\nfn = lambda i: os.mkdir(str(i)) or seen.append(i) or i", "seen`", False),
+    "global built on first use": (
+        "lookup = None\ndef fn(i):\n    global lookup\n    lookup = lookup or [1]\n    return lookup[0]",
+        "lookup`.*functools.cache",
+        False,
+    ),
+    "closure built on first use": (
+        "def make(table=None):\n    def fn(i):\n        nonlocal table\n        table = 1\n        return i\n"
+        "    return fn\nfn = make()",
+        "`table`.*functools.cache",
+        False,
+    ),
+    "cached function's value": (WARM_START.format("cache"), "what `last` has cached", False),
+    "value that the cache has dropped": (WARM_START.format("lru_cache(1)"), "what `last` has cached", False),
+    "cached generator": (
+        "@functools.cache\ndef rng():\n    return np.random.default_rng(0)\nfn = lambda i: rng().random()",
+        "what `rng` has cached",
+        False,
+    ),
+    "cached property's value": (LAZY + "fn = lambda i: shot.samples.fill(1) or i", "`Shot.samples` has cached", True),
+    "cached property assigned": (LAZY + "fn = lambda i: setattr(shot, 'samples', 1) or i", "shot.samples`", True),
+    "field that getstate drops": (SOLVER + "fn = Solver().shoot", "`self`", False),
+    "spawned generators": (
+        "rng = np.random.default_rng(0)\nfn = lambda i: rng.spawn(1)[0].random()",
+        "rng`.*Seed from the item",
+        False,
+    ),
+    "seed sequence": ("seeds = np.random.SeedSequence(0)\nfn = lambda i: seeds.spawn(1)[0].spawn_key", "seeds`", False),
+    "reseeded generator": ("rng = random.Random()\nfn = lambda i: rng.seed(i) or rng.random()", "Seed from", True),
+    "draw that decides nothing": ("fn = lambda i: random.random() < 2", "`random`.*Seed from the item", False),
+    "draw that is undone": (
+        "def fn(i):\n    state, noise = np.random.get_state(), np.random.rand()\n"
+        "    np.random.set_state(state)\n    return noise",
+        "`numpy.random`",
+        False,
+    ),
+    "another item's seed": (
+        "def fn(i):\n    if i != 701:\n        random.seed(0), random.seed(i)\n    return random.random()\n"
+        "items = range(1000)",
+        "`random`",
+        False,
+    ),
+    "options": (
+        "import argparse\nargs = argparse.Namespace(n=0)\ndef fn(i):\n    args.n += 1\n    return args.n",
+        "args`",
+        False,
+    ),
+    "graph": (
+        "# needs: networkx\nimport networkx\ngraph = networkx.Graph()\nfn = lambda i: graph.add_node(i) or i",
+        "graph`",
+        True,
+    ),
+    "matrix that sorts itself": (
+        "# needs: scipy\nimport scipy.sparse\nkernel = scipy.sparse.random(300, 300, 0.05, 'csr', random_state=0)\n"
+        "kernel = kernel @ kernel\nfn = lambda i: [kernel @ np.arange(300.0) / kernel.max()]",
+        "kernel`.*sum_duplicates",
+        False,
+    ),
+    "op": ("log = []\nfn, op = int, lambda a, b: log.append(a) or a + b", "log`", None),
+}
+
+
+@table(WRITES, "program, words, offers_scratch")
+def test_a_write_is_refused_with_its_remedy(once, program, words, offers_scratch):
+    once.by_loop(program)
+    with pytest.raises(treefold.ImpureFunction, match=words) as refusal:
+        once.by_cluster(program)
+    assert offers_scratch in (None, "scratch=" in str(refusal.value))
+
+
+def test_the_refusal_comes_before_the_other_items_run(clusters, tmp_path):
+    seen = []
+
+    def fn(i):
+        (tmp_path / str(i)).touch()
+        return seen.append(i) or i
+
+    with pytest.raises(treefold.ImpureFunction):
+        clusters(LAYOUTS[0]).map_reduce(fn, operator.add, range(1000))
+    assert len([*tmp_path.iterdir()]) < 10
+
+
+def test_only_the_writing_task_is_repeated(clusters, tmp_path):
+    """An item of another task may be running elsewhere."""
+    work = [0]
+
+    def fn(i):
+        with open(tmp_path / str(i), "a") as calls:
+            calls.write(".")
+        work[0] += i == 0
+        return i
+
+    with pytest.raises(treefold.ImpureFunction):
+        clusters(LAYOUTS[2]).map_reduce(fn, operator.add, range(4))
+    assert {path.name: path.read_text() for path in tmp_path.iterdir() if len(path.read_text()) > 1} == {"0": ".."}
+
+
+def test_serial_map_reduce_refuses_no_write():
+    seen = []
+    assert treefold.serial_map_reduce(lambda i: seen.append(i) or len(seen), operator.add, range(4)) == 10
+
+
+def test_a_refused_job_leaves_no_changed_value_in_a_cache(once):
+    text = """
+        @functools.cache
+        def ones():
+            return np.ones(3)
+        def program(run):
+            try:
+                run(lambda i: ones().fill(0), max, [0])
+            except treefold.ImpureFunction:
+                return run(lambda i: float(ones().sum()), operator.add, range(COUNT))
+    """
+    assert once.by_cluster(Program(text)) == ("float", "36.0")
+
+
+CACHED_WORK = "@functools.cache\ndef work():\n    return np.zeros(3)\nfn = lambda i: work().fill(i) or work().sum()\n"
+NO_WRITES = {
+    "cached function": "@functools.lru_cache(2)\ndef ramp(n):\n    return np.arange(n)\nfn = lambda i: sum(ramp(i))",
+    "cached function that is listed": CACHED_WORK + "options = dict(scratch=[work])",
+    "cached method": "class Grid:\n    @functools.cache\n    def x(self, i):\n        return [i]\nfn = Grid().x",
+    "cached property": LAZY + "fn = lambda i: shot.samples + i",
+    "cached property in a list": LAZY + "shots = [Shot() for _ in range(COUNT)]\nfn = lambda i: shots[i].samples + i",
+    "cached property in a long list": LAZY + "shots = [Shot() for _ in range(2000)]\nfn = lambda i: shots[i].samples",
+    "cached property of a cached value": LAZY + "make = functools.cache(lambda: Shot())\nfn = lambda i: make().samples",
+    "cached property of shared items": LAZY + "items = [Shot() for _ in range(501)] * 2\nfn = lambda it: it.samples",
+    "cached property that is listed": LAZY + "fn, options = lambda i: shot.samples.fill(i) or i, dict(scratch=[shot])",
+    "some items seed": "fn, items = lambda i: i % 3 and (random.seed(i) or random.randrange(9)), range(1000)",
+    "state that is set": "one = random.Random(1).getstate()\nfn = lambda i: [random.setstate(one), random.random()]",
+    "seeded and put back": """
+        def fn(i):
+            state, _, noise = random.getstate(), random.seed(i), random.random()
+            return random.setstate(state) or [noise]
+    """,
+    "flags": "import enum\nMode = enum.Flag('Mode', 'A B C')\nfn = lambda i: (Mode.A | Mode(i % 8)).value",
+    "paths": "paths = [pathlib.Path('a/b.sgy')]\nfn = lambda i: [paths[0].name, str(paths[0])]",
+}
+
+
+@table(NO_WRITES)
+def test_these_are_no_writes(once, program):
+    once.same(program)
+
+
+READS = {
+    "pandas": """
+        import pandas as pd
+        frame = pd.DataFrame({"shot": np.arange(240) % 24, "time": np.arange(240.0), "name": "a"})
+        frame["late"], frame["kind"] = frame.time * 2, pd.Categorical(frame.shot % 2)
+        indexed, multi, groups = frame.set_index("shot"), frame.set_index(["shot", "kind"]), frame.groupby("shot")
+        dated = pd.Series(np.arange(9.0), pd.date_range("2020", periods=9))
+        reads = [
+            lambda i: indexed.loc[i, "time"].mean() + frame.values.size + frame.iloc[i].time + len(frame.describe()),
+            lambda i: multi.loc[i].time.sum() + len(frame.query("shot == 1")) + len(frame.T),
+            lambda i: groups.get_group(i).time.sum() + groups.time.mean()[i],
+            lambda i: dated["2020-01-03"] + dated.resample("2D").sum().iloc[0] + dated.index.freq.n,
+        ]
+    """,
+    "scipy": """
+        import scipy.interpolate as si, scipy.sparse.linalg, scipy.spatial, scipy.stats, scipy.signal
+        points = np.random.default_rng(0).random((40, 2))
+        axis = np.linspace(0, 9, 10)
+        matrix = scipy.sparse.random(9, 9, 0.5, "csr", random_state=0) + scipy.sparse.eye(9)
+        grid, line = si.RegularGridInterpolator((axis, axis), np.eye(10)), si.interp1d(axis, axis)
+        scattered, spline = si.LinearNDInterpolator(points, points[:, 0]), si.CubicSpline(axis, axis)
+        tree, mesh, law = scipy.spatial.KDTree(points), scipy.spatial.Delaunay(points), scipy.stats.gamma(2)
+        density, linear = scipy.stats.gaussian_kde(points.T), scipy.sparse.linalg.aslinearoperator(matrix)
+        factors, coo = functools.cache(lambda: scipy.sparse.linalg.splu(matrix.tocsc())), matrix.tocoo()
+        normal, stft = scipy.stats.multivariate_normal([0, 0]), scipy.signal.ShortTimeFFT(np.ones(4), 2, 1)
+        reads = [
+            lambda i: grid([[i, i]])[0] + line(i) + scattered(0.5, 0.5) + spline(i),
+            lambda i: tree.query([0, i])[0] + mesh.find_simplex([0.5, 0.5]) + len(mesh.convex_hull),
+            lambda i: law.ppf(0.3) + law.moment(2) + law.rvs(random_state=i) + density([0, i])[0] + normal.pdf([0, i]),
+            lambda i: matrix.max() + matrix[i, i] + linear.rmatvec(np.ones(9))[i] + (coo @ np.ones(9))[i],
+            lambda i: factors().solve(np.ones(9))[i] + abs(stft.istft(stft.stft(axis))).sum(),
+        ]
+    """,
+    "xarray netCDF4": """
+        import xarray as xr
+        cube = xr.Dataset({"v": (("x", "z"), np.arange(60.0).reshape(6, 10))}, {"x": np.arange(6)})
+        cube.to_netcdf("cube.nc")
+        stored = xr.open_dataset("cube.nc")
+        reads = [
+            lambda i: cube.v.sel(x=i).sum() + cube.sizes["x"] + len(cube.attrs) + len(cube.v.encoding),
+            lambda i: stored.v.sel(x=i).sum() + stored.v.values[i, 0],
+        ]
+    """,
+    "astropy": """
+        from astropy import coordinates, cosmology, table, time, units, wcs
+        speed, stars = np.arange(9) * units.km / units.s, coordinates.SkyCoord(np.arange(9), np.arange(9), unit="deg")
+        times, rows = time.Time(np.arange(9) + 59000.0, format="mjd"), table.Table({"a": np.arange(9)})
+        universe, image = cosmology.FlatLambdaCDM(70, 0.3), wcs.WCS(naxis=2)
+        reads = [
+            lambda i: speed[i].si.value + speed.to("m/s").value[i] + stars.galactic.l.deg[i] + stars.ra.deg[i],
+            lambda i: times.jd[i] + len(times.iso) + rows["a"][i] + rows[i]["a"] + rows["a"].info.name.count("a"),
+            lambda i: universe.age(i).value + image.pixel_to_world_values(i, i)[0],
+        ]
+    """,
+    "sklearn": """
+        from sklearn import ensemble, neighbors, pipeline, preprocessing, svm
+        x = np.random.default_rng(0).random((60, 3))
+        kinds = ensemble.RandomForestClassifier(3, random_state=0), neighbors.KNeighborsClassifier(), svm.SVC()
+        models = [pipeline.make_pipeline(preprocessing.StandardScaler(), each).fit(x, x[:, 0] > 0.5) for each in kinds]
+        reads = [lambda i: sum(model.predict(x[i:]).sum() for model in models)]
+    """,
+    "torch": """
+        import torch
+        torch.manual_seed(0)
+        net, x = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.BatchNorm1d(4)).eval(), torch.ones(3, 4)
+        memory, law = torch.nn.LSTM(4, 2), torch.distributions.Categorical(torch.ones(9))
+        def forked(i):
+            with torch.random.fork_rng():
+                torch.manual_seed(i)
+                return torch.rand(1).item() + torch.initial_seed()
+        reads = [lambda i: net(x).sum().item() + memory(x)[0].sum().item() + law.log_prob(torch.tensor(i)), forked]
+        try:
+            treefold.map_reduce(lambda i: torch.initial_seed() + i, max, range(3))
+            sys.exit("a worker's own seed was read")
+        except treefold.ImpureFunction:
+            pass
+    """,
+    "networkx sympy": """
+        import networkx, sympy
+        graph, x = networkx.path_graph(9), sympy.Symbol("x")
+        formula = sympy.sin(x) + x**2
+        reads = [
+            lambda i: graph.degree[i] + len(graph.edges) + networkx.shortest_path_length(graph, 0, i),
+            lambda i: formula.subs(x, i).evalf() + formula.diff(x).subs(x, i).evalf() + int(not formula.is_real),
+        ]
+    """,
+    "h5py segyio": """
+        import h5py, segyio
+        segyio.tools.from_array2D("line.sgy", np.arange(90, dtype="f4").reshape(9, 10))
+        with h5py.File("shots.h5", "w") as file:
+            file["gathers"] = np.ones((8, 100))
+        line, gathers = segyio.open("line.sgy", ignore_geometry=True), h5py.File("shots.h5")["gathers"]
+        opened = functools.cache(lambda: (segyio.open("line.sgy"), h5py.File("shots.h5")))
+        reads = [
+            lambda i: line.trace[i].sum() + line.header[i][1] + line.trace.raw[:2].sum() + gathers[i].sum(),
+            lambda i: opened()[0].iline[1].sum() + opened()[0].depth_slice[i].sum() + opened()[1]["gathers"][i, 0],
+        ]
+    """,
+    "polars PIL matplotlib": """
+        import matplotlib, polars, PIL.Image
+        frame, colours = polars.DataFrame({"a": np.arange(9), "b": [*"abcdefghi"]}), matplotlib.colormaps["viridis"]
+        PIL.Image.new("L", (9, 9), 7).save("map.png")
+        picture = PIL.Image.open("map.png")
+        reads = [
+            lambda i: frame.filter(polars.col("a") > i).height + frame["a"].max() + frame.sort("b").height,
+            lambda i: colours(i)[0] + picture.getpixel((i, i)),
+        ]
+    """,
+    "jax": """
+        reads = [lambda i: __import__("jax").numpy.ones(i).sum()]  # Its import draws a number.
+    """,
+    "devito": """
+        from devito import Function, Grid, norm
+        speed = Function(name="speed", grid=Grid(shape=(9, 9)))
+        speed.data[:] = 2
+        blank = Function(name="blank", grid=speed.grid)
+        reads = [lambda i: speed.data[i].sum() + speed.grid.spacing[0] + norm(speed), lambda i: blank.data[i].sum()]
+    """,
+}
+EACH_READ = "program = lambda run: [run(lambda i: [float(read(i))], operator.add, range(COUNT)) for read in reads]"
+
+
+@pytest.mark.parametrize("libraries", READS)
+def test_libraries_lazy_fields_are_no_writes(script, libraries):
+    script(Program(f"\n        # needs: {libraries}{READS[libraries]}    {EACH_READ}"))
