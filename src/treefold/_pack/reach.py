@@ -148,7 +148,8 @@ class Reach:
 
     def add_enum(self, kind: type) -> None:
         """A worker makes an enum's members once, so each job brings what they hold."""
-        for member in dict.fromkeys(kind.__members__.values()) if issubclass(kind, enum.Enum) else ():
+        members = kind.__members__.values() if issubclass(kind, enum.Enum) else ()
+        for member in {id(each): each for each in members}.values():  # One may have aliases, and need have no hash.
             is_fixed = is_immutable(member._value_) and not _holds_copied([member._value_])
             skipped = _MADE_WITH_A_MEMBER + ("_value_",) * is_fixed
             self.pending += [(member, name, value) for name, value in vars(member).items() if name not in skipped]
