@@ -129,7 +129,37 @@ CHANGES = [
         "routine", "from scipy.linalg.blas import @@ as norm\nfn = lambda i: norm([i, 1.0])", "dnrm2", "dasum", "`norm`"
     ),
     row("jax", JAX, "7", "9", "`by`", "jax"),
+    row(
+        "subclass",
+        "class A: by = 1\n@@\nfn = lambda i: sum(each.by for each in A.__subclasses__())",
+        *("class B(A): by = 7", "class B(A): by = 9", "class `B`"),
+    ),
+    row("new subclass", "class A: pass\n@@\nfn = lambda i: len(A.__subclasses__())", "", "class B(A): pass", "`A`"),
+    row("annotation", "def f(x: @@): pass\nfn = lambda i: f.__annotations__['x'](i / 7)", "int", "float", "`f`"),
+    row("docstring", "class A:\n    '@@'\nfn = lambda i: int(A.__doc__)", "7", "9", "class `A`"),
+    row("order of a set", "s = set([@@])\nfn = lambda i: len(s)", "0, 8", "8, 0", "`s`"),
+    row(
+        "ignoring filter",
+        "warnings.filterwarnings('error', 'loud')\n@@\nfn = float",
+        *("", "warnings.filterwarnings('ignore', 'louder')", "warnings"),
+    ),
+    row(
+        "level",
+        "import logging\nlogging.root.setLevel(@@)\nfn = lambda i: int(logging.getLogger().isEnabledFor(8))",
+        *("7", "9", "level"),
+    ),
     # None of these can change a value.
+    row(
+        "generic",
+        "import typing\nT = typing.TypeVar('T')\nclass A(typing.Generic[T]): by = 7\nfn = lambda i: i / A.by",
+        *("", ""),
+    ),
+    row(
+        "padding",
+        "items = np.full(640, @@, 'u1').view(np.dtype('i1,f8', align=True))\nitems[:] = 1, 2.5\nfn = lambda r: r[1]",
+        *("7", "9"),
+    ),
+    row("long doubles", "w = np.arange(5, dtype=np.longdouble) / 3\nfn = lambda i: float(w[1])", "", ""),
     row("comment", "@@\nfn = lambda i: i / 7", "", "# A comment.\n\n"),
     row("other code", "def plot():\n    return @@\nfn = lambda i: earth.slowness(i)", "7", "9"),
     row("unread global", "earth.OTHER = other = @@\nfn = lambda i: i / earth.SPEED", "7", "9"),

@@ -5,6 +5,7 @@ An error may go only one way: a value that is not understood gets a digest that 
 
 import contextlib
 import copyreg
+import functools
 import itertools
 import marshal
 import operator
@@ -13,7 +14,8 @@ import pathlib
 import pickle
 import secrets
 import types
-from collections.abc import Callable, Iterable, Iterator
+import typing
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -22,6 +24,7 @@ from blake3 import blake3
 from treefold._file_stamps import times_at, times_in
 from treefold._libraries.row import OpenFile
 from treefold._libraries.table import essence_for
+from treefold._pack import hints
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.caches import recipe_of
 from treefold._pack.code import Shipment
@@ -37,9 +40,9 @@ from treefold._values.arrays import Array, memory_order
 
 DIGEST_BYTES = 16
 _LITERALS = frozenset({type(None), bool, int, float, complex, str, bytes})
+_NUMBERS = frozenset({bool, int, float})
 _WITHOUT_REFERENCES = 2  # Later versions of marshal also write which objects are shared or interned.
 _LARGEST_HASHED_MAP_BYTES = 8 << 30
-_LONGEST_PATH = 4096
 _NO_PART_OF_A_CLASS = frozenset(
     {"__dict__", "__doc__", "__firstlineno__", "__slotnames__", "__weakref__", "_abc_impl"}
     | {"__annotate__", "__annotate_func__", "__annotations_cache__"}
@@ -59,19 +62,12 @@ class Digester:
         self._class_names: dict[type, str] = {}
         self.classes: dict[str, str] = {}
         """A value's digest has only the names of the user's classes. These are the classes' own digests."""
-        self.paths: set[str] = set()
-        """The strings that it has met and that may name files."""
-        self._names_here: set[str] = set()
-        """What the working folder holds. To try every plain word on the disk would be slow."""
-        with contextlib.suppress(OSError):
-            self._names_here = {*os.listdir()}
         self.failure = ""
         """Why the last digest that nothing equals is so."""
 
     def of(self, value: Any, remember_as: str = "") -> bytes:
         """With `remember_as`, later digests refer to this one for the objects in it, so it must be compared too."""
         if type(value) in _LITERALS:
-            self._note_paths([value])
             return blake3(marshal.dumps(value, _WITHOUT_REFERENCES)).digest(DIGEST_BYTES)
         seen: _Labels = {}
         try:
@@ -96,7 +92,6 @@ class Digester:
         while stack:
             obj = stack.pop()
             if (kind := type(obj)) in _LITERALS:
-                self._note_paths([obj] if kind is str else ())
                 hasher.update(b"'" + marshal.dumps(obj, _WITHOUT_REFERENCES))
             elif kind is not tuple and (met := seen.get(id(obj)) or outer.get(id(obj)) or known.get(id(obj))):
                 hasher.update(b"@%a;" % (met[0],))
@@ -110,7 +105,6 @@ class Digester:
                     head, parts = self._open(obj, seen, outer)
                 hasher.update(b"(%s %d;" % (head.encode(), len(parts)))
                 if _LITERALS.issuperset(map(type, parts)):
-                    self._note_paths(parts)
                     hasher.update(marshal.dumps(tuple(parts), _WITHOUT_REFERENCES))
                 else:
                     stack += reversed(parts)
@@ -125,10 +119,9 @@ class Digester:
             is_even = first and len({*map(len, rows)}) == 1
             return ("tuples in a ", [kind, *zip(*rows, strict=True)]) if is_even else None
         if kind is pathlib.PosixPath:
-            self.paths.update(texts := [*map(str, rows)])
-            return "paths in a ", texts
+            return "paths in a ", [*map(str, rows)]
         if issubclass(kind, np.number) and kind is first.dtype.type and kind is not np.timedelta64:
-            return "scalars in a ", (_text_of(first.dtype), np.array(rows, kind).tobytes())
+            return "scalars in a ", (_text_of(first.dtype), _content(np.array(rows, kind)))
         ids = {*map(id, rows)}
         if len(ids) < len(rows) or not all(each.keys().isdisjoint(ids) for each in (seen, outer, self._known)):
             return None
@@ -151,19 +144,20 @@ class Digester:
         if kind is dict:
             return "dict", (tuple(obj), tuple(obj.values()))
         if issubclass(kind, np.generic) and kind is obj.dtype.type and not obj.dtype.hasobject:
-            return "scalar", (_text_of(obj.dtype), obj.tobytes())
+            return "scalar", (_text_of(obj.dtype), _without_padding(np.asarray(obj)).tobytes())
+        if issubclass(kind, set | frozenset) and _NUMBERS.issuperset(map(type, obj)):
+            return "ordered set", (kind, getattr(obj, "__dict__", None), tuple(obj))
+        if kind is typing.TypeVar:  # Its pickle has a random id.
+            return "type variable", (repr(obj), obj.__bound__, obj.__constraints__)
         if issubclass(kind, set | frozenset):  # Their order follows the process's hash seed.
             met = outer | seen
             return "set", (kind, getattr(obj, "__dict__", None), *sorted(self._walk(each, {}, met) for each in obj))
         if kind in (bytearray, pickle.PickleBuffer):
             return "buffer", (blake3(pickle.PickleBuffer(obj).raw()).digest(),)
-        if issubclass(kind, pathlib.PurePath):
-            self.paths.add(str(obj))
         if kind is types.FunctionType:
             return self._open_function(obj)
         if kind is types.CodeType:
-            signature, names, *rest = parts_of_code(obj)
-            return "code", (_as_no_path((signature, names)), *rest)
+            return "code", parts_of_code(obj)
         if issubclass(kind, type):
             return "class", (self._name_of(obj),)
         if issubclass(kind, types.ModuleType):
@@ -188,8 +182,16 @@ class Digester:
             () if is_library_module(space) else tuple(filter(held.__contains__, mentions(function.__code__).globals))
         )
         values = () if space else tuple(map(held.get, names))  # Those of a module are compared by themselves.
-        own = _as_no_path(function.__name__), function.__defaults__, function.__kwdefaults__, vars(function)
-        return "function", (space, function.__code__, function.__closure__, _as_no_path(names), values, *own)
+        own = function.__name__, function.__defaults__, function.__kwdefaults__, vars(function)
+        return "function", (
+            space,
+            function.__code__,
+            function.__closure__,
+            names,
+            values,
+            *own,
+            hints.of_function(function),
+        )
 
     def _reduce(self, obj: Any) -> tuple[str, Any]:
         """As the job's own pickle would."""
@@ -221,19 +223,11 @@ class Digester:
             members = self._shipment.reach.read(kind, vars(kind))
             own = {key: members[key] for key in sorted(members.keys() - _NO_PART_OF_A_CLASS, key=str)}
             states = [vars(each) for each in own.values() if type(each) is kind and hasattr(each, "__dict__")]
-            self.classes[name] = self.of((type(kind), kind.__bases__, own, states)).hex()
+            names = self._shipment.reach.names  # A dataclass's own text may hold addresses, so only if it is read.
+            text = kind.__doc__ if names & {"__doc__", "getdoc"} else None
+            subclasses: Any = type.__subclasses__(kind) if "__subclasses__" in names else None
+            self.classes[name] = self.of((type(kind), kind.__bases__, own, states, text, subclasses)).hex()
         return self._class_names[kind]
-
-    def _note_paths(self, parts: Iterable[Any]) -> None:
-        for part in parts:
-            may_be_one = type(part) is str and len(part) < _LONGEST_PATH and "\n" not in part
-            if may_be_one and ("." in part or "/" in part or part in self._names_here):
-                self.paths.add(part)
-
-
-def _as_no_path(names: object) -> bytes:
-    """A file that is called as a variable is, such as `log` or `out`, is nothing to the job."""
-    return ascii(names).encode()
 
 
 def _is_small(array: Array) -> bool:
@@ -241,6 +235,7 @@ def _is_small(array: Array) -> bool:
         array.flags.c_contiguous
         and array.dtype.isbuiltin == 1
         and not array.dtype.hasobject
+        and _used_bytes(array.dtype) is None
         and array.nbytes < LARGE_BYTES
     )
 
@@ -270,9 +265,28 @@ def _text_of(dtype: np.dtype[Any]) -> str:
     return dtype.str if dtype.isbuiltin == 1 else repr((dtype, dtype.str, dtype.metadata))
 
 
+@functools.lru_cache
+def _used_bytes(dtype: np.dtype[Any]) -> Array | None:
+    """A mask for an element's, if some are padding, which holds whatever the memory held."""
+    mask = np.full(dtype.itemsize, 0 if dtype.fields else 255, np.uint8)
+    for field, offset, *_ in (dtype.fields or {}).values():
+        inner = _used_bytes(field.base)
+        mask[offset : offset + field.itemsize] |= 255 if inner is None else np.resize(inner, field.itemsize)
+    if dtype.char in "gG" and dtype.isnative and np.finfo(dtype).nmant == 63:  # x86's 80 bits
+        mask.reshape(-1, np.dtype("g").itemsize)[:, 10:] = 0
+    return None if mask.all() else mask
+
+
+def _without_padding(array: Array) -> Array:
+    """It is contiguous."""
+    if (mask := _used_bytes(array.dtype)) is None:
+        return array
+    return np.asarray(array.reshape(-1).view(np.uint8).reshape(-1, len(mask)) & mask)
+
+
 def _content(array: Array) -> bytes:
     if array.flags.c_contiguous and array.nbytes < LARGE_BYTES:
-        return blake3(array.tobytes()).digest()
+        return blake3(_without_padding(array).tobytes()).digest()
     if (whole := large_read_only_map(array)) and len(whole) > _LARGEST_HASHED_MAP_BYTES:
         with contextlib.suppress(ValueError):
             path, address = place_in_its_file(whole)
@@ -281,7 +295,7 @@ def _content(array: Array) -> bytes:
     array = array[(*(slice(None if step else 1) for step in array.strides), ...)]  # A broadcast repeats its data.
     hasher = blake3(max_threads=blake3.AUTO if array.nbytes > 64 * LARGE_BYTES else 1)
     for piece in _pieces(array.transpose(order) if (order := memory_order(array)) else array):
-        hasher.update(piece.reshape(-1).view(np.uint8).data)
+        hasher.update(_without_padding(piece).reshape(-1).view(np.uint8).data)
     return hasher.digest()
 
 

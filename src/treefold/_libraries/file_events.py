@@ -1,6 +1,6 @@
-"""h5py and segyio open files in compiled code. In a worker they raise Python's audit event too, for checkpoints.
+"""h5py and segyio open files in compiled code. In a worker they raise Python's audit event too.
 
-A file that they open for updating is left out, since it is nearly always an output, and no such job could resume.
+A file that they open for updating is left out, since it is nearly always an output.
 """
 
 import functools
