@@ -62,10 +62,10 @@ def test_a_node_on_which_items_hang_is_left_out_of_later_stages(sound_and_sick, 
     assert 0 < max(int(each.name.split()[1]) for each in tmp_path.glob("hung *")) < 300
 
 
-def test_a_node_that_was_left_out_is_recalled_once_it_is_the_last(sound_and_sick, tmp_path):
+def test_a_node_that_was_left_out_is_recalled_once_it_is_the_last(sound_and_sick, tmp_path, monkeypatch):
     def fn(item):
         if "IS_SICK" in os.environ.copy() and not cured.exists():
-            raise OSError("no mount")
+            time.sleep(3600)
         time.sleep(0.03)
         return item
 
@@ -74,6 +74,33 @@ def test_a_node_that_was_left_out_is_recalled_once_it_is_the_last(sound_and_sick
             cured.mkdir()
             sound.close()
 
+    monkeypatch.setattr(stalls, "IDLE_STALL_S", 1.0)
     (cluster, sound), cured = sound_and_sick, tmp_path / "cured"
     options = {"checkpoint": tmp_path / "saved", "progress": lose_the_sound_node, "timeout": 200}
     assert cluster.map_reduce(fn, operator.add, range(400), **options) == 79800
+
+
+def test_a_node_whose_fault_has_passed_is_asked_before_an_item_is_replaced(sound_and_sick, tmp_path):
+    def fn(item):
+        if item < 100 if "IS_SICK" in os.environ.copy() else item == 250:
+            raise OSError("no mount")
+        time.sleep(0.03)
+        return 1
+
+    options = {"checkpoint": tmp_path, "on_error": lambda item, error: 0, "timeout": 200}
+    assert sound_and_sick[0].map_reduce(fn, operator.add, range(256), **options) == 256
+
+
+@pytest.mark.parametrize("first_missed", [8, 16])
+def test_an_outage_that_meets_a_new_stage_is_waited_out(tmp_path, first_missed):
+    def fn(item):
+        if item == first_missed and not began.exists():
+            began.touch()
+        if began.exists() and time.time() < began.stat().st_mtime + 5:
+            raise OSError("no mount")
+        time.sleep(0.1)
+        return item
+
+    began = tmp_path / "began"
+    with treefold.Cluster.local(nodes=1, workers=1, memory="1GB") as cluster:
+        assert cluster.map_reduce(fn, operator.add, range(24), checkpoint=tmp_path / "saved", timeout=200) == 276

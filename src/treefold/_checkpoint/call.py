@@ -168,7 +168,9 @@ class CheckpointedJob(PackedJob):
         is_tried_with_initial = length(span) == 2 and span[1] <= trial_stop(span[0]) and self._initial is not NO_INITIAL
         if is_tried_with_initial or self._awaiting_a_trial(span):
             return []
-        plan = OpPlan(op := self._frozen_op())
+        plan, kinds = OpPlan(op := self._frozen_op()), {*map(type, operands.values())}
+        if kinds in ({list}, {tuple}, {dict}) and only_gathers(plan.gathering, next(iter(operands.values()))):
+            return [joins.merge({each: copy.copy(value) for each, value in operands.items()}, span, op)]
         for value in operands.values():
             if not (data := PlainData(value)).is_plain:
                 return []

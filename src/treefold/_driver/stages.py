@@ -133,13 +133,13 @@ class Stages:
             self._reports.add(stage.job._reporter)
             if (error := CancelledError() if stage.job.cancelled() else stage.job.exception()) is None:
                 self._hand_over(stage)
-            elif self._may_be_bad_items(stage, error):
+            elif self._needs_a_sound_item(stage, error):
                 self._put_off[stage.span] = error
             else:
                 errors.append(error)
         if self._put_off and self._sound_item() is not None:
             self._unbegun, self._put_off = ranges.union(self._unbegun, self._put_off), {}
-        elif self._has_put_off_enough() or not (self._unbegun or self._running):
+        elif self._has_put_off_enough() or not (self._may_begin() or self._running):
             errors += self._put_off.values()
         if errors:
             self._stop(errors[0])
@@ -153,7 +153,7 @@ class Stages:
         self._keep_to_time(now)
         self._given_up = [stage for stage in self._given_up if not stage.job._reporter.done()]
         has_room = len(self._running) + self._saver.waiting < MOST_STAGES and not self._given_up
-        if self._unbegun and has_room and (not self._running or _is_running_out(self._running[-1].coordinator)):
+        if self._may_begin() and has_room and (not self._running or _is_running_out(self._running[-1].coordinator)):
             self._begin()
         period_s = max(PROGRESS_S, PROGRESS_S_PER_NODE * self._last_update.nodes)
         if now - self._tally.called_at - self._last_update.elapsed_s >= (period_s if self._updates else GLANCE_S):
@@ -161,6 +161,10 @@ class Stages:
             self._note_headway(self._job._progress.items_done)
             if self._updates:
                 self._updates.put(self._job._progress)
+
+    def _may_begin(self) -> bool:
+        """Only for `on_error` does it look among other items for a sound one."""
+        return bool(self._unbegun) and (self._policy.replaces or not self._put_off)
 
     def _has_put_off_enough(self) -> bool:
         return len(self._put_off) >= MOST_PUT_OFF and ranges.size(self._put_off) >= LEAST_PUT_OFF_ITEMS
@@ -212,16 +216,18 @@ class Stages:
             else:
                 merged.set_result(job.result())
 
-    def _may_be_bad_items(self, stage: _Running, error: BaseException) -> bool:
-        """`on_error` replaces a crashing item only on nodes that can map others, which this stage could not show."""
+    def _needs_a_sound_item(self, stage: _Running, error: BaseException) -> bool:
+        """Only that tells bad items from an outage, which is waited out, and for which `on_error` replaces none."""
         members = stage.coordinator.members.values() if stage.coordinator else ()
         is_unproved = stage.sound_item is None and not any(member.work.returned for member in members)
-        return self._policy.replaces and is_unproved and isinstance(error, WorkerCrashed | OSError | MemoryError)
+        may_find_one = self._policy.replaces or bool(self._policy.retries and self._history.longest_item_s)
+        return may_find_one and is_unproved and isinstance(error, WorkerCrashed | OSError | MemoryError)
 
     def _sound_item(self) -> int | None:
         """Each stage gets another, so that two do not map one item at once."""
         bad_items = self._packed.bad_items()
-        sound = (item for start, stop in self._done for item in range(start, stop) if item not in bad_items)
+        done = self._done if self._policy.replaces else ranges.subtract(self._done, self._resumed)
+        sound = (item for start, stop in done for item in range(start, stop) if item not in bad_items)
         taken = {stage.sound_item for stage in self._running}
         return next((item for item in sound if item not in taken), None)
 
@@ -254,7 +260,7 @@ class Stages:
     def _start(self, job: Job[memoryview], span: Span, operands: dict[Span, Any], policy: Policy) -> _Running:
         count = self._admit.count
         before = count - ranges.size(self._unbegun) - (0 if operands else length(span))
-        sound_item = self._sound_item() if policy.replaces else None
+        sound_item = self._sound_item() if policy.replaces or (policy.retries and not operands) else None
         stage = Stage(self._admit.job, span, list(operands), sound_item, count, before, self._packed.is_watched)
         shape = {"count": 1, "page_items": 0} if operands else {"count": length(span)}
         admit = msgspec.structs.replace(self._admit, job=secrets.token_hex(6), stage=stage, **shape)
@@ -268,7 +274,7 @@ class Stages:
         assert stage.coordinator
         self._done = ranges.union(self._done, [stage.span])
         for member in stage.coordinator.members.values():
-            self._history.note_end(member, stage.coordinator.attempts.own_failure(member))
+            self._history.note_end(member, stage.coordinator.attempts.own_failure(member), time.monotonic())
         ended_at = stage.tally.ended_at
         self._pace.note_round(ended_at - (stage.coordinator.reduction.reducing_since or ended_at))
         whole, times = self._tally.item_times, stage.tally.item_times

@@ -119,8 +119,9 @@ class Coordinator:
                 self._roster.mark(member, Cause.UNFIT, now, str(error))
             else:
                 self._history.fit_addresses.add(address)
-                if earlier := self._history.set_aside.get(node):
-                    self._roster.mark(member, earlier[0], now, earlier[1])
+                why = self._history.why_set_aside(node, now)
+                if why and not self.admit.has_on_error:  # it may be the only node with an item's data
+                    self._roster.mark(member, Cause.SICK, now, why)
             self._health.joined(member, now)
             self.lags(node, lag_s)
         self.kinds.note(node, kind)

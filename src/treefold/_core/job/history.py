@@ -7,10 +7,8 @@ from ..messages import NodeId
 from .kinds import Kind
 from .member import Member
 from .records import WAVES
-from .standing import Cause
 
-_LASTING = (Cause.SICK, Cause.STALLED)
-"""Each stage would wait for hung work to find these out again."""
+FIRST_PAUSE_S, MOST_DOUBLINGS = 60.0, 4
 
 
 @dataclass
@@ -19,10 +17,10 @@ class History:
     """That of the nodes whose values count."""
     fit_addresses: set[str] = field(default_factory=set)
     """Those at which a node could run the call. They are waited for while they restart."""
-    set_aside: dict[NodeId, tuple[Cause, str]] = field(default_factory=dict)
-    """Later stages begin without these nodes, and recall them if they must."""
-    failed_stages: Counter[NodeId] = field(default_factory=Counter)
-    """Those in a row in which a node has mapped nothing, and has failed where others succeeded."""
+    set_aside: dict[NodeId, tuple[float, str]] = field(default_factory=dict)
+    """Until when stages begin without a node, and why. They recall it if they must."""
+    hung_stages: Counter[NodeId] = field(default_factory=Counter)
+    """Those in a row in which a node has mapped nothing, and has hung where others succeeded."""
     longest_item_s: float = 0.0
     longest_task_s: float = 0.0
     mapped: int = 0
@@ -35,16 +33,17 @@ class History:
         """What one of the stages knows of a node."""
         self.longest_item_s = max(self.longest_item_s, member.work.longest_item_s)
         self.longest_task_s = max(self.longest_task_s, member.work.longest_task_s)
-        if cause := next((each for each in _LASTING if each in member.causes), None):
-            self.set_aside[member.id] = cause, member.causes[cause]
-        elif member.recalls:
-            self.set_aside.pop(member.id, None)
 
-    def note_end(self, member: Member, own_failure: str) -> None:
-        """A stage has succeeded. It is often over before it has proved a node sick by itself."""
+    def note_end(self, member: Member, own_failure: str, now: float) -> None:
+        """Each stage would wait for a node that hangs, so it gets its chances after longer and longer pauses."""
         if member.work.returned:
-            del self.failed_stages[member.id]
-        elif own_failure:
-            self.failed_stages[member.id] += 1
-            if self.failed_stages[member.id] >= WAVES:
-                self.set_aside[member.id] = Cause.SICK, own_failure
+            del self.hung_stages[member.id]
+            self.set_aside.pop(member.id, None)
+        elif own_failure and member.status and not member.status.failed_at:  # only the driver knows of a stall
+            self.hung_stages[member.id] += 1
+            if (again := self.hung_stages[member.id] - WAVES) >= 0 and not self.why_set_aside(member.id, now):
+                self.set_aside[member.id] = now + FIRST_PAUSE_S * 2 ** min(again, MOST_DOUBLINGS), own_failure
+
+    def why_set_aside(self, node: NodeId, now: float) -> str:
+        until, why = self.set_aside.get(node, (now, ""))
+        return why if now < until else ""
