@@ -52,7 +52,7 @@ BUILDS = {
 ON_NODES = """
 import time, kmig
 def migrate(i):
-    pathlib.Path(f"node{{os.environ['NODE_NUMBER']}}").touch()
+    pathlib.Path(f"node{{os.environ.copy()['NODE_NUMBER']}}").touch()
     while len(list(pathlib.Path().glob("node?"))) < {nodes}:
         time.sleep(0.005)
     return kmig.migrate(i)

@@ -27,6 +27,7 @@ Builds = dict[str, tuple[str, str]]
 SCRIPT = "__main__"
 SCRIPT_NAMES = (SCRIPT, "__mp_main__")
 """The second is its name in a process that `multiprocessing` has spawned."""
+_INSIDE_A_PACKAGE = re.compile(r"/(site|dist)-packages/[^/.]+/.")
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 
 
@@ -121,7 +122,9 @@ def _builds_for(tops: frozenset[str], modules_loaded: int) -> Builds:
     while pending:
         name, top = pending.pop()
         if name not in found:
-            found[name] = top, installed.build(name, top)
+            if (build := installed.build(name, top)) == "missing":  # Only a vendored copy has that name.
+                continue
+            found[name] = top, build
             needs = ((need, need.replace("-", "_")) for need in _needs(name))
             pending += (each for each in needs if is_library_module(each[1]) and _providers(each[0]))
     return found
@@ -131,7 +134,7 @@ def _builds_for(tops: frozenset[str], modules_loaded: int) -> Builds:
 def _providers(top: str) -> list[str]:
     top = top.replace("-", "_")
     spec = getattr(sys.modules[top], "__spec__", None) if top in sys.modules else importlib.util.find_spec(top)
-    if spec is None or is_user_spec(spec):
+    if spec is None or is_user_spec(spec) or (spec.origin or "").startswith(installed.vendored):
         return []
     # Most distributions are named after their package, and the full search reads every installed file list.
     with contextlib.suppress(importlib.metadata.PackageNotFoundError):
@@ -162,6 +165,8 @@ class _Installed:
 
     def __init__(self) -> None:
         self._installs: Installs = ()
+        self.vendored: tuple[str, ...] = ()
+        """Folders in which a package, such as ray, keeps copies of others. They are part of its own build."""
         self._on_disk: dict[str, str] = {}
         self._loaded: dict[str, tuple[object, str]] = {}
         """By distribution, with its module's spec, which a reload replaces."""
@@ -171,6 +176,7 @@ class _Installed:
 
     def look_again(self) -> None:
         if (now := installs([entry or "." for entry in sys.path])) != self._installs:
+            self.vendored = tuple(os.path.join(folder, "") for folder, _ in now if _INSIDE_A_PACKAGE.search(folder))
             self._on_disk = {}
             for cache in (_builds_for, _providers, _needs, _distributions, _installed_in, _is_user_path):
                 cache.cache_clear()
@@ -189,7 +195,8 @@ class _Installed:
 
     def _read(self, name: str, top: str) -> str:
         if name not in self._on_disk:
-            self._on_disk[name] = next(map(build_of, importlib.metadata.distributions(name=name)), "missing")
+            path = [entry for entry in sys.path if not _INSIDE_A_PACKAGE.search(str(entry))]
+            self._on_disk[name] = next(map(build_of, importlib.metadata.distributions(name=name, path=path)), "missing")
         on_disk, own = self._on_disk[name], getattr(sys.modules.get(top), "__dict__", {}).get("__version__")
         # It may have been loaded before anything looked, and replaced since. Otherwise `__version__` is no guide.
         is_other = isinstance(own, str) and not on_disk.startswith(own.partition("+")[0])
