@@ -35,8 +35,8 @@ class Looks:
     def __init__(self, callers_own: Standpoint, ask: Callable[..., tuple[Any, Any]]) -> None:
         own = standpoint(callers_own.folder)
         self._folder, self._ask, self._pid = callers_own.folder, ask, os.getpid()
-        self._is_proved = own.place == callers_own.place
-        self._is_needed = bool(self._folder) and own != callers_own
+        self._is_proved = bool(own.place) and own.place == callers_own.place
+        self._is_needed = bool(self._folder) and not (self._is_proved and own.rights == callers_own.rights)
         machines_own = (*_MACHINES_OWN, os.path.dirname(tempfile.gettempdir()))
         self._not_ours = [each for each in machines_own if not _is_within(self._folder, each)]
         self._passed: dict[tuple[str, Look], Found] = {}
