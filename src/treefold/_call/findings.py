@@ -20,17 +20,18 @@ class SharedContainers:
         self._items, self._left_out = items, left_out
         everything = Containers(items, left_out)
         self._ids = everything.ids & Containers(captured).ids
-        if everything.has_repeats:
-            holders = collections.Counter(key for item in items for key in Containers([item], left_out).ids)
+        if everything.has_repeats or everything.recurring(left_out):
+            holders = collections.Counter(key for item in items for key in Containers([item], left_out).all_ids)
             self._ids |= {key for key, count in holders.items() if count > 1}
-        self._ids -= Containers(exempt).ids
+        self._ids -= Containers(exempt).all_ids
 
     def refuse_changes(self, span: Span, places: Collection[int]) -> None:
-        """`places` are among the containers of that span's items."""
-        containers = Containers(self._items[span[0] : span[1]], self._left_out) if self._ids else []
-        changed = self._ids.intersection(id(each) for place, each in enumerate(containers) if place in places)
+        """`places` are among the containers of that span's items, or the complements of those among the opaque."""
+        held = Containers(self._items[span[0] : span[1]] if self._ids else (), self._left_out)
+        parts = (*enumerate(held), *((~place, each) for place, each in enumerate(held.opaque)))
+        changed = self._ids.intersection(id(each) for place, each in parts if place in places)
         for index in range(*span) if changed else ():
-            if not changed.isdisjoint(Containers([self._items[index]], self._left_out).ids):
+            if not changed.isdisjoint(Containers([self._items[index]], self._left_out).all_ids):
                 raise ImpureFunction(
                     f"fn changed an object of item {index} that other items share, or that fn holds too. Workers have "
                     "copies, so the others would not see the change. Return the value instead, or work on a copy."

@@ -16,13 +16,14 @@ from treefold._call.copies import Copies
 from treefold._call.overlaps import Overlaps, Uses, few_uses
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import ImpureFunction, InputChanged, InputTooLarge, NotSerializable
-from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
+from treefold._libraries.data_frames import pandas_managers
 from treefold._libraries.torch import is_tensor
 from treefold._pack.arrays import ArrayLayout, SentMemory
-from treefold._pack.code import InputPickler, Part, Shipment
+from treefold._pack.code import InputPickler, Part, Shipment, noted_by
+from treefold._pack.contents import Containers
 from treefold._pack.left_behind import Culprit, culprits, refusal
 from treefold._pack.packet import Packet, Page, to_message
-from treefold._pack.pickling import Call, Pickler, dump
+from treefold._pack.pickling import Pickler, dump
 from treefold._pack.snapshot import Snapshot
 from treefold._python.collector import no_collections
 from treefold._python.references import have_other_references, other_references, other_references_to_attribute
@@ -110,6 +111,8 @@ class ItemPages:
         self._sent, self._shared = self._sent_by_now(), list[Array]()
         self._sent_before: dict[int, _Sent] = {}
         """By page, so that a page is the same each time it is made."""
+        self._with_fn = {*map(id, (*shipment.reach.originals.values(), *common, *shipment.captured))}
+        self._recurring: set[int] | None = None
         self._picklings = itertools.count(1)
         self.parts: list[Part] = []
         """What the job's own pickle must be followed by, for the items' sake."""
@@ -229,8 +232,7 @@ class ItemPages:
         try:
             pickler = dump(lambda: InputPickler(reach, self._primed), items)
             managers = pandas_managers(pickler.noted.values())
-            noted, blocks = pickler.noted.copy(), shared_blocks(managers)
-            pickler.dump(Call(with_shared_blocks, noted, blocks) if blocks else noted)
+            pickler.dump((noted_by(pickler), self._recurring_in(items)))
         except Exception as error:
             raise self._refusal(items, start, error) from error
         sent = self._shipment.reach.originals
@@ -238,13 +240,21 @@ class ItemPages:
         dumped, noted = (pickler.frames, pickler.arrays, pickler.reductions), pickler.noted
         # pandas copies on write, so an edit of one slice of a frame does not reach another.
         self._are_aliases &= not managers
-        del pickler, items, managers, blocks
+        del pickler, items, managers
         # What pickling made must not be kept, since it may be a copy of all that an item holds.
         passing = [key for key in noted if not other_references(noted, key)]
         pickling = next(self._picklings) << _ADDRESS_BITS  # Their addresses will be used again.
         renamed = {key: pickling | key for key in passing}
         self.originals |= {key: noted[key] for key in noted if key not in renamed}
         return *dumped, renamed
+
+    def _recurring_in(self, items: Sequence[Any]) -> list[Any]:
+        """Their arrays and libraries' objects that other items may hold too, in this page or any other."""
+        if not isinstance(self._items, list | tuple) or self._recurring == set():
+            return []
+        if (opaque := Containers(items, self._with_fn).opaque) and self._recurring is None:
+            self._recurring = Containers(self._items, self._with_fn).recurring(self._with_fn)
+        return [each for each in opaque if id(each) in (self._recurring or ())]
 
     def _few_tiny_items(self) -> bytes | None:
         count = len(self._items)

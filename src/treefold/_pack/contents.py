@@ -137,13 +137,16 @@ def hide_nothing(kind: Any, group: list[Any]) -> bool:
 class Containers(list[Any]):
     """Those inside items, in an order that is the same for a copy. A plain object counts as its `__dict__`.
 
-    Random generators count too, since a draw changes them. Whatever else is opaque is passed over.
+    Random generators count too, since a draw changes them. Whatever else is opaque is listed apart.
     """
 
     def __init__(self, values: Iterable[Any], left_out: Set[int] = frozenset()) -> None:
         self.ids: set[int] = set()
         self.has_repeats = False
         """Whether any is held more than once."""
+        self._repeated: list[Any] = []
+        self.opaque: list[Any] = []
+        """The arrays and the libraries' objects, once for each mention."""
         self.properties: dict[int, dict[str, Any]] = {}
         """The cached properties of objects, by the id of the `__dict__`."""
         level = [*values]
@@ -153,6 +156,16 @@ class Containers(list[Any]):
                 if not left_out.isdisjoint(map(id, group)):
                     group = [each for each in group if id(each) not in left_out]
                 level += self._open(kind, group)
+
+    @property
+    def all_ids(self) -> set[int]:
+        return self.ids | {*map(id, self.opaque)}
+
+    def recurring(self, left_out: Set[int]) -> set[int]:
+        """The ids of the opaque objects that are held more than once, or by a container that is."""
+        counts = collections.Counter(map(id, self.opaque))
+        inside = Containers(self._repeated, left_out).opaque
+        return {key for key, count in counts.items() if count > 1} | {*map(id, inside)}
 
     def _open(self, kind: Any, group: list[Any]) -> Iterable[Any]:
         """Gives what they hold, except for a set, whose order differs from process to process."""
@@ -164,6 +177,7 @@ class Containers(list[Any]):
             new = self._add(group)
             return _flatten(new) if kind in (list, collections.deque) else ()
         if not (kind is types.SimpleNamespace or is_plain_user_class(kind)):
+            self.opaque += () if issubclass(kind, (*CONSTANTS, frozenset)) else group
             return ()
         if (lazy := cached_properties(kind)) and not _has_slots(kind):
             self.properties |= dict.fromkeys(map(id, map(vars, group)), lazy)
@@ -172,5 +186,8 @@ class Containers(list[Any]):
     def _add(self, group: list[Any]) -> list[Any]:
         """Gives those that are new."""
         self.extend(new := _unseen(group, self.ids))
-        self.has_repeats |= len(new) < len(group)
+        if len(new) < len(group):
+            self.has_repeats, firsts = True, {*map(id, new)}
+            counts = collections.Counter(map(id, group))
+            self._repeated += (each for each in group if counts[id(each)] > (id(each) in firsts))
         return new

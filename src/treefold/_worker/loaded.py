@@ -51,6 +51,7 @@ from treefold._worker.inputs import FileRange, Inputs
 from treefold._worker.namespaces import Namespaces
 from treefold._worker.page_overlaps import shared_among
 from treefold._worker.page_writes import PageWrites
+from treefold._worker.shared_parts import SharedParts, own_to_watch
 
 Ask = Callable[..., tuple[Any, list[memoryview]]]
 """Puts a question to the driver. See `Answers`."""
@@ -97,6 +98,7 @@ class LoadedJob(Originals):
         self._page: Sequence[Any] = ()
         self._page_writes: PageWrites | None = None
         self._page_originals: dict[int, Any] = {}
+        self._page_recurring: dict[int, Any] = {}
         self._unused: ranges.Ranges = []
         """The items of `_page` that `fn` has not seen, and so cannot have changed."""
 
@@ -188,15 +190,17 @@ class LoadedJob(Originals):
         """With no page, one that is needed is fetched."""
         self.enter()
         self.folder.ownership.loans.clear()
-        items = self._unused_items(*span, page)
+        items, watched = self._unused_items(*span, page), self._page_recurring
+        self._page_recurring = watched if self._unused else {}
         is_watched = self.manifest.check_fn and isinstance(items, list | tuple)
-        contents = Contents(Containers(items, self._left_out())) if is_watched else None
+        containers = Containers(items if is_watched else (), self._left_out())
+        contents, shared = Contents(containers), SharedParts(containers, watched)
         try:
             self._handles.check(has_setup=bool(self.roots["setup"]))
             value = fold(items)
             self._check_builds(with_imports=True)
             self._handles.check(has_setup=bool(self.roots["setup"]))
-            if contents and (changed := contents.changes()):
+            if changed := contents.changes() + shared.changes():
                 self._ask("changed", span, changed)
             if page and self._page_writes and (places := self._page_writes.new(page)):
                 self._ask("wrote", span[0] // self.manifest.page_items, places)
@@ -252,7 +256,9 @@ class LoadedJob(Originals):
         primed = [*self.roots["items"], *self.roots.get("captured", ())]
         loader, regions = self._loader(packet, beside.__getitem__, beside.__getitem__, primed)
         self._page = loader.load()
-        self._page_originals = {page.renamed.get(key, key): each for key, each in loader.load().items()}
+        originals, recurring = loader.load()
+        self._page_originals = {page.renamed.get(key, key): each for key, each in originals.items()}
+        self._page_recurring = own_to_watch(recurring, regions)
         del self.cells[cells:]
         self._page_writes = PageWrites(page, regions) if page.homes and self.manifest.check_fn else None
         self.page_files, self.page_overlaps = (_arrays_at(each, regions) for each in (packet.files, packet.overlapping))
