@@ -7,6 +7,7 @@
 - **Fix:** a job carries the folder's disk, inode and inner mounts, and the caller's rights. A worker that differs checks each look, listing and open that
   Python makes beneath the folder against the caller's, by digest where a file is read, and any refusal too. A difference takes the node out of the job, even if
   `fn` swallows it. What the job itself has made on the node is exempt, and so are imports and libraries' hidden files.
+  A tester then found that a second call was refused for the output folder that the first had made (`second_call_meets_its_own_output_folder`), so a folder that the job asks for is its own.
 - **Cost:** on such a node each new look is a question to the caller, and each file that is read is hashed on both sides, unless its inode and times agree.
   Copies must be true ones: a listing that differs in any name is a difference. Compiled code and child processes are not seen.
 - **Test:** `tests/usercode/test_other_files.py`

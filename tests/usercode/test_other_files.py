@@ -84,6 +84,7 @@ def test_a_true_copy_runs_the_job_and_a_stale_one_does_not(folder):
     wrapper, copy = with_the_copy(folder)
     with nodes(wrapper) as (cluster, _):
         assert cluster.map_reduce(fn, operator.add, range(4)) == 4 * 305
+        assert cluster.map_reduce(lambda _: os.makedirs("work", exist_ok=True) or os.path.isdir("work"), min, range(4))
         (copy / "statics/0.txt").write_text("999")
         with pytest.raises(treefold.EnvironmentMismatch, match=r"0\.txt.*other contents"):
             cluster.map_reduce(lambda _: swallowing(), max, range(2))

@@ -40,6 +40,8 @@ class Looks:
         machines_own = (*_MACHINES_OWN, os.path.dirname(tempfile.gettempdir()))
         self._not_ours = [each for each in machines_own if not _is_within(self._folder, each)]
         self._passed: dict[tuple[str, Look], Found] = {}
+        self._made: set[str] = set()
+        """The folders that this job has asked for, which an earlier one may have made."""
         self._difference = ""
 
     @around_users_code
@@ -82,6 +84,12 @@ class Looks:
             if not (missing_folder and is_opening):  # That fails by itself, and the error names the folder.
                 raise OtherFiles(difference)
 
+    @classmethod
+    def notice_new_folder(cls, path: Any) -> None:
+        if cls._in_force and not isinstance(path, int):
+            with contextlib.suppress(OSError):
+                cls._in_force._made.add(os.path.abspath(os.fsdecode(path)))
+
     def _compare(self, path: str, look: Look) -> str:
         theirs, is_in_the_folder = self._for_the_caller(path)
         if not theirs:
@@ -118,6 +126,8 @@ class Looks:
             names = extra | (expected.detail - found.detail)
             return f"has {min(names)!r} only for the caller or only on this node" if names else ""
         if found == expected or self._is_the_jobs(path):
+            return ""
+        if expected.kind == "nothing" and any(_is_within(made, os.path.abspath(path)) for made in self._made.copy()):
             return ""
         if found.kind != expected.kind:
             return f"is {expected.kind} for the caller, and {found.kind} on this node"
@@ -197,6 +207,8 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
         path, _, flags = arguments
         if not flags & (os.O_DIRECTORY | os.O_PATH):
             Looks.notice(path, "write" if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL) else "read", is_opening=True)
+    elif event == "os.mkdir":
+        Looks.notice_new_folder(arguments[0])
     elif event in ("os.listdir", "os.scandir"):
         Looks.notice(arguments[0], "list")
 
