@@ -395,7 +395,7 @@ def test_a_run_where_little_succeeded_is_refused():
     for _ in range(30):
         record.call(error("JobTimeout", "0 of 7 items"), trouble="timeout", stop_after_s=0.4)
     verdict = record.verdict()
-    assert (verdict.broken, verdict.refusals) == ({}, ["only 28 of 64 calls gave a result"])
+    assert (verdict.broken, verdict.refusals) == ({}, ["only 27 of 64 calls gave a result"])
 
 
 @pytest.mark.parametrize(("result", "status"), [(RIGHT, 0), ("wrong", 1)], ids=["right", "wrong"])

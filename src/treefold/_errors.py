@@ -25,7 +25,7 @@ class NotSerializable(JobError, TypeError):
 
 
 class ImpureFunction(JobError):
-    """One item's value depends on what others have changed, or on chance, and so on the schedule."""
+    """`fn` or `op` wrote to what `scratch=` does not list, or drew numbers that the item had not seeded."""
 
 
 class NotAssociative(JobError):

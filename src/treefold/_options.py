@@ -50,12 +50,12 @@ class CallOptions(TypedDict, total=False):
     on_error: Annotated[
         OnError | None, None, "`on_error(item, exception)` gives the value of an item that raises or crashes anywhere."
     ]
-    # This spares the check of fn, which repeats a few items. It is off because a lost update would then be silent.
+    # Nothing checks what this lists, so a value that depends on it would follow the schedule.
     # Turn it on for work arrays that fn overwrites. See journal/switches.md.
     scratch: Annotated[
         list[Any] | tuple[Any, ...] | bool,
         False,
-        "the captured objects that `fn` may change with no check and no warning, or True for all.",
+        "the captured objects and cached functions that `fn` may write to, or True for all.",
     ]
     setup: Annotated[
         Callable[[], object] | None,

@@ -15,7 +15,7 @@ def most_items(checking, unstarted):
     return sizing.most_items(TASK_S, unstarted)
 
 
-def test_a_replay_does_not_shorten_the_next_task():
+def test_a_slow_check_does_not_shorten_the_next_task():
     assert most_items(Checking(5.0), 1000) == most_items(Checking(), 1000) == 16
 
 

@@ -200,8 +200,7 @@ job = PackedJob(lambda item: item.pop(), operator.add, items, with_defaults({}),
 files = [memfd_create("input") for _ in job.buffers]
 runner = Runner(
     [[(fd, 0, os.write(fd, buffer))] for fd, buffer in zip(files, job.buffers)],
-    lambda *question, note=b"": from_message(memoryview(b"".join(job.answer(pickle.dumps(question), note)))),
-    job.notes.add,
+    lambda *question: from_message(memoryview(b"".join(job.answer(pickle.dumps(question))))),
 )
 runner.fold((8, 9), memoryview(b"".join(job.page(0))))  # a worker's first task is one item
 for span in [(0, 4), (4, 8), (0, 4), (4, 6)]:

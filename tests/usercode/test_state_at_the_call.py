@@ -256,7 +256,7 @@ def test_every_node_gets_one_text_of_a_module_that_is_edited(packed, write_modul
     job = packed(abs, max, range(2))
 
     def text(module):
-        bundle, _ = from_message(memoryview(b"".join(job.answer(pickle.dumps(("file", module)), b""))))
+        bundle, _ = from_message(memoryview(b"".join(job.answer(pickle.dumps(("file", module))))))
         return pickle.loads(bundle)["kernel"].content
 
     assert text("kernel") == b"GAIN = 1"

@@ -54,7 +54,7 @@ class Overlaps:
     def to_share(self, *, room: int, are_aliases: bool, if_writable: bool) -> list[Array]:
         """The memory that had better travel with `fn`: what is used often, and `if_writable` what `fn` could change.
 
-        There the check of `fn` can tell whether a write matters. Unless views `are_aliases`, only the very same memory
+        There the check of `fn` sees a write at once. Unless views `are_aliases`, only the very same memory
         may be shared.
         """
         starts, stops = self._starts, self._stops

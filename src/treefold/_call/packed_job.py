@@ -93,6 +93,7 @@ class PackedJob:
         self._warnings: list[str] = []
         self._shared: SharedContainers | None = None
         self.notes: set[bytes] = set()
+        """What nodes have told of their workers."""
         self._bad_items: dict[int, str] = {}
         self.verdicts = ChainMap[int, Verdict]()
         """Each of the call's jobs adds its own."""
@@ -222,7 +223,7 @@ class PackedJob:
     def page(self, number: int) -> list[memoryview]:
         return self._pages.page(number, self._answers.lock, self._answers.send_news)
 
-    def answer(self, question: bytes, note: bytes) -> list[memoryview]:
+    def answer(self, question: bytes) -> list[memoryview]:
         match pickle.loads(question):
             case ("page", number):
                 return self.page(number)

@@ -114,7 +114,7 @@ class CheckpointedJob(PackedJob):
             self.identity.update()
         return page
 
-    def answer(self, question: bytes, note: bytes) -> list[memoryview]:
+    def answer(self, question: bytes) -> list[memoryview]:
         match pickle.loads(question):
             case ("page", number):
                 return self._page(number)
@@ -135,16 +135,16 @@ class CheckpointedJob(PackedJob):
                     self.identity.note_variable(name)
             case ("file", module):
                 with self._answers.lock:
-                    answer = super().answer(question, note)
+                    answer = super().answer(question)
                     self.identity.note_search(module)
                 return answer
             case ("globals", space, name):
                 with self._answers.lock:
-                    answer = super().answer(question, note)
+                    answer = super().answer(question)
                     self.identity.update()
                     self.identity.note_question(space, name)
                 return answer
-        return super().answer(question, note)
+        return super().answer(question)
 
     def deliver(self, root: memoryview) -> memoryview:
         return root

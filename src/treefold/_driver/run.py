@@ -188,7 +188,7 @@ class Run:
                             parts = packed.moment.run(packed.page, request.page)
                             parts = [] if request.have and request.have == digest(*parts) else parts
                         else:
-                            parts = packed.moment.run(packed.answer, request.question, request.note)
+                            parts = packed.moment.run(packed.answer, request.question)
                             self._check_builds(packed)
                 except Exception as error:
                     self.settle(functools.partial(_raise, error))

@@ -146,10 +146,10 @@ class JobTransfers:
         self._copy_scope.cancel()
         self._copy_scope = Scope()
 
-    def ask_the_driver(self, question: bytes, note: bytes) -> Future[Segment]:
+    def ask_the_driver(self, question: bytes) -> Future[Segment]:
         if question not in self._answers:
             self._answers[question] = answer = Future[Segment]()
-            self._start(self._fetch_answer, PullAnswer(self._job, question, note), answer)
+            self._start(self._fetch_answer, PullAnswer(self._job, question), answer)
         return self._answers[question]
 
     def serve(self, channel: Channel, request: PullChunks | PullPiece | PullStripes) -> None:

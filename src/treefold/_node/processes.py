@@ -36,7 +36,6 @@ from .._supervision.protocol import (
     Raised,
     Spent,
     Stopped,
-    Tell,
     Unloaded,
     Written,
     framed,
@@ -265,7 +264,7 @@ class WorkerProcess:
             return True
         if isinstance(message, Unloaded):
             return message.job in self.unloading
-        if isinstance(message, Ask | Tell):
+        if isinstance(message, Ask):
             return self.task is not None and message.job in self.loaded
         if isinstance(message, Written):
             return bool(self.task and self.result and self.result.on_disk)

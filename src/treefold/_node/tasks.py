@@ -23,7 +23,6 @@ from .._supervision.protocol import (
     Spent,
     Stopped,
     Store,
-    Tell,
     Unload,
     Unloaded,
     Written,
@@ -220,9 +219,7 @@ class Tasks:
             task = process.task
             assert task
             with self._owners.owned_by(task.job):
-                if isinstance(message, Tell):
-                    self._scheduler.told(message.job, message.note)
-                elif isinstance(message, Stopped):
+                if isinstance(message, Stopped):
                     process.task = self._scheduler.task_stopped(process.id, message.reached)
                 elif isinstance(message, Need):
                     if not message.output_is_taken:
@@ -242,7 +239,7 @@ class Tasks:
 
         if job := self._jobs.get(ask.job):  # otherwise the worker is being ended
             self._scheduler.asking(process.id, True)
-            answer = job.ask_the_driver(ask.question, ask.note)
+            answer = job.ask_the_driver(ask.question)
             answer.add_done_callback(lambda done: self._owners.post(ask.job, lambda: reply(done.result())))
 
     def _task_ended(self, process: WorkerProcess, task: Task, message: Computed | Raised) -> None:

@@ -77,18 +77,10 @@ class Answer(Message):
 
 
 class Ask(Message):
-    """A question for the job's driver. The node passes on only the first with this text, and its note."""
+    """A question for the job's driver. The node passes on only the first with this text."""
 
     job: JobId
     question: bytes
-    note: bytes
-
-
-class Tell(Message):
-    """A note for the job's driver, which needs no answer."""
-
-    job: JobId
-    note: bytes
 
 
 class Prepared(Message):
@@ -141,7 +133,7 @@ class Unloaded(Message):
 
 
 ToWorker = Prepare | LoadJob | Compute | Store | Unload | Answer | ClearCache
-FromWorker = Prepared | Spent | Ask | Tell | Stopped | Need | Written | Computed | Raised | Unloaded
+FromWorker = Prepared | Spent | Ask | Stopped | Need | Written | Computed | Raised | Unloaded
 
 
 class Fork(Message):

@@ -195,7 +195,6 @@ class PullAnswer(Message):
 
     job: JobId
     question: bytes
-    note: bytes
     offset: int = 0
     head: bytes = b""
 

@@ -65,7 +65,6 @@ class Runner:
         self,
         buffers: list[list[FileRange]],
         ask: Ask,
-        tell: Callable[[bytes], None],
         position: memoryview | None = None,
         variables: bytes = b"",
     ) -> None:
@@ -73,7 +72,7 @@ class Runner:
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
         self.looks = Looks(self._manifest.standpoint, ask)
-        self._tell, self._variables = tell, variables
+        self._variables = variables
         self._replaced: ranges.Ranges = []
         """The items that the driver has found at fault."""
         self.bad_items: dict[int, str] = {}

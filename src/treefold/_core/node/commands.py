@@ -36,7 +36,7 @@ class Task:
     threads: float = inf
     """The most that share an add."""
     replaced: tuple[Span, ...] = ()
-    """See `RetryPlan`. A merge needs them too, since the check of `fn` may map items there."""
+    """See `RetryPlan`."""
 
     @property
     def is_divisible(self) -> bool:
