@@ -75,7 +75,7 @@ def test_seeds_that_reach_rare_states_keep_every_promise(seed):
     assert try_seed(seed) == ""
 
 
-@pytest.mark.parametrize("seed", [29406, 38601, 100041099, 100045107])
+@pytest.mark.parametrize("seed", [29406, 38601, 100012363, 100041099, 100045107])
 def test_a_job_does_not_wait_for_ever_on_stuck_nodes(seed):
     assert try_seed(seed) == ""
 

@@ -182,7 +182,7 @@ class Attempts:
         self._settle_suspects()
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
         for work in [*islice((w for w in self._items.values() if not ranges.contains(in_hand, w.span)), MOST_JUDGED)]:
-            if not self.fatal and self._is_worth_retrying(work, now):
+            if not self.fatal and self._is_worth_retrying(work, now) and not self._awaits_a_success(work):
                 self._retry(work, now)
         for work in list(self._undecided_merges):
             if self._settles_merge(work, now):
@@ -245,8 +245,8 @@ class Attempts:
             or (has_rival and self._has_a_past(member))
         ):
             return False
-        is_blocked = member.status and member.status.quiet_s > BLOCKED_S and not member.mapping
-        return attempt.is_confirmed or (member.live and not is_blocked and bool(self._sound or not member.is_idle))
+        may_confirm = member.live and not _is_blocked(member) and bool(self._sound or not member.is_idle)
+        return attempt.is_confirmed or may_confirm
 
     def _is_worth_retrying(self, work: WorkRecord, now: float) -> bool:
         """Not if it is at fault, nor while the nodes on which it failed have yet to prove themselves."""
@@ -266,13 +266,7 @@ class Attempts:
         has_rival &= len(failures) <= 2 * (self._retries + 1)  # or it may be too busy ever to try
         credible = [attempt for attempt in failures if self._is_credible(attempt, has_rival=has_rival)]
         if len(credible) <= self._retries or (self._retries and has_rival and len(failed_on) == 1):
-            # A spell whose failures are void ends only with a success, so until a probe further tries would be in vain.
-            last = failures[-1]
-            is_in_vain = self._is_void(last) and last in self._records[last.member].recent and bool(self._sound)
-            can_probe = last.member.live and bool(last.member.is_idle or last.member.retry_plan.probe)
-            needs_probe = is_in_vain and can_probe and not last.member.is_failing
-            self._witnesses.update([last.member] * needs_probe)
-            return not needs_probe
+            return True
         if self._recall_the_unasked(now) or self._awaits_another_node(work):
             return False
         has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
@@ -294,6 +288,18 @@ class Attempts:
             self.fatal = _typical(credible)
         self._witnesses.update(attempt.member for attempt in credible if not attempt.is_confirmed)
         return False
+
+    def _awaits_a_success(self, work: WorkRecord) -> bool:
+        """A spell whose failures are void ends only with one, if need be a probe's. Until then a try is in vain."""
+        if len(failures := work.failures) <= self._retries or not self._sound:
+            return False
+        last, member = failures[-1], failures[-1].member
+        if not (self._is_void(last) and last in self._records[member].recent) or member.is_failing:
+            return False
+        if not member.live or _is_blocked(member) or any(m.live and not work.tries_on(m) for m in self._available):
+            return False
+        self._witnesses.add(member)
+        return True
 
     def _recall_the_unasked(self, now: float) -> bool:
         """A node that an earlier stage found sick may have recovered, and be the only one that can map an item."""
@@ -503,6 +509,10 @@ class Attempts:
 def _is_present(member: Member, now: float) -> bool:
     is_missed = member.cause is Cause.SILENT and not member.was_missing and now - member.quiet_since < ABSENCE_S
     return member.cause in (None, Cause.WAITING) or is_missed
+
+
+def _is_blocked(member: Member) -> bool:
+    return bool(member.status and member.status.quiet_s > BLOCKED_S and not member.mapping)
 
 
 def _typical(attempts: list[Attempt]) -> Attempt:
