@@ -1,32 +1,12 @@
-"""Caches and compiled kernels outlive a job, unless they could point into it."""
+"""numba's kernels outlive a job, unless they could point into it. Caches never do."""
 
 import array
 import dataclasses
 import functools
 import operator
-import secrets
 
 import numpy as np
 import pytest
-
-
-def test_a_cache_that_reaches_only_constants_outlives_a_job_with_a_large_model(one_worker):
-    @dataclasses.dataclass(frozen=True)
-    class Options:
-        order: int
-
-    options, names, model = Options(4), ("a",), [np.ones(1000) for _ in range(100)]
-
-    @functools.cache
-    def built(options):
-        return secrets.token_hex(8), options, np.ones(len(names))
-
-    def fn(item):
-        return built(options)[0], model[0][0]
-
-    first = one_worker.map_reduce(fn, max, range(1))
-    model[0] += 1
-    assert one_worker.map_reduce(fn, max, range(1)) == (first[0], 2)
 
 
 @dataclasses.dataclass

@@ -235,7 +235,7 @@ CACHED = """
 
 
 @pytest.mark.parametrize("place", ["module", "script"])
-def test_a_functools_cache_lasts_until_it_could_be_out_of_date(cluster, write_module, tmp_path, place):
+def test_a_functools_cache_is_filled_once_in_each_worker_and_job(cluster, write_module, tmp_path, place):
     source = write_module("cached.py", CACHED)
     if place == "module":
         namespace = vars(importlib.import_module("cached"))
@@ -247,7 +247,7 @@ def test_a_functools_cache_lasts_until_it_could_be_out_of_date(cluster, write_mo
         return each(cluster, lambda name=str(path): load(name))
 
     path.write_text("1")
-    assert [loaded() for _ in range(4)] == [1] * 4
+    assert loaded() == 1
     pids = path.with_suffix(".log").read_text().split()
     assert len(pids) == len(set(pids))
     namespace["SCALE"] = 2

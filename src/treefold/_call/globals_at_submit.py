@@ -11,7 +11,8 @@ from typing import Any
 from treefold._errors import InputChanged
 from treefold._libraries.table import row_of
 from treefold._pack.arrays import LARGE_BYTES
-from treefold._pack.caches import recipe_of
+from treefold._pack.cache_entries import entries_of
+from treefold._pack.caches import CACHE, recipe_of
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.left_behind import stand_in
 from treefold._pack.modules import catalogue
@@ -43,6 +44,7 @@ class GlobalsAtSubmit:
         self._bound: dict[Owner, dict[str, Any]] = {}
         self._copies: dict[tuple[Owner, str], Frozen | Call] = {}
         self._digests: dict[tuple[Owner, str], bytes] = {}
+        self._entries: dict[Any, Frozen | Call] = {}
         self._lent: dict[tuple[Owner, str], Frozen] = {}
         """Unchanged ones that have been given as themselves, so that they are still what other objects hold."""
         spaces = own_spaces() | {space: held for space, held in reach.spaces.items() if not is_library_module(space)}
@@ -73,6 +75,11 @@ class GlobalsAtSubmit:
 
     def _keep(self, owner: Owner, names: Collection[str]) -> None:
         for name in names:
+            if type(cache := self._bound[owner].get(name)) is CACHE and (owner, name) not in self._sent:
+                is_large = is_larger(entries := entries_of(cache), LARGEST_UNNAMED_BYTES)
+                self._entries[cache] = (
+                    left_out(owner, name, entries) if is_large else Frozen(entries, Snapshot(entries))
+                )
             if str(name).startswith("__") or not _may_change(value := self._bound[owner].get(name)):
                 continue
             if (key := (owner, name)) in self._sent:
@@ -91,6 +98,8 @@ class GlobalsAtSubmit:
 
     def read(self, owner: Owner, live: Any) -> Any:
         """See `Reach.read`."""
+        if owner in self._entries:
+            return entries() if isinstance(entries := self._entries[owner], Frozen) else entries
         return _View(self._bound[owner], functools.partial(self._value, owner)) if owner in self._bound else live
 
     def _value(self, owner: Owner, name: str) -> Any:

@@ -26,7 +26,8 @@ from treefold._libraries.row import OpenFile
 from treefold._libraries.table import essence_for
 from treefold._pack import hints
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
-from treefold._pack.caches import recipe_of
+from treefold._pack.cache_entries import attributes_of, entries_of
+from treefold._pack.caches import CACHE, recipe_of
 from treefold._pack.code import Shipment
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.left_behind import reopener_for
@@ -164,7 +165,8 @@ class Digester:
             space = module_space(held := globals_of(obj))
             return "module", (kind, space or {name: held[name] for name in held if not name.startswith("__")})
         if callable(obj) and (recipe := recipe_of(obj)):
-            return "cache", recipe
+            extras: list[Any] = [*entries_of(obj), *attributes_of(obj).items()] if type(obj) is CACHE else []
+            return "cache", (*recipe, *extras)
         if (essence_of := essence_for(kind)) and (essence := essence_of(obj)) is not NotImplemented:
             return "essence", (kind, essence)
         if kind is OpenFile:

@@ -11,7 +11,6 @@ from typing import Any
 from .._core.messages import Admit, JobId, Names, NodeId, Peer, Ping, Status
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, IDLE_PING_S, PEER_UNUSED_S, PING_S, QUESTION_S
 from .._errors import JobTimeout, NoNodesLeft, NotSerializable
-from .._pack.caches import clear_listeners
 from .._pack.tables import forget_tables
 from .._threads import Threads
 from .._wire.channel import Channel
@@ -23,7 +22,6 @@ from .._wire.protocol import (
     AskOverview,
     AskStamp,
     Busy,
-    ClearCache,
     Dial,
     Logged,
     NodeSays,
@@ -86,11 +84,9 @@ class Session:
         self._dials: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         in_background(self._start_serving)
         self._timer = self._loop.call_later(PING_S, self._ping)
-        clear_listeners.add(self)
 
     def close(self) -> None:
         self.is_closed = True
-        clear_listeners.discard(self)
         forget_tables(even_if_wanted=True)
         self._timer.cancel()
         for job_queue in (self._submitted, self._awaited):
@@ -178,16 +174,6 @@ class Session:
             return all(await asyncio.gather(*(saver() for saver in self.savers)))
 
         return asyncio.run_coroutine_threadsafe(save(), self._loop)
-
-    def cache_cleared(self, token: str) -> None:
-        """From any thread. A worker that misses this finds out from the next job."""
-
-        def tell_the_nodes() -> None:
-            for link in self.links.connected():
-                link.send(ClearCache(token))
-
-        with contextlib.suppress(RuntimeError):  # the cluster has been closed
-            self._loop.call_soon_threadsafe(tell_the_nodes)
 
     async def overview(self) -> list[dict[str, Any]]:
         links = list(self.links.by_node.values())

@@ -4,7 +4,7 @@ import contextlib
 import importlib
 import secrets
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from treefold._libraries.row import Recipe, WorkerFacts
@@ -55,7 +55,41 @@ def reduce_typed_dict(values: Any) -> Any:
 def may_hold_an_address(reached: Iterable[Any], arrays: list[Any]) -> bool:
     """numba compiles in a copy of a small contiguous array, and only the address of any other."""
     has_a_kernel = any(str(type(each).__module__).startswith("numba.") for each in reached)
-    return has_a_kernel and any(each.nbytes > _NUMBA_COPIES_BYTES or not each.flags.forc for each in arrays)
+    return has_a_kernel and not all(map(is_copied_in, arrays))
+
+
+def is_copied_in(array: Any) -> bool:
+    return bool(array.nbytes <= _NUMBA_COPIES_BYTES and array.flags.forc)
+
+
+def cannot_gain_loops(kernel: Any) -> bool:
+    """A ufunc casts its arguments to the types of a loop that it has, sooner than compile another."""
+    return bool(getattr(kernel, "_frozen", True))
+
+
+def numbas_compiled_versions(kernel: Any) -> Iterator[tuple[Any, Any, dict[str, list[Any]]]]:
+    if type(kernel).__name__ == "CFunc":
+        yield kernel._pyfunc, kernel._library, {}
+        return
+    builder = getattr(kernel, "gufunc_builder", None)
+    dispatcher = getattr(builder, "nb_func", None) or getattr(kernel, "_dispatcher", kernel)
+    for version in list(getattr(dispatcher, "overloads", {}).values()):
+        recorded: dict[str, list[Any]] = {}
+        blocks = getattr(version.type_annotation, "blocks", {})  # One from the cache on disk has none.
+        loops = getattr((version.metadata or {}).get("parfor_diagnostics"), "hoist_info", {}).values()
+        hoisted = [each.value for loop in loops for each in loop.get("hoisted", ()) if hasattr(each, "value")]
+        for node in (*_assigned_in(blocks.values()), *hoisted):
+            if type(node).__name__ in ("Global", "FreeVar"):
+                recorded.setdefault(node.name, []).append(node.value)
+        yield dispatcher.py_func, version.library, recorded
+
+
+def _assigned_in(blocks: Iterable[Any]) -> Iterator[Any]:
+    for statement in (statement for block in blocks for statement in block.body):
+        if hasattr(statement, "loop_body"):  # a parallel loop
+            yield from _assigned_in([statement.init_block, *statement.loop_body.values()])
+        else:
+            yield getattr(statement, "value", None)
 
 
 def numba_overloads(function: Any) -> list[Any]:

@@ -1,6 +1,6 @@
 """What can be known about a library. Each field has the value for one that needs nothing."""
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
 Reducer = Callable[[Any], Any]
@@ -82,8 +82,12 @@ class Library(NamedTuple):
     """Whether its objects keep the values that they were compiled with, so that no change reaches them."""
     recipe_of: Callable[[Any], Recipe | None] | None = None
     """It recognises the library's kernels."""
+    can_be_kept: Callable[[Any], bool] = lambda kernel: False
+    """Whether a kernel that one job has used is as good as new for the next, if its code and globals are the same."""
+    compiled_versions: Callable[[Any], Iterable[tuple[Any, Any, Mapping[str, list[Any]]]]] | None = None
+    """For each of a kernel's: its function, an object that lasts as long, and the globals that it recorded."""
     fixed_classes: Collection[str] = ()
-    """Those whose objects a cached function may use without seeing a change."""
+    """Those whose objects never change in a way that a job could see."""
     array_class: str | None = None
     """Its subclass of `ndarray` whose pickle is only the data and the attributes."""
     gpu_mark: Callable[[Any], Any] | None = None

@@ -16,7 +16,14 @@ from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essen
 from treefold._libraries.file_events import adapt_h5py, adapt_segyio
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
 from treefold._libraries.lazy import devito_data, devito_parameters, never_written, unread_xarray_data
-from treefold._libraries.numba import adapt_numba, recipe_of_numba_kernel, reduce_typed_dict, reduce_typed_list
+from treefold._libraries.numba import (
+    adapt_numba,
+    cannot_gain_loops,
+    numbas_compiled_versions,
+    recipe_of_numba_kernel,
+    reduce_typed_dict,
+    reduce_typed_list,
+)
 from treefold._libraries.open_files import reopen_hdf5, reopen_netcdf, reopen_segy
 from treefold._libraries.row import Library, Recipe
 from treefold._libraries.torch import (
@@ -224,6 +231,8 @@ TABLE = {
         has_own_pool=True,
         is_compiler=True,
         recipe_of=recipe_of_numba_kernel,
+        can_be_kept=cannot_gain_loops,
+        compiled_versions=numbas_compiled_versions,
         only_peeks_at_modules=True,
     ),
     "h5py": Library(

@@ -18,12 +18,14 @@ from treefold._libraries.c_libraries import OpenLibrary
 from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._libraries.numba import may_hold_an_address, numba_overloads
 from treefold._libraries.row import OpenFile
-from treefold._pack import caches
+from treefold._libraries.table import row_of
+from treefold._pack import cache_entries, caches
 from treefold._pack.arrays import MOST_KEPT_BYTES, ArrayLayout, SentMemory, array_at, extent_of
 from treefold._pack.buffers import memory_of
 from treefold._pack.bundles import LEAST_ARRAYS, Bundles
 from treefold._pack.hooks import has_hooks, in_order
 from treefold._pack.identity import globals_of, module_space
+from treefold._pack.kernels import why_stale
 from treefold._pack.left_behind import Culprit, culprits, refusal, reopener_for, stand_in
 from treefold._pack.members import base_of, has_a_reloaded_base
 from treefold._pack.modules import catalogue
@@ -185,7 +187,23 @@ class InputPickler(Pickler):
             return self._leave_to_the_job(cache)
         self.noted[id(cache)] = cache
         if self._shipment.is_stamp:
-            return list, ((caches.token_of(cache), caches.times_cleared(cache)),), None, iter(recipe)
+            return list, ((caches.token_of(cache),),), None, iter(recipe)
+        if type(cache) is caches.CACHE:
+            if id(cache) not in self._caches_begun and (entries := self._shipment.entries_to_send(cache)):
+                self.reach.pending.append(
+                    (None, "", Call(cache_entries.fill, cache, entries))
+                )  # Its keys are whole by then.
+            self._caches_begun.add(id(cache))
+            return (
+                cache_entries.fillable,
+                (recipe[0], *recipe[1]),
+                cache_entries.attributes_of(cache) or None,
+                None,
+                None,
+                set_attributes,
+            )
+        if why := why_stale(cache):
+            return receive, ("unavailable", why)
         stamp, reach = self._shipment.stamp(cache)
         # A kernel may be compiled as it loads, so what it reads must be there first.
         places = [(str(owner), name) for owner, name in reach.sent if is_user_module(owner)]
@@ -317,7 +335,7 @@ class Shipment:
         return Part(frames, layout)
 
     def stamp(self, cache: Any) -> tuple[str, Reach]:
-        """A digest that changes with the code and the values that a cached function reaches, and what those are."""
+        """A digest that changes with the code and the values that a kernel reaches, and what those are."""
         if id(cache) not in self._stamps:
             inner = Shipment(self.left_behind, is_stamp=True)
             inner.reach.read = self.reach.read
@@ -325,7 +343,7 @@ class Shipment:
             stamp = caches.ONE_COPY_ONLY
             if not (
                 sum(layout.sizes) > MOST_KEPT_BYTES
-                or caches.can_reach_what_changes(cache, inner.reach.variables())
+                or not row_of(type(cache).__module__).can_be_kept(cache)
                 or may_hold_an_address(inner.reach.originals.values(), layout.arrays)
             ):
                 self._kept += layout.rows["low"].tolist()
@@ -333,6 +351,15 @@ class Shipment:
                 stamp = blake3(b"".join([*frames, *map(memory_of, layout.read()), context])).hexdigest()
             self._stamps[id(cache)] = stamp, inner.reach
         return self._stamps[id(cache)]
+
+    def entries_to_send(self, cache: Any) -> Any:
+        """A worker computes the others again."""
+        entries = self.reach.read(cache, None)
+        if not (entries := cache_entries.entries_of(cache) if entries is None else entries) or type(entries) is Call:
+            return entries
+        reach = self.stamp(cache)[1]
+        entries = cache_entries.worth_sending(entries, reach.names | reach.modules)
+        return [each for each in entries if not self.failure(each)] if self.failure(entries) else entries
 
     def failure(self, value: Any, *, as_item: bool = False) -> str:
         """Why `value` cannot be pickled, or "" if it can."""

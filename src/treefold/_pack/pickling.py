@@ -295,10 +295,24 @@ def _marshalled(code: types.CodeType, filename: str) -> bytes:
 
 
 def _reduce_context_variable(variable: contextvars.ContextVar[Any]) -> Any:
-    try:
-        return functools.partial(contextvars.ContextVar, default=variable.get()), (variable.name,)
-    except LookupError:
-        return contextvars.ContextVar, (variable.name,)
+    def held_in(context: contextvars.Context) -> list[Any]:
+        try:
+            return [context.run(variable.get)]
+        except LookupError:
+            return []
+
+    here = contextvars.copy_context()
+    return _new_context_variable, (variable.name, held_in(contextvars.Context()), held_in(here) * (variable in here))
+
+
+def _new_context_variable(name: str, default: list[Any], value: list[Any]) -> contextvars.ContextVar[Any]:
+    """The lists are empty if it has none. A value also serves as the default, unless the job has yet to start."""
+    job = _receiver.get()
+    fallback = default if getattr(job, "is_starting", False) else value or default
+    variable = contextvars.ContextVar(name, default=fallback[0]) if fallback else contextvars.ContextVar[Any](name)
+    if value and hasattr(job, "context_tokens"):
+        job.context_tokens.append(variable.set(value[0]))
+    return variable
 
 
 def _reduce_view(obj: Any) -> Any:

@@ -57,7 +57,7 @@ class Reach:
         self.originals: dict[int, Any] = {}
         self.pending: list[Setting] = []
         self.read: Callable[[Owner, Any], Any] = lambda owner, live: live
-        """Gives a namespace's or a class's values as they were at submit."""
+        """Gives a namespace's or a class's values, or a cache's entries, as they were at submit."""
         self.locate: Callable[[Array], tuple[Call, int] | None] = lambda array: None
         """See `MappedFiles.locate`."""
         self.as_objects: dict[Space, None] = {}

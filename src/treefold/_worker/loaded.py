@@ -1,6 +1,7 @@
 """One copy of a job's state in a worker, as the caller had it. Its public methods without a caller are for pickles."""
 
 import contextlib
+import contextvars
 import functools
 import os
 import pickle
@@ -84,13 +85,14 @@ class LoadedJob(Originals):
         self.page_files: list[Array] = []
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
+        self.context_tokens: list[contextvars.Token[Any]] = []
         self.tables: list[tuple[bytes, Contents]] = []
         self.environment = with_absences(pickle.loads(variables) if variables else {})
         self._settled, self._other_variables = set(self.environment), set[str]()
         self._builds, self._modules_checked = dict(manifest.builds), 0
         self._handles = Handles(EnvironmentMismatch if manifest.verified else NotSerializable)
         self._regions: list[memoryview] = []
-        self._state = State(regions=self._regions)
+        self._state = State()
         self._parts, self.roots = 0, dict[str, Any]()
         self._own_ids = 0, set[int]()
         self._asked: set[object] = set()
@@ -135,6 +137,11 @@ class LoadedJob(Originals):
             raise
 
     @property
+    def is_starting(self) -> bool:
+        """Later parts may load in any of `fn`'s threads."""
+        return not self.roots
+
+    @property
     def has_lost_its_setup(self) -> bool:
         return bool(self.roots["setup"]) and LoadedJob._in_force is not self.manifest
 
@@ -175,6 +182,9 @@ class LoadedJob(Originals):
         kept_caches.give_back(self._state, self.leaves() if self.roots else ())
         self.namespaces.leave()
         self._handles.close()
+        for token in self.context_tokens:
+            with contextlib.suppress(ValueError):  # It was set in another thread's context.
+                token.var.reset(token)
         finder.fetch, finder.before_fork = lambda name: None, lambda: None
         reads.fetch = lambda name: None
         _kept_tables.give_back(self.tables)
@@ -280,8 +290,7 @@ class LoadedJob(Originals):
         return roots
 
     def _note_state(self) -> None:
-        if self._state.caches and self.roots:
-            self._state.values += [self.roots, *(value for _, value in self.namespaces.variables())]
+        if self._state.kernels and self.roots:
             self._state.note_bindings(self.leaves())
 
     def _loader(

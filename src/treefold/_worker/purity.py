@@ -18,7 +18,7 @@ from treefold._partials.plain_data import PlainData
 from treefold._values.compare import digest
 from treefold._worker import generators
 from treefold._worker.cached_values import CachedValues
-from treefold._worker.loaded import SHARED_MEMORY, LoadedJob, kept_caches
+from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 from treefold._worker.watch import Watch, Write
 
 _Observers = dict[int, Callable[[Any], object]]
@@ -94,8 +94,6 @@ class Guard:
         began = time.perf_counter()
         writes = [*self._watch.look().items(), *((name, Write.DRAW) for name in draws if self.job.manifest.check_fn)]
         self._check_s += time.perf_counter() - began
-        if writes:
-            kept_caches.forget_functions()  # They may hold what was changed.
         return writes
 
     def _repeats(self, values: dict[Span, Any], page: memoryview | None) -> bool:

@@ -1,0 +1,8 @@
+# A worker compiled a kernel with other globals than the caller had
+
+- **Found by:** an independent model tester, at b040fc4 (`numba_kernels_compiled_in_a_loop`).
+- **How it showed:** Three kernels that were compiled in a loop all became the last.
+- **Cause:** numba fixes a global's value as it compiles, and workers compile again with the values at the call.
+- **Fix:** The values that numba recorded are compared with today's, and so are those at the first job that used that compiled version. A kernel that differs raises `NotSerializable` when it is used. JAX keeps no record, and numba none of a module's attributes or an array's content, so a change before the first job stays unseen there.
+- **Cost:** Such a program must call `recompile()`.
+- **Test:** `tests/usercode/test_caches.py::test_a_kernel_that_the_caller_compiled_with_other_globals_is_refused`

@@ -1,0 +1,104 @@
+"""What a `functools` cache holds in the caller. It travels, and what a worker adds to it lasts one job."""
+
+import bisect
+import contextlib
+import functools
+import itertools
+import os
+from collections.abc import Callable, Collection
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from treefold._python.objects import reachable, referents
+
+_GIVE_ADDRESSES = {"ctypes", "cffi", "addressof", "address", "data_ptr", "buffer_info", "__array_interface__", "id"}
+_GIVE_DESCRIPTORS = {"fileno", "mkstemp", "O_RDONLY", "O_WRONLY", "O_RDWR"}
+_MOST_LOOKED_AT = 64
+_SET_BY_FUNCTOOLS = {*functools.WRAPPER_ASSIGNMENTS, "__wrapped__", "cache_parameters"}
+_given: dict[int, Any] = {}
+"""By the id of a cache: the value of the entry that it is being given."""
+
+
+class Entry(NamedTuple):
+    arguments: tuple[Any, ...]
+    keywords: dict[str, Any]
+    value: Any
+
+
+def attributes_of(cache: Any) -> dict[str, Any]:
+    """Those that the program has set on it."""
+    return {name: value for name, value in vars(cache).items() if name not in _SET_BY_FUNCTOOLS}
+
+
+def pairs_in(cache: Any) -> list[tuple[Any, Any]]:
+    """Its keys and values, the least recently used first. Only the collector shows them."""
+    parts, info = referents(cache), cache.cache_info()
+    if info.maxsize is None:
+        return [*next(each for each in parts if type(each) is dict).items()]
+    links = parts[1 : 1 + 3 * info.currsize]  # After its type come each entry's key, value and type.
+    return [*zip(links[::3], links[1::3], strict=False)]
+
+
+def entries_of(cache: Any) -> list[Entry]:
+    mark, is_typed = (
+        next(each for each in reversed(referents(cache)) if type(each) is object),
+        cache.cache_parameters()["typed"],
+    )
+    return [Entry(*_call_of(key, mark, is_typed), value) for key, value in pairs_in(cache)]
+
+
+def _call_of(key: Any, mark: object, is_typed: bool) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    """A key has the arguments, then the mark and each keyword with its value, and then the types."""
+    if type(key) is not tuple:
+        return (key,), {}
+    count = next((place for place, each in enumerate(key) if each is mark), len(key) // (1 + is_typed))
+    keywords = (len(key) - count * (1 + is_typed)) // (2 + is_typed)
+    pairs = key[count + 1 :][: 2 * keywords]
+    return key[:count], dict(zip(pairs[::2], pairs[1::2], strict=True))
+
+
+def worth_sending(entries: list[Entry], names: Collection[str]) -> list[Entry]:
+    """None stands for a function's side effects, and an address or a descriptor means nothing in another process.
+
+    `names` are those of the attributes and modules that the cached function reaches.
+    """
+    least_address = 2**32 if _GIVE_ADDRESSES.isdisjoint(names) else 2**16
+    has_descriptors, bounds = not _GIVE_DESCRIPTORS.isdisjoint(names), functools.cache(_mapped_bounds)
+
+    def is_local(number: int) -> bool:
+        if number >= least_address:
+            return bisect.bisect(bounds(), number) % 2 == 1
+        return has_descriptors and os.path.exists(f"/proc/self/fd/{number}")
+
+    def holds_a_local_number(entry: Entry) -> bool:
+        near = itertools.islice(reachable([entry.value]), _MOST_LOOKED_AT)
+        return any(type(each) is int and is_local(each) for part in near for each in referents(part)[:_MOST_LOOKED_AT])
+
+    return [entry for entry in entries if entry.value is not None and not holds_a_local_number(entry)]
+
+
+def _mapped_bounds() -> list[int]:
+    with contextlib.suppress(OSError):
+        lines = Path("/proc/self/maps").read_bytes().splitlines()
+        return [int(bound, 16) for line in lines for bound in line.partition(b" ")[0].split(b"-")]
+    return []
+
+
+def fillable(build: Callable[..., Any], function: Any, parameters: dict[str, Any]) -> Any:
+    """The cache that `build` makes of a function."""
+
+    def given_or_computed(*arguments: Any, **keywords: Any) -> Any:
+        return _given.pop(number) if number in _given else function(*arguments, **keywords)
+
+    cache = functools.update_wrapper(build(given_or_computed, parameters), function)
+    number = id(cache)
+    return cache
+
+
+def fill(cache: Any, entries: list[Entry]) -> None:
+    """A cache takes an entry only from what it calls."""
+    try:
+        for arguments, keywords, _given[id(cache)] in entries:
+            cache(*arguments, **keywords)
+    finally:
+        _given.pop(id(cache), None)

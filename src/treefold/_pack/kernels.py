@@ -1,0 +1,56 @@
+"""Finds a kernel that the caller compiled with other globals than a worker would compile it with."""
+
+import types
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from treefold._libraries.numba import is_copied_in
+from treefold._libraries.table import row_of
+from treefold._pack.caches import recipe_of
+from treefold._pack.packages import is_library_module
+from treefold._pack.snapshot import Snapshot
+from treefold._pack.variables import named_parts
+from treefold._python.mentions import mentions
+from treefold._python.objects import ATOMS
+
+_first_seen: weakref.WeakKeyDictionary[Any, dict[str, tuple[Any, bytes]]] = weakref.WeakKeyDictionary()
+"""By compiled version. The compiler keeps no record of a module's attributes, nor of what an array held."""
+
+
+def why_stale(kernel: Any) -> str:
+    """Empty if nothing shows that it is."""
+    versions_of = row_of(type(kernel).__module__).compiled_versions
+    for function, version, recorded in versions_of(kernel) if versions_of else ():
+        now = {name: (value, _digest(value)) for name, value in _constants(function)}
+        first = _first_seen.setdefault(version, now)
+        for name, (value, digest) in now.items():
+            is_other = name in recorded and not any(each is value or _digest(each) == digest for each in recorded[name])
+            if is_other or first.get(name, (None, digest))[1] != digest:
+                return (
+                    f"`{function.__name__}` was compiled when `{name}` had another value, and keeps that one, while a "
+                    "worker would compile it with today's. Pass it as an argument, or call the kernel's `recompile()`."
+                )
+    return ""
+
+
+def _constants(function: types.FunctionType) -> Iterator[tuple[str, Any]]:
+    facts, held = mentions(function.__code__), function.__globals__
+    cells = {name: value for name, value in named_parts(function) or () if name in function.__code__.co_freevars}
+    for name, value in ({name: held[name] for name in facts.globals if name in held} | cells).items():
+        if isinstance(value, types.ModuleType) and not is_library_module(value.__name__):
+            named = ((each, vars(value)[each]) for each in facts.names if each in vars(value))
+            yield from ((f"{name}.{each}", part) for each, part in named if _is_constant(part))
+        elif _is_constant(value):
+            yield name, value
+
+
+def _is_constant(value: Any) -> bool:
+    return type(value) in ATOMS or isinstance(value, tuple | np.ndarray) or bool(callable(value) and recipe_of(value))
+
+
+def _digest(value: Any) -> bytes:
+    """A large array is compiled in by its address, so a kernel sees what is written to it."""
+    return Snapshot(value).digest(lambda array: array.tobytes() if is_copied_in(array) else b"%d" % array.ctypes.data)

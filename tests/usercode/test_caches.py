@@ -1,0 +1,167 @@
+"""A cache or a compiled kernel is state: a job starts from the caller's, and leaves nothing that could be wrong."""
+
+import contextvars
+import dataclasses
+import functools
+import importlib
+import operator
+import os
+import secrets
+import threading
+import time
+
+import numpy as np
+import pytest
+
+import treefold
+from treefold._pack.cache_entries import entries_of
+
+CACHES = {
+    "unbounded": functools.cache,
+    "bounded": functools.lru_cache(8),
+    "typed": functools.lru_cache(8, typed=True),
+    "unbounded and typed": functools.lru_cache(None, typed=True),
+}
+CALLS = [((), {}), ((1,), {}), (("a",), {}), (((1, 2),), {}), ((1, 2), {"x": 3}), ((), {"x": 1.0, "y": None})]
+
+
+@pytest.mark.parametrize("cache", CACHES.values(), ids=CACHES)
+def test_the_callers_entries_travel(one_worker, cache):
+    token = cache(lambda *_, **__: {"token": secrets.token_hex(8)})
+    expected = [token(*arguments, **keywords) for arguments, keywords in CALLS]
+    assert [each[:2] for each in entries_of(token)] == CALLS
+    assert one_worker.map_reduce(lambda call: [token(*call[0], **call[1])], operator.add, CALLS) == expected
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_a_cached_model_that_the_caller_updates(cluster, tmp_path, has_checkpoint):
+    velocity = functools.cache(lambda: np.zeros(100_000))
+    options = {"checkpoint": tmp_path} if has_checkpoint else {}
+    for step in range(3):
+        assert cluster.map_reduce(lambda i: velocity()[i], operator.add, range(4), **options) == 4 * step
+        velocity()[:] += 1
+
+
+def test_a_late_cache_is_as_it_was_at_submit(cluster, write_module, tmp_path):
+    write_module("late.py", "import functools\n@functools.cache\ndef settings(): return {'gain': 1}")
+    importlib.import_module("late").settings()["gain"] = 2
+
+    def fn(names):
+        while not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        return getattr(importlib.import_module(names[0]), names[1])()["gain"]
+
+    job = cluster.submit(fn, max, [("late", "settings")])
+    importlib.import_module("late").settings()["gain"] = 3
+    (tmp_path / "go").touch()
+    assert job.result() == 2
+
+
+def test_what_means_nothing_in_a_worker_is_computed_again(one_worker):
+    import ctypes
+
+    values, made = np.arange(4.0), functools.cache(lambda: os.environ.update(MADE_IN=str(os.getpid())))
+    address = functools.cache(lambda: values.ctypes.data)
+    held = functools.cache(lambda name: (threading.Lock(), os.getpid()) if name == "lock" else os.getpid())
+    made(), address(), held("lock"), held("plain"), os.environ.pop("MADE_IN")
+
+    def fn(_):
+        made()
+        pids = int(os.environ["MADE_IN"]), held("lock")[1], held("plain")
+        return ctypes.c_double.from_address(address() + 8).value, [pid == os.getpid() for pid in pids]
+
+    assert one_worker.map_reduce(fn, max, range(1)) == (1.0, [True, True, False])
+
+
+def test_a_cached_function_keeps_its_attributes(one_worker):
+    wavelet = functools.cache(lambda: 1)
+    wavelet.scale = 10
+    assert one_worker.map_reduce(lambda _: wavelet() * getattr(wavelet, "scale", 1), max, range(1)) == 10
+
+
+def test_what_a_worker_has_cached_lasts_one_job(one_worker, tmp_path):
+    load = functools.lru_cache(8)(lambda: (tmp_path / "model").read_text())
+    for text in "12":
+        (tmp_path / "model").write_text(text)
+        assert one_worker.map_reduce(lambda _: load(), max, range(2)) == text
+
+
+def test_a_cached_set_up_runs_for_each_job(one_worker):
+    once = functools.cache(lambda: np.set_printoptions(precision=1))
+    assert [one_worker.map_reduce(lambda _: once() or str(np.ones(1) / 3), max, range(1)) for _ in "12"] == [
+        "[0.3]"
+    ] * 2
+
+
+def test_a_jax_function_that_reads_a_global_through_its_argument(one_worker, write_module):
+    jax = pytest.importorskip("jax")
+    write_module("sources.py", "DT = 1.0\ndef amplitude(source): return DT")
+    sources = importlib.import_module("sources")
+    source = dataclasses.make_dataclass("Source", [], frozen=True, namespace={"amplitude": sources.amplitude})()
+    propagate = jax.jit(lambda source, x: source.amplitude() * x, static_argnums=0)
+    for sources.DT in 1.0, 3.0:
+        assert one_worker.map_reduce(lambda x: float(propagate(source, x)), max, [2.0]) == 2 * sources.DT
+
+
+def test_a_ufunc_does_not_keep_an_earlier_jobs_types(one_worker):
+    delay = pytest.importorskip("numba").vectorize(lambda nanoseconds: nanoseconds + 1)
+    for start in 1.0, 2**60 + 1:
+        assert one_worker.map_reduce(lambda x: delay(np.array([x])).item(), max, [start]) == start + 1
+
+
+def test_a_kernel_that_was_compiled_under_an_assigned_global_is_not_kept(one_worker, write_module):
+    pytest.importorskip("numba")
+    write_module("bands.py", "import numba\nBAND = 1\nscaled = numba.njit(lambda x: x * BAND)")
+    bands = importlib.import_module("bands")
+
+    def high_band(x):
+        bands.BAND = 5
+        return bands.scaled(x)
+
+    assert one_worker.map_reduce(high_band, max, [2], scratch=True) == 10
+    assert one_worker.map_reduce(bands.scaled, max, [2]) == 2
+
+
+KERNELS = """
+    import numba, numpy as np, constants
+    ORDER, WEIGHTS = 1, np.ones(3)
+
+    plain = numba.njit("f8(f8)")(lambda x: x * ORDER)
+    ufunc = numba.vectorize(["f8(f8)"])(lambda x: x * ORDER)
+    callback = numba.cfunc("f8(f8)")(lambda x: x * ORDER)
+    weighted = numba.njit("f8(f8)")(lambda x: x * WEIGHTS[0])
+    of_a_module = numba.njit("f8(f8)")(lambda x: x * constants.ORDER)
+
+    @numba.njit("f8(f8)", parallel=True)
+    def parallel(x):
+        total = 0.0
+        for k in numba.prange(1):
+            total += x * ORDER
+        return total
+"""
+
+
+def test_a_kernel_that_the_caller_compiled_with_other_globals_is_refused(one_worker, write_module):
+    pytest.importorskip("numba")
+    write_module("constants.py", "ORDER = 1")
+    write_module("compiled.py", KERNELS)
+    compiled = importlib.import_module("compiled")
+    seen_before = [compiled.callback, compiled.weighted, compiled.of_a_module]
+    for kernel in seen_before:
+        assert one_worker.map_reduce(kernel, max, [2.0]) == 2
+    compiled.ORDER = compiled.WEIGHTS[0] = compiled.constants.ORDER = 3
+    for kernel in (compiled.plain, compiled.ufunc, compiled.parallel, *seen_before):
+        with pytest.raises(treefold.NotSerializable, match=r"compiled when `(constants.)?(ORDER|WEIGHTS)` had"):
+            one_worker.map_reduce(lambda x, kernel=kernel: kernel(x), max, [2.0])
+    compiled.plain.recompile()
+    assert one_worker.map_reduce(compiled.plain, max, [2.0]) == 6
+
+
+def test_a_context_variable_has_the_callers_value_and_its_own_default(one_worker):
+    gain, unset = contextvars.ContextVar("gain", default=1), contextvars.ContextVar("unset")
+    gain.set(10)
+
+    def fn(_):
+        return gain.get(), gain.get(2), contextvars.Context().run(gain.get), unset.get(3)
+
+    assert one_worker.map_reduce(fn, max, range(1)) == fn(0) == (10, 10, 1, 3)
