@@ -469,6 +469,20 @@ def test_finished_calls_stay_until_their_script_has_ended(tmp_path):
     assert [*run(12)] == [0] * 8 + [100] * 4
 
 
+def test_a_call_does_not_read_the_entries_of_all_the_earlier_ones(tmp_path, monkeypatch):
+    def count(entry, damage, real=work_module.Entry.indexes):
+        reads[-1] += 1
+        return real(entry, damage)
+
+    reads = []
+    monkeypatch.setattr(work_module.Entry, "indexes", count)
+    for number in range(40):
+        reads.append(0)
+        Driver(tmp_path, 8, str(number)).finish_the_rest()
+    assert reads[-1] <= reads[10]
+    assert Driver(tmp_path, 8, "3").resumed == [(0, 8)]
+
+
 def test_every_part_whose_items_match_is_resumed_and_the_other_job_keeps_its_own(tmp_path, monkeypatch):
     Driver(tmp_path).finish((0, 32), (32, 48), (64, 96)).die()
     with monkeypatch.context() as patches:

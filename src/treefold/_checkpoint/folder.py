@@ -288,14 +288,16 @@ class Folder:
             raise
         return entry
 
-    def prune(self) -> None:
+    def prune(self, compacted: set[Path] | None = None) -> None:
         """Remove the entries that hold nothing, and the oldest of the others, if nobody is using them.
 
-        A script that is run again repeats all its calls, so those stay until it has ended.
+        A script that is run again repeats all its calls, so those stay until it has ended. The entries that are
+        `compacted` are not read, and more are added.
         """
         unfinished, finished, ended = list[_Save](), list[_Save](), list[_Save]()
+        compacted = set() if compacted is None else compacted
         with contextlib.suppress(OSError):
-            for entry in self.entries():
+            for entry in (each for each in self.entries() if each.path not in compacted):
                 with _releasing(entry):
                     if save := _last_save(entry):
                         (finished if save.content.is_finished else unfinished).append(save)
@@ -310,6 +312,7 @@ class Folder:
         for save in _oldest(finished, MOST_FINISHED):
             with _releasing(save.entry):
                 _keep_one_value(*save)
+                compacted.add(save.entry.path)
 
 
 class _Save(NamedTuple):

@@ -17,6 +17,10 @@ class _Script:
     def forget(self) -> None:
         self.finished: set[Path] = set()
         """The entries whose results it has been given."""
+        self.facts: dict[Path, tuple[float, dict[str, str]]] = {}
+        """Of the finished entries that it has read, with their times. An entry's facts never change."""
+        self.compacted: set[Path] = set()
+        """The entries that pruning can do no more to until a script ends."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False

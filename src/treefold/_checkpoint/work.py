@@ -1,5 +1,6 @@
 """The values of a job's finished spans: found in its folder at the start, merged as they come, and saved."""
 
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -18,6 +19,7 @@ from treefold._report.words import first_few
 Merge = Callable[[dict[Span, Any], Span], list[Any]]
 """Gives a span's value from those that make it up, in a list, which is empty if it declines. It changes none."""
 
+_SELDOM_DIFFER = ("module ", "library ", "variable ", "settings ")
 _MOST_READINGS = 4
 """Of an entry whose writer keeps replacing its saves."""
 
@@ -113,7 +115,7 @@ class Work:
 
     def resume(self, processors: set[str]) -> None:
         """Take up the best save of this very job, for nodes with one of these `processors`, if any is known."""
-        matches = [match for entry in self._folder.entries() if (match := self._match(entry, processors))]
+        matches = [match for entry in self._worth_reading() if (match := self._match(entry, processors))]
         # To ask again for what it has been given suggests that something unseen has changed, such as a database.
         repeated = (each for each in matches if each.is_the_same_job and each.entry.path in script.finished)
         self._repeat = max((each.newest.repeat + 1 for each in repeated), default=0)
@@ -132,6 +134,14 @@ class Work:
             self._say(f"starting afresh, since this job differs from what is saved in {differences}")
         elif self._damage:
             self._say("starting afresh")
+
+    def _worth_reading(self) -> list[Entry]:
+        """An inversion has thousands. Of those known to be for other calls, the last will show what differs."""
+        entries, ours = self._folder.entries(), self._job.facts()
+        known = ((each, script.facts[each.path]) for each in entries if each.path in script.facts)
+        others = {each: at for each, (at, facts) in known if any(ours.get(key, it) != it for key, it in facts.items())}
+        last = max(others, key=others.__getitem__, default=None)
+        return [each for each in entries if each is last or each not in others]
 
     def _match(self, entry: Entry, processors: set[str]) -> _Match | None:
         for readings_left in reversed(range(_MOST_READINGS)):
@@ -153,6 +163,9 @@ class Work:
     def _compare(self, match: _Match, processors: set[str]) -> _Match | None:
         """Cheap comparisons go first. Items can lead to further classes, so the facts are compared last too."""
         index, job = match.newest, self._job
+        if index.is_finished:
+            values = {sys.intern(key): it for key, it in index.facts.items() if not key.startswith(_SELDOM_DIFFER)}
+            script.facts[match.entry.path] = index.saved_at, values
         differences = job.differences(index.facts)
         if processors and index.processor not in processors:
             differences.append(f"the nodes' processor (it was {index.processor})")
@@ -282,7 +295,7 @@ class Work:
         self.saved, self.failure, self._is_saved = self.done, "", True
         if not self._has_entry or self.result():
             self._has_entry = True
-            self._folder.prune()
+            self._folder.prune(script.compacted)
 
     def _store(self) -> Index:
         def stored(span: Span, held: _Held) -> Part:
