@@ -409,6 +409,16 @@ def test_a_package_that_is_installed_and_upgraded_under_a_caller(one_worker, ins
         assert one_worker.map_reduce(gain, max, range(1)) == version * 10**version
 
 
+def test_a_copy_that_another_package_keeps_is_not_compared(one_worker, tmp_path, monkeypatch):
+    (info := tmp_path / "site-packages/host/thirdparty/vendored-1.dist-info").mkdir(parents=True)
+    (info / "METADATA").write_text("Metadata-Version: 2.1\nName: vendored\nVersion: 1\n")
+    (info.parent / "vendored.py").write_text("def one(_): return 1")
+    monkeypatch.syspath_prepend(info.parent)
+    monkeypatch.setattr("treefold._driver.cluster.added_folders", list)  # as for a folder in the environment
+    assert one_worker.map_reduce(importlib.import_module("vendored").one, max, range(2)) == 1
+    del sys.modules["vendored"]
+
+
 @pytest.mark.parametrize("was_used", [False, True])
 def test_a_caller_that_has_loaded_the_old_build_is_refused(one_worker, install, was_used):
     install(3)

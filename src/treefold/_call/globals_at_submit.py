@@ -1,11 +1,13 @@
 """The user's globals and class attributes as they were at `submit`, whose caller goes on and may change them."""
 
+import argparse
 import contextlib
 import functools
 import re
 import sys
 import types
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from itertools import islice
 from typing import Any
 
 from treefold._errors import InputChanged
@@ -20,7 +22,9 @@ from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
 from treefold._pack.pickling import Call
 from treefold._pack.reach import Owner, Reach, label
 from treefold._pack.snapshot import Frozen, Snapshot
-from treefold._python.mentions import mentions, names_in
+from treefold._pack.variables import is_plain_user_class
+from treefold._python.containers import attributes as attributes_of
+from treefold._python.mentions import mentions, names_in, parts_read
 from treefold._python.objects import is_immutable, is_larger, referents, walk
 
 LARGEST_UNNAMED_BYTES = 4 * LARGE_BYTES
@@ -45,6 +49,7 @@ class GlobalsAtSubmit:
         self._copies: dict[tuple[Owner, str], Frozen | Call] = {}
         self._digests: dict[tuple[Owner, str], bytes] = {}
         self._entries: dict[Any, Frozen | Call] = {}
+        self._part_digests: dict[tuple[Owner, str], dict[str, bytes]] = {}
         self._lent: dict[tuple[Owner, str], Frozen] = {}
         """Unchanged ones that have been given as themselves, so that they are still what other objects hold."""
         spaces = own_spaces() | {space: held for space, held in reach.spaces.items() if not is_library_module(space)}
@@ -83,7 +88,9 @@ class GlobalsAtSubmit:
             if str(name).startswith("__") or not _may_change(value := self._bound[owner].get(name)):
                 continue
             if (key := (owner, name)) in self._sent:
-                if not is_larger(value, LARGEST_UNNAMED_BYTES) or key in self._of_op():
+                if is_small := not is_larger(value, LARGEST_UNNAMED_BYTES):
+                    self._part_digests[key] = {step: self._digest(part) for step, part in _parts_of(value).items()}
+                if is_small or key in self._of_op():
                     self._digests[key] = self._digest(value)
             elif is_larger(value, LARGEST_UNNAMED_BYTES):
                 self._copies[key] = left_out(owner, name, value)
@@ -120,19 +127,40 @@ class GlobalsAtSubmit:
             if not copy.is_unchanged():
                 raise InputChanged(f"`{label(owner, name)}` changed just as a submitted job fetched it. Name it in fn.")
 
-    def changed(self, code: types.CodeType, namespace: dict[str, Any]) -> Iterator[str]:
+    def owners_near(self, code: types.CodeType, namespace: dict[str, Any], arguments: list[Any]) -> set[Owner]:
+        """Those whose attributes that code may read: the modules and classes near what it names or is given."""
+        facts, owners = mentions(code, False), set[Owner]()
+        imported = map(sys.modules.get, facts.absolute_imports(namespace.get("__package__")) | facts.names)
+        given = [*map(namespace.get, facts.globals), *arguments]
+        near = walk(given, lambda each: referents(each)[:_MOST_LOOKED_AT], most=4 * _MOST_LOOKED_AT)
+        held = (part for each in near for part in referents(each)[:_MOST_LOOKED_AT])
+        pending: list[Any] = [*given, *held, *(imported if facts.imports else ())]
+        while pending:
+            if issubclass(type(each := pending.pop()), types.ModuleType):
+                if (space := globals_of(each).get("__name__")) in self._bound and space not in owners:
+                    owners.add(space)
+                    pending += map(globals_of(each).get, facts.names)
+            else:
+                owners.update((each if issubclass(type(each), type) else type(each)).__mro__)
+        return owners
+
+    def changed(self, code: types.CodeType, namespace: dict[str, Any], owners: set[Owner]) -> Iterator[str]:
         """What that code may read, and is not as it was. A copy of a function has globals of its own."""
         facts = mentions(code, False)
         attributes = (facts.names | facts.strings | {code.co_name}).difference(facts.globals)
         for owner, bound in self._bound.items():
             live = vars(owner) if isinstance(owner, type) else self._spaces[owner]
-            names = {*facts.globals} if live is namespace else set()
-            if self._is_an_object(owner):
-                names |= attributes & bound.keys()
+            names = attributes & bound.keys() if owner in owners else set()
+            if live is namespace:
+                names |= {name for name in facts.globals if not self._reads_only_the_same(code, owner, name, live)}
             yield from (label(owner, name) for name in names if self._differs(owner, name, live.get(name, _ABSENT)))
 
-    def _is_an_object(self, owner: Owner) -> bool:
-        return isinstance(owner, type) or (isinstance(owner, str) and owner != SCRIPT)
+    def _reads_only_the_same(self, code: types.CodeType, owner: Owner, name: str, live: dict[str, Any]) -> bool:
+        """A sweep may change one field of an object of options, and the code read another."""
+        if not ((then := self._part_digests.get((owner, name))) and (read := parts_read(code, name))):
+            return False
+        now = _parts_of(live.get(name))
+        return all(part in then and part in now and self._digest(now[part]) == then[part] for part in read)
 
     def _differs(self, owner: Owner, name: str, now: Any) -> bool:
         key, then = (owner, name), self._bound[owner].get(name, _ABSENT)
@@ -158,6 +186,19 @@ class _View(Mapping[str, Any]):
 
     def __len__(self) -> int:
         return len(self._names)
+
+
+def _parts_of(value: Any) -> dict[str, Any]:
+    """Of a small dict or plain object, named as by `parts_read`."""
+    kind: Any = type(value)
+    if kind is dict:
+        parts = {f"[{key}": part for key, part in islice(value.items(), _MOST_LOOKED_AT) if type(key) is str}
+    elif kind in (types.SimpleNamespace, argparse.Namespace) or is_plain_user_class(kind):
+        own = islice(attributes_of(value).items(), _MOST_LOOKED_AT)
+        parts = {f".{name}": part for name, part in own if not isinstance(getattr(kind, name, None), property)}
+    else:
+        parts = {}
+    return parts
 
 
 def _may_change(value: Any) -> bool:

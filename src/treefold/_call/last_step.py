@@ -14,6 +14,7 @@ from treefold._call.globals_at_submit import GlobalsAtSubmit
 from treefold._errors import InputChanged
 from treefold._pack.moment import environment
 from treefold._pack.packages import is_library_module, top_of
+from treefold._pack.reach import Owner
 from treefold._pack.settings import Settings, changed_settings
 from treefold._python.calls import run_watched
 
@@ -25,7 +26,7 @@ class LastStep:
     def __init__(self, at_submit: GlobalsAtSubmit, settings: Settings, *, applies_op: bool) -> None:
         """Unpickling alone is taken not to depend on a library's settings, unless it runs the user's code."""
         self._at_submit, self._settings, self._applies_op = at_submit, settings, applies_op
-        self._users_code: list[tuple[types.CodeType, dict[str, Any]]] = []
+        self._users_code: list[tuple[types.CodeType, dict[str, Any], set[Owner]]] = []
         self._modules: set[str] = set()
         self._changed: dict[str, None] = {}
 
@@ -37,12 +38,12 @@ class LastStep:
         finally:
             self._check([*changed_before, *changed_settings(self._settings)])
 
-    def code(self, code: types.CodeType, namespace: dict[str, Any]) -> None:
+    def code(self, code: types.CodeType, namespace: dict[str, Any], arguments: list[Any]) -> None:
         if is_library_module(module := namespace.get("__name__")):
             self._modules.add(str(module))
         else:
-            self._users_code.append((code, namespace))
-            self._note_globals(code, namespace)
+            self._users_code.append((code, namespace, self._at_submit.owners_near(code, namespace, arguments)))
+            self._note_globals(*self._users_code[-1])
 
     def builtin(self, function: Any) -> None:
         self._modules.add(getattr(function, "__module__", None) or "")
@@ -55,8 +56,8 @@ class LastStep:
             if environment().get(key) != os.environb.get(key):
                 self._changed[f"${os.fsdecode(name)}"] = None
 
-    def _note_globals(self, code: types.CodeType, namespace: dict[str, Any]) -> None:
-        self._changed |= {f"`{name}`": None for name in self._at_submit.changed(code, namespace)}
+    def _note_globals(self, code: types.CodeType, namespace: dict[str, Any], owners: set[Owner]) -> None:
+        self._changed |= {f"`{name}`": None for name in self._at_submit.changed(code, namespace, owners)}
 
     def _check(self, settings: list[str]) -> None:
         for each in self._users_code:

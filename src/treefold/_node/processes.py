@@ -312,7 +312,8 @@ class WorkerProcess:
         if stream == 2:
             self._tail = _NOT_THE_USERS.sub(b"", self._tail + data)[-TAIL_BYTES:]
         data = self._unfinished_lines[stream] + data
-        cut = len(data) if flush or len(data) > LONGEST_LINE else data.rfind(b"\n") + 1
+        cut = data.rfind(b"\n") + 1
+        cut = len(data) if flush or len(data) - cut > LONGEST_LINE else cut
         self._unfinished_lines[stream] = data[cut:]
         if lines := _NOT_THE_USERS.sub(b"", data[:cut]):
             self.client.outbox.add(Output(stream, lines.decode(errors="replace").removesuffix("\n") + "\n"))

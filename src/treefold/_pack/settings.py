@@ -201,7 +201,7 @@ def is_the_nodes_own(variable: str) -> bool:
 
 def note_inheritance() -> None:
     """Call it as this process starts nodes, which keep what it has set even once it has put that back."""
-    _inherited.update(_set_or_removed(environment()))
+    _inherited.update(_set_or_removed(now := environment()) & now.keys())
 
 
 def inherited_variables() -> dict[str, str | None]:

@@ -11,8 +11,8 @@ _READS_A_VARIABLE = type(os.environ).__getitem__.__code__
 
 
 class Watcher(Protocol):
-    def code(self, code: types.CodeType, namespace: dict[str, Any]) -> None:
-        """As each first runs."""
+    def code(self, code: types.CodeType, namespace: dict[str, Any], arguments: list[Any]) -> None:
+        """As each first runs. The arguments include what it captures."""
 
     def builtin(self, function: Any) -> None:
         """Those that an import calls are left out."""
@@ -30,7 +30,7 @@ def run_watched(function: Callable[[], Result], watcher: Watcher) -> Result:
             watcher.variable(frame.f_locals["key"])
         elif event == "call" and id(code) not in seen:
             seen[id(code)] = code
-            watcher.code(code, frame.f_globals)
+            watcher.code(code, frame.f_globals, [*frame.f_locals.values()])
 
     seen: dict[int, types.CodeType] = {}
     before = sys.getprofile()
