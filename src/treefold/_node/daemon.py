@@ -44,7 +44,6 @@ from .._wire.protocol import (
     AskVersions,
     Busy,
     Cancel,
-    ClearCache,
     Drain,
     DriverSays,
     Hello,
@@ -284,8 +283,6 @@ class _Node:
                 self._stampers.submit(look_at_files, message)
             elif isinstance(message, AskVersions):
                 self._stampers.submit(send_versions, message)
-            elif isinstance(message, ClearCache):
-                runtime.clear_cache(driver, message)
             elif isinstance(message, Drain):
                 runtime.leave(is_terminated=False)
             elif isinstance(message, Cancel):

@@ -22,7 +22,7 @@ from .._threads import Threads
 from .._values.float_state import reset_float_state
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
-from .._wire.protocol import ClearCache, Later, PullChunks, PullPiece, PullStripes
+from .._wire.protocol import Later, PullChunks, PullPiece, PullStripes
 from .arena import Segment, Storage, most_shared_bytes
 from .block_store import BlockStore
 from .broadcast import STARVED_S
@@ -88,9 +88,6 @@ class Runtime:
 
     def end_idle_workers(self) -> None:
         self._owners.post(None, self.scheduler.budget.end_idle_workers)
-
-    def clear_cache(self, driver: DriverId, message: ClearCache) -> None:
-        self._tasks.clear_cache(driver, message)
 
     def overview(self) -> dict[str, Any]:
         scheduler = self.scheduler

@@ -6,7 +6,7 @@ import signal
 import time
 from collections.abc import Iterable
 
-from .._core.messages import DriverId, Failure, JobId, Message
+from .._core.messages import Failure, JobId, Message
 from .._core.node.commands import Task, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._core.node.workers import SAMPLE_S
@@ -28,7 +28,6 @@ from .._supervision.protocol import (
     Written,
 )
 from .._threads import Threads
-from .._wire.protocol import ClearCache
 from .arena import Segment, check_on_disk, parts_of
 from .disk import NoRoom
 from .footprint import activity
@@ -153,11 +152,6 @@ class Tasks:
                 if process.task:  # its clock runs even if its worker is never forked
                     signs = sum(map(activity, [process.pid, *process.orphans])) if process.pid else 0
                     scheduler.sampled(process.id, process.item(), signs, time.monotonic())
-
-    def clear_cache(self, driver: DriverId, message: ClearCache) -> None:
-        for process in self._processes.values():
-            if process.client.id == driver:
-                process.send(message)
 
     def unload_ended_jobs(self) -> None:
         self._job_ended_at = time.monotonic()

@@ -8,7 +8,6 @@ from .._core.form import NOT_CHECKED, Checking, Form
 from .._core.messages import JobId, Message, Stage
 from .._core.stand_ins import StandIns
 from .._core.tree import Span
-from .._wire.protocol import ClearCache
 
 INLINE_BYTES = 32 << 10
 """Values up to this size travel in the messages."""
@@ -132,7 +131,7 @@ class Unloaded(Message):
     """False if user code still refers to the job's inputs."""
 
 
-ToWorker = Prepare | LoadJob | Compute | Store | Unload | Answer | ClearCache
+ToWorker = Prepare | LoadJob | Compute | Store | Unload | Answer
 FromWorker = Prepared | Spent | Ask | Stopped | Need | Written | Computed | Raised | Unloaded
 
 

@@ -132,12 +132,6 @@ def size_of(output: Output | Logged) -> int:
     return 64 + len(output.text if isinstance(output, Output) else output.record)
 
 
-class ClearCache(Message):
-    """The caller has cleared a cached function, and so should its workers."""
-
-    token: str
-
-
 class Drain(Message):
     """The node is to hand over its work and stop."""
 
@@ -160,9 +154,7 @@ class Undeliverable(Message):
     why: str
 
 
-DriverSays = (
-    ToNode | AskMembers | AskOverview | AskStamp | AskStates | AskVersions | ClearCache | Drain | Cancel | Received
-)
+DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskStates | AskVersions | Drain | Cancel | Received
 NodeSays = (
     Status | Members | Overview | Stamp | States | Versions | Dial | Busy | Output | Logged | Warned | Undeliverable
 )

@@ -41,12 +41,9 @@ class KeptCaches(dict[_Key, Any]):
     def give_back(self, state: State, leaves: Variables) -> None:
         """If `fn` has assigned to a variable, a kernel may have been compiled with that value."""
         if state.kernels and not state.has_been_rebound(leaves):
-            for token, _ in state.kernels:
-                self.clear_one(token)
+            tokens = {token for token, _ in state.kernels}
+            for key in [key for key in self if key[0] in tokens]:
+                del self[key]
             self.update({key: kernel for key, kernel in state.kernels.items() if key[1] != ONE_COPY_ONLY})
             while len(self) > _MOST_KEPT:
                 del self[next(iter(self))]
-
-    def clear_one(self, token: str) -> None:
-        for key in [key for key in self if key[0] == token]:
-            del self[key]
