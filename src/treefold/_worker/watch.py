@@ -2,6 +2,7 @@
 
 import enum
 import time
+import weakref
 from typing import Any
 
 import numpy as np
@@ -48,7 +49,8 @@ class Watch:
             if is_long and (containers := all_containers(value, hide_nothing, exempt)):
                 self._plain.append(Contents(containers, self._digests))
         self._lazy, self._marks = LazyFields(), dict[str, Mark]()
-        self.cached = CachedValues(self._lazy, self._mark_of)
+        own = weakref.proxy(self)  # A cycle would keep a cache's files open after the job.
+        self.cached = CachedValues(self._lazy, lambda value, is_first: own._mark_of(value, is_first))
         self._bindings: dict[str, int] = {}
         self._mark([*job.variables()])
         self._files = self._digests(job.files)
