@@ -181,6 +181,11 @@ NO_WRITES = {
             state, _, noise = random.getstate(), random.seed(i), random.random()
             return random.setstate(state) or [noise]
     """,
+    "late global with a closure's name": """
+        def make(gain):
+            return lambda i: gain + globals()["GAIN".lower()]
+        gain, fn = 5, make(1)
+    """,
     "flags": "import enum\nMode = enum.Flag('Mode', 'A B C')\nfn = lambda i: (Mode.A | Mode(i % 8)).value",
     "paths": "paths = [pathlib.Path('a/b.sgy')]\nfn = lambda i: [paths[0].name, str(paths[0])]",
 }

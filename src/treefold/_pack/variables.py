@@ -122,6 +122,10 @@ class Mark(NamedTuple):
     array_data: object = None
     """Of an object that holds arrays: what differs whenever their data does."""
 
+    def parts(self) -> list["Mark"]:
+        """One for each variable that has its name."""
+        return self.content if type(self.content) is list and type(self.content[0]) is Mark else [self]
+
 
 def take_marks(
     variables: Variables,

@@ -117,7 +117,13 @@ class Watch:
 
     def _mark(self, variables: list[tuple[str, Any]]) -> None:
         if self._job.manifest.check_fn:
-            self._marks |= self._take(variables, self._exempt(), is_first=True)
+            new = self._take(variables, self._exempt(), is_first=True)
+            if taken := new.keys() & self._marks.keys():  # A late global may have the name of a closure's variable.
+                now = self._take(self._job.variables(), self._exempt(), is_first=False)
+                for name in taken:
+                    is_unchanged = name in now and all(each in now[name].parts() for each in self._marks[name].parts())
+                    new[name] = now[name] if is_unchanged else self._marks[name]
+            self._marks |= new
             self._bindings |= self._bindings_of(variables)
             self.cached.add_new_caches()
 
