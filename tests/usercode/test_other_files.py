@@ -8,6 +8,7 @@ import os
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -88,6 +89,34 @@ def test_a_true_copy_runs_the_job_and_a_stale_one_does_not(folder):
         (copy / "statics/0.txt").write_text("999")
         with pytest.raises(treefold.EnvironmentMismatch, match=r"0\.txt.*other contents"):
             cluster.map_reduce(lambda _: swallowing(), max, range(2))
+
+
+def test_a_copy_need_not_have_what_the_job_does_not_look_for(folder):
+    def fn(shot):
+        shutil.copy("survey.ini", f"{shot}.work")
+        return len(glob.glob("*.ini")) + len([*Path().glob("*.ini")]) + len(Path(f"{shot}.work").read_text()[:1])
+
+    Path("run.log").touch()
+    with nodes(with_the_copy(folder)[0]) as (cluster, _):
+        assert [cluster.map_reduce(fn, operator.add, range(4)) for _ in range(5)] == [12] * 5
+        for look in (lambda _: glob.glob("*.log"), lambda _: [*Path().glob("*.log")]):
+            with pytest.raises(treefold.EnvironmentMismatch, match=r"run\.log"):
+                cluster.map_reduce(look, max, range(1))
+
+
+def test_a_stale_copy_is_seen_by_any_way_of_reading_it(folder):
+    def in_a_thread(_):
+        with ThreadPoolExecutor(1) as pool:
+            return pool.submit(Path(".gain").read_text).result()
+
+    wrapper, copy = with_the_copy(folder)
+    for place, gain in ((folder, "5"), (copy, "1")):
+        (place / ".gain").write_text(gain)
+        (place / "current").symlink_to(gain)
+    with nodes(wrapper) as (cluster, _):
+        for look in (in_a_thread, lambda _: np.loadtxt(".gain"), lambda _: os.readlink("current")):
+            with pytest.raises(treefold.EnvironmentMismatch, match="other contents"):
+                cluster.map_reduce(look, max, range(1))
 
 
 def test_a_node_with_a_namesake_sits_out_and_another_finishes(folder):

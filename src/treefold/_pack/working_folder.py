@@ -26,7 +26,7 @@ class Standpoint(NamedTuple):
 class Found(NamedTuple):
     kind: Literal["nothing", "no permission", "a file", "a folder", "something else"]
     detail: Any = None
-    """A file's size or digest, or a folder's names."""
+    """A file's size or digest, a link's target, or a folder's names."""
     version: tuple[int, ...] = ()
     """No copy has a file's inode and times, but every machine that mounts its disk shows them."""
 
@@ -48,7 +48,7 @@ def find(path: str, look: Look) -> Found:
         if stat.S_ISDIR(status.st_mode):
             return Found("a folder", frozenset(os.listdir(path)) - {"__pycache__"} if look == "list" else None)
         if not stat.S_ISREG(status.st_mode):
-            return Found("something else")
+            return Found("something else", os.readlink(path) if stat.S_ISLNK(status.st_mode) else None)
         if look == "digest":
             return Found("a file", _digest(path))
         return Found("a file", status.st_size, (status.st_ino, status.st_mtime_ns, status.st_ctime_ns))

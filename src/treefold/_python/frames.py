@@ -1,8 +1,11 @@
 """What a function can learn about those that called it."""
 
+import fnmatch
+import functools
+import os
 import sys
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 
@@ -10,6 +13,20 @@ def callers() -> Iterator[tuple[str, str]]:
     """The module and the name of each function that led to the one that asks, nearest first."""
     frames = traceback.walk_stack(sys._getframe(2))
     return ((str(frame.f_globals.get("__name__")), frame.f_code.co_name) for frame, _ in frames)
+
+
+def glob_under_way() -> Callable[[str], object]:
+    """What the names of a folder must match, if `glob` or `Path.glob` is listing it. Otherwise all do."""
+    for frame, _ in traceback.walk_stack(sys._getframe(1)):
+        if frame.f_globals.get("__name__") in ("glob", "pathlib"):
+            function, held = frame.f_code.co_name, frame.f_locals
+            if function == "_glob1":
+                return functools.partial(fnmatch.fnmatch, pat=os.fsdecode(held["pattern"]))
+            if function in ("select_wildcard", "_select_from"):  # pathlib's, from and before Python 3.13
+                return held.get("match") or getattr(held.get("self"), "match", bool)
+            if function in ("_rlistdir", "_iterate_directories", "select_recursive_step", "walk"):
+                break
+    return bool
 
 
 def callers_globals() -> dict[str, Any]:

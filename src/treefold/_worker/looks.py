@@ -5,6 +5,7 @@ import functools
 import os
 import posix
 import secrets
+import stat
 import sys
 import tempfile
 import threading
@@ -17,7 +18,7 @@ from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import NOWHERE, missing_folder
 from treefold._pack.working_folder import Found, Look, Standpoint, find, standpoint
 from treefold._python.contexts import around_users_code
-from treefold._python.frames import callers
+from treefold._python.frames import callers, glob_under_way
 
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
 _MACHINES_OWN = ("/dev", "/etc", "/proc", "/run", "/sys", sys.prefix, sys.base_prefix)
@@ -41,7 +42,7 @@ class Looks:
         self._not_ours = [each for each in machines_own if not _is_within(self._folder, each)]
         self._passed: dict[tuple[str, Look], Found] = {}
         self._made: set[str] = set()
-        """The folders that this job has asked for, which an earlier one may have made."""
+        """What this job has written here, and the folders that it has asked for. An earlier one may have made them."""
         self._difference = ""
 
     @around_users_code
@@ -85,7 +86,7 @@ class Looks:
                 raise OtherFiles(difference)
 
     @classmethod
-    def notice_new_folder(cls, path: Any) -> None:
+    def notice_made(cls, path: Any) -> None:
         if cls._in_force and not isinstance(path, int):
             with contextlib.suppress(OSError):
                 cls._in_force._made.add(os.path.abspath(os.fsdecode(path)))
@@ -104,14 +105,15 @@ class Looks:
             is_checked = is_in_the_folder and not self._is_proved and (look != "write" or found.kind == "nothing")
         if not is_checked or self._passed.get((theirs, look)) == found:
             return ""
-        if not _is_the_users(theirs.removeprefix(self._folder)):
+        if not _is_the_users(theirs.removeprefix(self._folder), look, may_be_a_librarys=os.path.isabs(path)):
             return ""
         if os.getpid() != self._pid:  # A fork cannot ask.
             return self._describe(theirs, "this node lacks") if is_lost else ""
         # The node repeats an earlier answer, and on a shared disk other items may have changed the file since.
         for token in ("", *(secrets.token_hex(8) for _ in range(2))):
             if not (how := self._how_it_differs(path, theirs, look, found, token)):
-                self._passed[theirs, look] = found
+                if look != "list":  # Another pattern may meet other names.
+                    self._passed[theirs, look] = found
                 return ""
             found = found if is_lost else find(path, look)
         return self._describe(theirs, how)
@@ -122,8 +124,8 @@ class Looks:
             is_alike = expected.kind in (found.kind, "no permission")
             return "" if is_alike else f"is {expected.kind} for the caller, and gives {found.kind} on this node"
         if look == "list" and found.kind == expected.kind == "a folder":
-            extra = {name for name in found.detail - expected.detail if not self._is_the_jobs(f"{path}/{name}")}
-            names = extra | (expected.detail - found.detail)
+            odd = set(filter(glob_under_way(), found.detail ^ expected.detail))
+            names = {name for name in odd if name in expected.detail or not self._is_the_jobs(f"{path}/{name}")}
             return f"has {min(names)!r} only for the caller or only on this node" if names else ""
         if found == expected or self._is_the_jobs(path):
             return ""
@@ -140,7 +142,9 @@ class Looks:
     def _is_the_jobs(self, path: str) -> bool:
         """Whether it was made or changed here during the job, as an item's own work files are."""
         try:
-            return os.lstat(path).st_ctime > self._began_at
+            status = os.lstat(path)
+            is_written = stat.S_ISREG(status.st_mode) and os.path.abspath(path) in self._made
+            return is_written or status.st_ctime > self._began_at
         except OSError:
             return True
 
@@ -179,7 +183,7 @@ def _is_within(path: str, folder: str) -> bool:
     return f"{path}/".startswith(f"{folder.rstrip('/')}/")
 
 
-def _is_the_users(path: str) -> bool:
+def _is_the_users(path: str, look: Look, *, may_be_a_librarys: bool) -> bool:
     """What an import finds is replaced by the caller's, and libraries keep settings and caches of their own."""
     stack = [(module, name) for module, name in callers() if module != __name__]
     if any(module.startswith("importlib") and name == "_find_and_load" for module, name in stack):
@@ -188,17 +192,26 @@ def _is_the_users(path: str) -> bool:
         if top_of(module) not in sys.stdlib_module_names:
             if top_of(module) == "treefold" and not module.startswith(("treefold._ops", "treefold._libraries")):
                 continue
-            is_its_own = "/." in path.replace("/./", "/").replace("/../", "/") or "__pycache__" in path
+            is_hidden = may_be_a_librarys and "/." in path.replace("/./", "/").replace("/../", "/")
+            is_its_own = is_hidden or "__pycache__" in path
             return not (is_library_module(module) and (is_its_own or path.endswith(".py")))
         if module in _READS_SOURCES or name in ("makedirs", "mkdir"):
             return False
-    return False
+        if module == "shutil" and name in ("copy", "copy2", "copyfile") and look in ("stat", "lstat"):
+            return False  # It asks about its target too. Its source is checked when it is opened.
+    return threading.current_thread() is not threading.main_thread()  # A pool's thread has no frame of the user's.
 
 
 @functools.cache
 def _install() -> None:
     sys.addaudithook(_audit)
-    for name in ("access", "lstat", "stat", "open"):  # They raise no audit event, or one that leaves out `dir_fd`.
+    for name in (
+        "access",
+        "lstat",
+        "open",
+        "readlink",
+        "stat",
+    ):  # They raise no audit event, or one that leaves out `dir_fd`.
         vars(os)[name] = vars(posix)[name] = _Noticed(getattr(os, name))
 
 
@@ -207,8 +220,10 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
         path, _, flags = arguments
         if not flags & (os.O_DIRECTORY | os.O_PATH):
             Looks.notice(path, "write" if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL) else "read", is_opening=True)
-    elif event == "os.mkdir":
-        Looks.notice_new_folder(arguments[0])
+        if flags & (os.O_TRUNC | os.O_EXCL):
+            Looks.notice_made(path)
+    elif event in ("os.mkdir", "os.rename"):
+        Looks.notice_made(arguments[event == "os.rename"])
     elif event in ("os.listdir", "os.scandir"):
         Looks.notice(arguments[0], "list")
 
@@ -222,12 +237,15 @@ class _Noticed:
         for supported in (os.supports_dir_fd, os.supports_effective_ids, os.supports_fd, os.supports_follow_symlinks):
             supported.update([self] * (function in supported))
 
+    def __reduce__(self) -> str:
+        return self._function.__name__
+
     def __call__(self, path: Any, *arguments: Any, **options: Any) -> Any:
         if options.get("dir_fd") is not None:
             with Looks.unnoticed():
                 return self._function(path, *arguments, **options)
         if Looks._in_force and self._function.__name__ != "open":
-            follows = self._function.__name__ != "lstat" and options.get("follow_symlinks", True)
+            follows = self._function.__name__ not in ("lstat", "readlink") and options.get("follow_symlinks", True)
             mode = arguments[0] if arguments else options.get("mode", 0)
             for look in [each for bit, each in _ACCESS.items() if mode & bit] or ["stat" if follows else "lstat"]:
                 Looks.notice(path, look)
