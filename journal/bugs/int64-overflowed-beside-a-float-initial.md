@@ -6,3 +6,4 @@
   Values over 1 MiB, and float32 under a proved `op`, are not tried so.
 - **Cost:** a product of int64 or float32 from a double is refused even if it is short enough to fit. `operator.mul` is widened, and is not.
 - **Test:** `tests/usercode/test_trial_of_op.py::test_an_op_whose_tree_is_not_its_loop_is_refused`
+- **Found later:** squaring also doubles a float's rounding, so products of float32 rotations were refused (`product_of_float32_rotations_is_refused`). For floats only infinity and zero count now. Test: `test_an_associative_op_gives_the_loops_value`.

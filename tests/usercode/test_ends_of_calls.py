@@ -121,6 +121,16 @@ def test_a_timeout_does_not_wait_for_a_stalled_reader(cluster):
         logging.getLogger("stalled").removeHandler(handler)
 
 
+def test_a_call_returns_while_its_thread_holds_a_lock_that_the_log_needs(tmp_path):
+    text = """
+        import logging
+        logging.basicConfig(stream=sys.stdout, format="%(levelname)s")
+        with logging.root.handlers[0].lock, local() as cluster:
+            print(cluster.map_reduce(lambda i: logging.error("a shot") or 7, max, range(1)))
+    """
+    assert output_of(tmp_path, text) == ["7", "ERROR"]
+
+
 class Problems(Exception):
     def __len__(self):
         return 0

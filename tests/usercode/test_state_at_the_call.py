@@ -7,6 +7,7 @@ import multiprocessing
 import operator
 import os
 import pickle
+import shelve
 import shutil
 import socket
 import subprocess
@@ -217,6 +218,37 @@ def test_a_sweep_gives_each_job_its_own_late_globals(cluster, module, gate):
     assert [job.result() for job in jobs] == [(gain,) * 3 for gain in (1, 2, 3)]
 
 
+def test_a_late_global_that_can_be_called_is_as_at_submit(cluster, module, gate):
+    text = """
+        import numpy as np
+        from numpy import sin, sum
+        vp = np.poly1d([1, 1])
+        def vs(depth): return vs.scale * depth
+        vs.scale = 3
+    """
+    earth, names = module("earth", text), ["vp", "vs", "sin", "sum"]
+    job = cluster.submit(lambda name: gate.wait() or [by_name(f"earth:{name}", 1)], operator.add, names)
+    earth.vp[1] = earth.vs.scale = 100
+    gate.open()
+    assert job.result() == [2, 3, np.sin(1), 1]
+
+
+def test_an_object_from_a_shelf_reads_its_globals_as_at_submit(cluster, module, gate, tmp_path):
+    survey, path = module("survey", SURVEY), str(tmp_path / "shots")
+    with shelve.open(path) as shelf:
+        shelf["first"] = survey.Shot()
+
+    def fn(key):
+        gate.wait()
+        with shelve.open(path, "r") as shelf:
+            return shelf[key].gains()
+
+    job = cluster.submit(fn, max, ["first"])
+    survey.SETTINGS["gain"] = 2
+    gate.open()
+    assert job.result() == (1, 1, 1)
+
+
 def test_a_module_that_only_workers_import_reads_a_global_as_at_submit(cluster, module, write_module, gate):
     options = module("options", "SETTINGS = {'gain': 1}")
     write_module("solver.py", "import options\ndef solve(): return options.SETTINGS['gain']")
@@ -336,6 +368,22 @@ def test_the_last_step_fails_only_if_what_it_reads_has_changed(cluster, module, 
             job.result()
     else:
         assert getattr(job.result(), "values", job.result()) == [0, 1, 2]
+
+
+def test_the_last_step_may_fill_a_lazy_global(cluster, module):
+    text = """
+        TABLE = None
+        def table():
+            global TABLE
+            if TABLE is None:
+                TABLE = [1]
+            return TABLE
+        class Count(int):
+            def __add__(self, other): return Count(int(self) + int(other))
+            def __radd__(self, start): return start * table()[0] + int(self) * table()[0]
+    """
+    counts = module("counts", text)
+    assert cluster.submit(counts.Count, operator.add, range(4), initial=0, check_op=False).result() == 6
 
 
 def test_the_last_step_does_not_use_a_later_precision(cluster, gate):

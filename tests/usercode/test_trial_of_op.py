@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import copy
+import dataclasses
 import functools
 import math
 import operator
@@ -67,6 +68,7 @@ WRONG = {
     "narrow integers and a float": (mixed(np.zeros(3), np.full(3, 20_000, np.int16)), operator.add, {}),
     "a product of int64 from a float": (lambda i: np.int64(i + 1), lambda a, b: a * b, {"initial": 1.0}),
     "huge float32 from a double": (lambda i: np.float32(1e37), lambda a, b: a + b + 0, {"initial": np.float64(0)}),
+    "tiny float32 products": (lambda i: np.float32(0.05), lambda a, b: a * b, {"initial": np.float64(1)}),
     "narrow sums from a wide initial": (lambda i: np.ones(3, "u1"), lambda a, b: a + b + 0, {"initial": np.zeros(3)}),
 }
 
@@ -108,6 +110,16 @@ SOUND = {
     ),
     "int64 counts from a float": (lambda i: np.full(3, i), lambda a, b: a + b + 0, {"initial": np.zeros(3)}),
     "float32 images from doubles": (lambda i: np.float32(noise(i)), lambda a, b: a + b + 0, {"initial": np.zeros(100)}),
+    "float32 rotations from doubles": (
+        lambda i: np.float32(np.linalg.qr(noise(i)[:9].reshape(3, 3))[0]),
+        np.matmul,
+        {"initial": np.eye(3)},
+    ),
+    "complex64 phases from doubles": (
+        lambda i: np.complex64(np.exp(1j * noise(i))),
+        lambda a, b: a * b,
+        {"initial": np.ones(100, complex)},
+    ),
     "an or of masks": (lambda i: np.arange(3) == i, operator.or_, {"initial": 0}),
     "a count by np.add": (lambda i: i % 3 == 0, np.add, {"initial": 0}),
     "a product by np.multiply": (lambda i: i + 1, np.multiply, {"initial": 1.0}),
@@ -188,6 +200,26 @@ def append_by_compiled_code(a, b):
     libc.write(fd := libc["open"](a.encode(), os.O_WRONLY | os.O_APPEND), text, len(text))
     libc.close(fd)
     return a
+
+
+@dataclasses.dataclass
+class Shot:
+    path: str
+    open: float = 0.0
+
+    def save(self):
+        import h5py
+
+        h5py.File(self.path, "w").close()
+
+    def append(self, other):
+        return Shot(append_by_compiled_code(self.path, other.path))
+
+
+def test_only_the_methods_that_op_can_reach_count_as_its_writes(anywhere, paths):
+    assert anywhere(Shot, lambda a, b: a if (a.open, a.path) > (b.open, b.path) else b, paths) == Shot(paths[-1])
+    with pytest.raises(treefold.NotAssociative, match="may write files"):
+        anywhere(Shot, lambda a, b: a.append(b), paths)
 
 
 @pytest.mark.parametrize("op", [append, append_by_a_program, append_by_compiled_code])

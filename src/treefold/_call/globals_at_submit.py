@@ -34,7 +34,8 @@ _HOLD_DATA = (types.FunctionType, types.MethodType, functools.partial)
 _MOST_LOOKED_AT = 64
 _IMPORT_BY_NAME = ("import_module", "__import__", "modules")
 _LOADS_OBJECTS = re.compile(
-    r"(?i)load|pickle|^(getattr|globals|eval|exec|locate|resolve_name|instantiate|__subclasses__)$"
+    r"(?i)load|pickle|shel[fv]|dill|diskcache|joblib|sqlitedict|zodb|yaml|multiprocessing"
+    r"|^(getattr|globals|eval|exec|locate|resolve_name|instantiate|__subclasses__|recv)$"
 )
 """Without these a job is not expected to meet a module beyond its reach. If it does, that one's data is refused."""
 
@@ -60,7 +61,7 @@ class GlobalsAtSubmit:
             own_classes[space] = [each for each in values if issubclass(type(each), type) and each.__module__ == space]
             self._bound |= {kind: dict(vars(kind)) for kind in own_classes[space]}
         imports_unseen_code = not (reach.names.isdisjoint(_IMPORT_BY_NAME) and all(map(_is_known, reach.modules)))
-        may_meet_any = imports_unseen_code or any(map(_LOADS_OBJECTS.search, reach.names))
+        may_meet_any = imports_unseen_code or any(map(_LOADS_OBJECTS.search, {*reach.names, *reach.modules}))
         met = [space for space in spaces if may_meet_any or space in reach.spaces]
         code = {space: _names_of(space, self._bound[space], own_classes[space]) for space in met}
         named = reach.names.union(*code.values())
@@ -144,7 +145,9 @@ class GlobalsAtSubmit:
                 owners.update((each if issubclass(type(each), type) else type(each)).__mro__)
         return owners
 
-    def changed(self, code: types.CodeType, namespace: dict[str, Any], owners: set[Owner]) -> Iterator[str]:
+    def changed(
+        self, code: types.CodeType, namespace: dict[str, Any], owners: set[Owner]
+    ) -> Iterator[tuple[Owner, str]]:
         """What that code may read, and is not as it was. A copy of a function has globals of its own."""
         facts = mentions(code, False)
         attributes = (facts.names | facts.strings | {code.co_name}).difference(facts.globals)
@@ -153,7 +156,7 @@ class GlobalsAtSubmit:
             names = attributes & bound.keys() if owner in owners else set()
             if live is namespace:
                 names |= {name for name in facts.globals if not self._reads_only_the_same(code, owner, name, live)}
-            yield from (label(owner, name) for name in names if self._differs(owner, name, live.get(name, _ABSENT)))
+            yield from ((owner, name) for name in names if self._differs(owner, name, live.get(name, _ABSENT)))
 
     def _reads_only_the_same(self, code: types.CodeType, owner: Owner, name: str, live: dict[str, Any]) -> bool:
         """A sweep may change one field of an object of options, and the code read another."""
@@ -205,13 +208,22 @@ def _may_change(value: Any) -> bool:
     """Code counts only for the data that it holds."""
     kind = type(value)
     if kind is types.FunctionType:
-        has_data = value.__closure__ or not is_immutable(value.__defaults__)
+        has_data = value.__closure__ or vars(value) or value.__kwdefaults__ or not is_immutable(value.__defaults__)
         return bool(has_data) and not is_library_module(value.__globals__.get("__name__"))
     if is_immutable(value) or any(each.__name__ in row_of(each.__module__).fixed_classes for each in kind.__mro__):
         return False
     if kind in _HOLD_DATA or not (callable(value) or hasattr(kind, "__get__")):
         return kind.__module__ not in ("typing", "_abc", "__future__")
-    return not (is_library_module(kind.__module__) or recipe_of(value))
+    return not recipe_of(value) and (not is_library_module(kind.__module__) or _is_callable_data(value))
+
+
+def _is_callable_data(value: Any) -> bool:
+    """As a spline or a layer is, and a library's wrapped function or its own global is not."""
+    kind, held = type(value), attributes_of(value)
+    if _is_descriptor(value) or kind.__module__ == "typing" or not held or held.keys() & {"__name__", "__wrapped__"}:
+        return False
+    home = sys.modules.get(kind.__module__)
+    return home is None or all(value is not each for each in [*globals_of(home).values()])
 
 
 def _is_known(module: str) -> bool:

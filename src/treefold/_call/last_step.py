@@ -14,9 +14,10 @@ from treefold._call.globals_at_submit import GlobalsAtSubmit
 from treefold._errors import InputChanged
 from treefold._pack.moment import environment
 from treefold._pack.packages import is_library_module, top_of
-from treefold._pack.reach import Owner
+from treefold._pack.reach import Owner, label
 from treefold._pack.settings import Settings, changed_settings
 from treefold._python.calls import run_watched
+from treefold._python.mentions import mentions
 
 Result = TypeVar("Result")
 _USE_THE_FOLDER = (io.open, os.open, os.stat, os.listdir, os.scandir, os.getcwd)
@@ -29,6 +30,8 @@ class LastStep:
         self._users_code: list[tuple[types.CodeType, dict[str, Any], set[Owner]]] = []
         self._modules: set[str] = set()
         self._changed: dict[str, None] = {}
+        self._filled: set[tuple[Owner, str]] = set()
+        """Globals that the step's own code fills on first use. They were compared before it did."""
 
     def run(self, step: Callable[[], Result]) -> Result:
         """In a thread that has entered the call's `Moment`."""
@@ -44,6 +47,8 @@ class LastStep:
         else:
             self._users_code.append((code, namespace, self._at_submit.owners_near(code, namespace, arguments)))
             self._note_globals(*self._users_code[-1])
+            facts = mentions(code, False)
+            self._filled |= {(str(module), name) for name in facts.globals if {name, f"{name}["} & facts.filled}
 
     def builtin(self, function: Any) -> None:
         self._modules.add(getattr(function, "__module__", None) or "")
@@ -57,7 +62,8 @@ class LastStep:
                 self._changed[f"${os.fsdecode(name)}"] = None
 
     def _note_globals(self, code: types.CodeType, namespace: dict[str, Any], owners: set[Owner]) -> None:
-        self._changed |= {f"`{name}`": None for name in self._at_submit.changed(code, namespace, owners)}
+        changed = self._at_submit.changed(code, namespace, owners)
+        self._changed |= {f"`{label(*each)}`": None for each in changed if each not in self._filled}
 
     def _check(self, settings: list[str]) -> None:
         for each in self._users_code:

@@ -6,18 +6,20 @@ import functools
 import logging
 import os
 import queue
+import select
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable
 
 from .._errors import JobTimeout
 from .._report.output import OutputPrinter
-from .._waiting import Latch
+from .._waiting import Latch, seconds_until
 from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output, size_of
 
-BRIEF_S = 1.0
+BRIEF_S, _STUCK_S = 1.0, 3.0
 MOST_WAITING_BYTES = 16 << 20
 IMPATIENT = (KeyboardInterrupt, JobTimeout)
 """After these, the caller waits only briefly for a reader."""
@@ -30,6 +32,7 @@ class Printing:
         self._ended = Latch()
         self._taken_bytes = self._shown_bytes = 0
         self._flushes: set[Latch] = set()
+        self._busy_since: float | None = None
         atexit.register(self._flush_at_exit)
         self._thread = in_background(self._print)
 
@@ -54,14 +57,24 @@ class Printing:
     def warn(self, text: str) -> None:
         self._put(functools.partial(logging.getLogger("treefold").warning, "treefold: %s", text))
 
-    def flush(self, timeout: float | None = BRIEF_S) -> bool:
-        """Wait until what has come so far is out, and say whether it is."""
+    def flush(self, timeout: float | None = BRIEF_S, *, is_last: bool = False) -> bool:
+        """Wait until what has come so far is out, and say whether it is. Only the last one waits for a stuck line."""
         if not self._has_printed or self._thread is threading.current_thread():
             return True
         self._flushes.add(flushed := Latch())
         self._actions.put(self._printer.flush)
         self._actions.put(flushed)
-        return self._ended.is_set or flushed.wait(timeout)
+        deadline = None if timeout is None else time.monotonic() + timeout
+        while not (self._ended.is_set or flushed.is_set):
+            if (left_s := seconds_until(deadline)) == 0 or (not is_last and self._is_stuck()):
+                return False
+            flushed.wait(min(left_s or BRIEF_S, BRIEF_S))
+        return True
+
+    def _is_stuck(self) -> bool:
+        """A stream or a log handler may want a lock that the waiting thread holds. A slow reader is not that."""
+        since = self._busy_since
+        return since is not None and time.monotonic() - since > _STUCK_S and not any(map(_is_full, (1, 2)))
 
     def close(self) -> None:
         """What has come is still shown."""
@@ -74,12 +87,13 @@ class Printing:
 
     def _flush_at_exit(self) -> None:
         is_impatient = isinstance(getattr(sys, "last_value", None), IMPATIENT)
-        if self._pid == os.getpid() and not self.flush(BRIEF_S if is_impatient else None):
+        if self._pid == os.getpid() and not self.flush(BRIEF_S if is_impatient else None, is_last=True):
             with contextlib.suppress(OSError):
                 os.write(2, b"treefold: nothing is reading the output, so the rest of the workers' is dropped\n")
 
     def _print(self) -> None:
         while action := self._actions.get():
+            self._busy_since = time.monotonic()
             try:
                 if isinstance(action, Latch):
                     self._flushes.discard(action)
@@ -89,7 +103,15 @@ class Printing:
             except BaseException:  # the caller's own stream or log handler, which is no reason to fail a job
                 with contextlib.suppress(Exception):
                     traceback.print_exc()
+            self._busy_since = None
         self._ended.set()
         for flushed in self._flushes.copy():
             flushed.set()
         atexit.unregister(self._flush_at_exit)
+
+
+def _is_full(descriptor: int) -> bool:
+    try:
+        return not select.select([], [descriptor], [], 0)[1]
+    except OSError:
+        return False

@@ -69,7 +69,7 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
     modules = [*itertools.takewhile("treefold._ops.trial".__ne__, (module for module, _ in callers()))]
     if event in _PROGRAMS:  # Libraries run programs to learn about the machine.
         caller = next((module for module in modules if module not in ("subprocess", "os")), "")
-        is_harmless = not _is_users_module(sys.modules.get(caller))
+        is_harmless = not _names_users_module(caller)
     else:
         is_harmless = isinstance(target, int) or str(target).startswith(_NO_FILES) or "__pycache__" in str(target)
     if not is_harmless and not any(module.startswith(_OWN_WRITES) for module in modules):
@@ -101,13 +101,21 @@ def _mentioned(pending: list[Any]) -> tuple[set[str], set[str]]:
     names: set[str] = set()
     libraries: set[str] = set()
     seen: dict[int, Any] = {}
-    while pending:
+    members: list[tuple[str, Any]] = []
+    strings: set[str] = set()
+
+    def named_members() -> list[Any]:
+        is_any = not names.isdisjoint(("getattr", "methodcaller", "attrgetter"))
+        return [each for name, each in members if id(each) not in seen and (is_any or name in names or name in strings)]
+
+    while pending or (pending := named_members()):
         if id(each := pending.pop()) in seen:
             continue
         seen[id(each)] = each
         if isinstance(each, types.FunctionType) and _is_users(each.__code__.co_filename):
             found = mentions(each.__code__)
             names |= found.names
+            strings |= found.strings
             libraries |= found.imports
             used = [each.__globals__.get(name) for name in found.globals] + referents(*each.__closure__ or ())
             modules = [module for module in used if isinstance(module, types.ModuleType) and _is_users_module(module)]
@@ -116,15 +124,29 @@ def _mentioned(pending: list[Any]) -> tuple[set[str], set[str]]:
             pending.append(each.func if isinstance(each, functools.partial) else each.__func__)
         elif isinstance(each, types.ModuleType):
             libraries.update([] if _is_users_module(each) else [each.__name__])
-        elif isinstance(each, type) and _is_users_module(sys.modules.get(each.__module__)):
-            pending += [*each.__bases__, *vars(each).values()]
+        elif isinstance(each, type) and _names_users_module(each.__module__):
+            # Python calls the special methods, and a library's base class may call those that it has too.
+            bases = [base for base in each.__mro__ if not _names_users_module(base.__module__)]
+            members += vars(each).items()
+            pending += each.__bases__
+            pending += (
+                member
+                for name, member in vars(each).items()
+                if str(name).startswith("__") or any(name in vars(base) for base in bases)
+            )
         elif isinstance(each, type | types.FunctionType | types.BuiltinFunctionType):
-            libraries.add(each.__module__ or "builtins")
+            # A library's wrapper, such as a dataclass's `__repr__`, bears the name of the user's module.
+            home = each.__module__ or "builtins"
+            libraries.add(getattr(each, "__globals__", {}).get("__name__", home) if _names_users_module(home) else home)
         elif type(each).__name__ == "fortran":
             libraries.add("Fortran")
         else:
             pending.append(type(each))
     return names, {name.partition(".")[0] for name in libraries}
+
+
+def _names_users_module(name: str) -> bool:
+    return _is_users_module(sys.modules.get(name))
 
 
 def _is_users_module(module: types.ModuleType | None) -> bool:

@@ -173,7 +173,7 @@ class Trial:
         with np.errstate(all="ignore"):
             for _ in range(_DOUBLINGS):
                 own, right = (dict(numeric_parts(each))[path] for each in (narrow, wide))
-                if not np.allclose(own, right, 0, _OVERFLOW_GAP * np.max(np.abs(right)), equal_nan=True):
+                if _has_left_its_range(own, right):
                     return True
                 if not np.isfinite(right).all() or np.shape(own) != np.shape(dict(numeric_parts(values[0]()))[path]):
                     break
@@ -235,6 +235,13 @@ class _Described:
 
 def _shape(value: Any) -> Any:
     return len(value) if isinstance(value, list | tuple) else getattr(value, "shape", None)
+
+
+def _has_left_its_range(own: Any, right: Any) -> bool:
+    """A float's rounding also doubles with each squaring, so only infinity and zero count for one."""
+    if np.asarray(own).dtype.kind in "fc":
+        return bool(np.any(np.isfinite(right) & ~np.isfinite(own)) or (np.any(right) and not np.any(own)))
+    return not np.allclose(own, right, 0, _OVERFLOW_GAP * np.max(np.abs(right)), equal_nan=True)
 
 
 def _has_less_range(narrow: Any, wide: Any) -> bool:
