@@ -6,3 +6,4 @@
 - **Fix:** The caller's entries and attributes travel, and a checkpoint depends on them. An entry that is None, holds an address or a descriptor, or cannot be pickled is computed again.
 - **Cost:** All of a cache's entries are sent, also those that the job does not use.
 - **Test:** `tests/usercode/test_caches.py::test_the_callers_entries_travel` and the tests after it
+- **Found later:** after a trial shot in the caller, no worker ran a cached set-up that returned a module or True, and all shared a cached `mkdtemp` (`cached_loader_is_not_run_in_workers`, `cached_work_folder_is_shared_by_all_workers`). Workers now compute again a module, a constant that follows a call made for its effect, a path of a function that makes temporary files, text with the process id, and, of a function that reaches the user's compiled module, any entry that is immutable or follows such a call. The caller's changes to those entries do not travel. Tests: `test_a_cached_set_up_that_returns_a_sign_runs_in_workers` and the two after it.

@@ -7,8 +7,13 @@ import importlib
 import operator
 import os
 import secrets
+import shutil
+import subprocess
+import sysconfig
+import tempfile
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -71,6 +76,50 @@ def test_what_means_nothing_in_a_worker_is_computed_again(one_worker):
         return ctypes.c_double.from_address(address() + 8).value, [pid == os.getpid() for pid in pids]
 
     assert one_worker.map_reduce(fn, max, range(1)) == (1.0, [True, True, False])
+
+
+@pytest.mark.parametrize("sign", ["True", "'ready'", "1", "os"])
+def test_a_cached_set_up_that_returns_a_sign_runs_in_workers(one_worker, write_module, tmp_path, sign):
+    text = f"""
+        import functools, os
+        @functools.cache
+        def ready():
+            os.mkdir(f"{tmp_path}/{{os.getpid()}}")
+            return {sign}
+    """
+    write_module("set_up.py", text)
+    (ready := importlib.import_module("set_up").ready)()
+    assert one_worker.map_reduce(lambda _: ready() and (tmp_path / str(os.getpid())).exists(), max, range(1))
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+def test_a_cached_set_up_of_the_users_compiled_module_runs_in_workers(one_worker, write_module, tmp_path):
+    text = """
+        #include <Python.h>
+        static long level;
+        static PyObject *step(PyObject *module, PyObject *by) { return PyLong_FromLong(level += PyLong_AsLong(by)); }
+        static PyMethodDef methods[] = {{"step", step, METH_O}, {0}};
+        static PyModuleDef module = {PyModuleDef_HEAD_INIT, "levels", 0, -1, methods};
+        PyMODINIT_FUNC PyInit_levels(void) { return PyModule_Create(&module); }
+    """
+    write_module("levels.c", text)
+    command = ["cc", "-shared", "-fPIC", f"-I{sysconfig.get_path('include')}", "levels.c", "-o", "levels.so"]
+    subprocess.run(command, cwd=next(tmp_path.rglob("levels.c")).parent, check=True)
+    importlib.invalidate_caches()
+    levels = importlib.import_module("levels")
+    (ready := functools.cache(lambda: levels.step(5)))()
+    (model := functools.cache(lambda: [levels.step(0)]))()[0] = 7
+    assert one_worker.map_reduce(lambda _: [ready(), levels.step(0), *model()], max, range(1)) == [5, 5, 7]
+
+
+def test_each_process_has_its_own_cached_work_folder(one_worker, tmp_path):
+    folders = [
+        functools.cache(lambda: Path(tempfile.mkdtemp(dir=tmp_path))),
+        functools.cache(lambda: {"input": tempfile.mkdtemp(dir=tmp_path) + "/solver.in"}),
+        functools.cache(lambda: f"work-{os.getpid()}"),
+    ]
+    here = [each() for each in folders]
+    assert one_worker.map_reduce(lambda i: [folders[i]() == here[i]], operator.add, range(3)) == [False] * 3
 
 
 def test_a_cached_function_keeps_its_attributes(one_worker):

@@ -10,6 +10,7 @@ import re
 import sys
 import types
 import weakref
+from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -56,9 +57,16 @@ class Surroundings:
         if new := {key: each for key, each in new.items() if key not in self._known_code}:
             self._known_code |= new.keys()
             if own := [*filter(_is_the_users, new.values())]:
+                before = self._names()
                 self._add({"items": own}, lenient=True)
-                self._marks |= take_marks(self._variables(), known=self._marks)
+                added = self._names() - before  # A new variable may have the name of one that has its mark.
+                for name, mark in take_marks(self._variables(), known=self._marks.keys() - added).items():
+                    if name not in self._marks or all(each in mark.parts() for each in self._marks[name].parts()):
+                        self._marks[name] = mark
                 self._suspected = self._suspects()
+
+    def _names(self) -> Counter[str]:
+        return Counter(name for each in self._variables() for name, _ in leaves(*each, ()))
 
     def after_item(self, count: int) -> None:
         if self._suspected and self._suspected != (now := self._suspects()):

@@ -5,14 +5,18 @@ import contextlib
 import functools
 import itertools
 import os
+import types
 from collections.abc import Callable, Collection
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import Any, NamedTuple
 
-from treefold._python.objects import reachable, referents
+from treefold._pack.packages import is_users_extension
+from treefold._python.mentions import effects_of
+from treefold._python.objects import is_immutable, reachable, referents
 
 _GIVE_ADDRESSES = {"ctypes", "cffi", "addressof", "address", "data_ptr", "buffer_info", "__array_interface__", "id"}
 _GIVE_DESCRIPTORS = {"fileno", "mkstemp", "O_RDONLY", "O_WRONLY", "O_RDWR"}
+_GIVE_WORK_PATHS = {"mkdtemp", "mkstemp", "TemporaryDirectory", "NamedTemporaryFile"}
 _MOST_LOOKED_AT = 64
 _SET_BY_FUNCTOOLS = {*functools.WRAPPER_ASSIGNMENTS, "__wrapped__", "cache_parameters"}
 _given: dict[int, Any] = {}
@@ -57,24 +61,35 @@ def _call_of(key: Any, mark: object, is_typed: bool) -> tuple[tuple[Any, ...], d
     return key[:count], dict(zip(pairs[::2], pairs[1::2], strict=True))
 
 
-def worth_sending(entries: list[Entry], names: Collection[str]) -> list[Entry]:
-    """None stands for a function's side effects, and an address or a descriptor means nothing in another process.
+def worth_sending(entries: list[Entry], function: Any, names: Collection[str]) -> list[Entry]:
+    """Not those that stand for its side effects, nor an address, a descriptor or a work folder of this process.
 
     `names` are those of the attributes and modules that the cached function reaches.
     """
+    has_effects, signs = effects_of(function)
+    is_compiled = any(map(is_users_extension, names))  # What it has set up in such a module does not travel.
+    has_work_paths, pid = not _GIVE_WORK_PATHS.isdisjoint(names), str(os.getpid()) if "getpid" in names else ""
     least_address = 2**32 if _GIVE_ADDRESSES.isdisjoint(names) else 2**16
     has_descriptors, bounds = not _GIVE_DESCRIPTORS.isdisjoint(names), functools.cache(_mapped_bounds)
 
-    def is_local(number: int) -> bool:
-        if number >= least_address:
-            return bisect.bisect(bounds(), number) % 2 == 1
-        return has_descriptors and os.path.exists(f"/proc/self/fd/{number}")
+    def is_local(part: Any) -> bool:
+        if type(part) is str or issubclass(type(part), PurePath):
+            is_work_path = has_work_paths and any(map(os.path.exists, (part, os.path.dirname(part))))
+            return is_work_path or bool(pid and pid in str(part))
+        if type(part) is int and part >= least_address:
+            return bisect.bisect(bounds(), part) % 2 == 1
+        return type(part) is int and has_descriptors and os.path.exists(f"/proc/self/fd/{part}")
 
-    def holds_a_local_number(entry: Entry) -> bool:
-        near = itertools.islice(reachable([entry.value]), _MOST_LOOKED_AT)
-        return any(type(each) is int and is_local(each) for part in near for each in referents(part)[:_MOST_LOOKED_AT])
+    def stays_here(value: Any) -> bool:
+        is_a_sign = any(type(value) is type(each) and is_immutable(value) and value == each for each in signs)
+        if value is None or is_a_sign or type(value) is types.ModuleType:
+            return True
+        if is_compiled and (has_effects or is_immutable(value)):
+            return True
+        near = itertools.islice(reachable([value]), _MOST_LOOKED_AT)
+        return any(is_local(each) for part in near for each in referents(part)[:_MOST_LOOKED_AT])
 
-    return [entry for entry in entries if entry.value is not None and not holds_a_local_number(entry)]
+    return [entry for entry in entries if not stays_here(entry.value)]
 
 
 def _mapped_bounds() -> list[int]:

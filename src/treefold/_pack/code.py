@@ -358,7 +358,7 @@ class Shipment:
         if not (entries := cache_entries.entries_of(cache) if entries is None else entries) or type(entries) is Call:
             return entries
         reach = self.stamp(cache)[1]
-        entries = cache_entries.worth_sending(entries, reach.names | reach.modules)
+        entries = cache_entries.worth_sending(entries, cache.__wrapped__, reach.names | reach.modules)
         return [each for each in entries if not self.failure(each)] if self.failure(entries) else entries
 
     def failure(self, value: Any, *, as_item: bool = False) -> str:

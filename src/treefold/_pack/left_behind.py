@@ -4,7 +4,6 @@ import io
 import sys
 import types
 from collections.abc import Callable, Iterator, Mapping
-from importlib.machinery import EXTENSION_SUFFIXES
 from typing import Any, NamedTuple
 
 from numpy.lib.npyio import NpzFile
@@ -14,7 +13,7 @@ from treefold._libraries.open_files import reopen_npz
 from treefold._libraries.row import Reducer
 from treefold._libraries.table import row_of
 from treefold._pack.identity import globals_of, module_space
-from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
+from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, is_users_extension
 from treefold._pack.pickling import Call, by_name, receive
 from treefold._pack.variables import extend_name, named_parts
 from treefold._python.collector import instances_of
@@ -101,18 +100,13 @@ def culprits(suspect: Culprit, failure: Callable[[Any], str], seen: set[int]) ->
 
 def _compiled_place(value: Any) -> tuple[str, str] | None:
     """f2py puts the routines of a Fortran module one level down."""
-    for module in filter(_is_compiled, list(sys.modules)):
+    for module in filter(is_users_extension, list(sys.modules)):
         for name, each in list(globals_of(sys.modules[module]).items()):
             inner = vars(each).items() if type(each).__name__ == "fortran" else ()
             for place, found in ((name, each), *((f"{name}.{key}", part) for key, part in inner)):
                 if found is value and (callable(value) or type(value).__module__ in ("builtins", "_cffi_backend")):
                     return module, place
     return None
-
-
-def _is_compiled(module: str) -> bool:
-    path = globals_of(sys.modules[module]).get("__file__") if is_user_module(module) else None
-    return str(path).endswith(tuple(EXTENSION_SUFFIXES))
 
 
 def _global_holding(value: Any, is_wanted: Callable[[str], bool]) -> tuple[str, str] | None:

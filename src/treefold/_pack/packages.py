@@ -12,7 +12,7 @@ import sys
 import sysconfig
 import types
 from collections.abc import Iterable, Mapping
-from importlib.machinery import ModuleSpec
+from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +35,12 @@ def is_user_module(name: Any) -> bool:
     """Whether a loaded module of this name is the user's own, and can be imported. A script cannot."""
     spec = _loaded_spec(name)
     return spec is not None and is_user_spec(spec) and issubclass(type(sys.modules[name]), types.ModuleType)
+
+
+def is_users_extension(name: str) -> bool:
+    """Whether it is a loaded, compiled module of the user's own."""
+    path = vars(sys.modules[name]).get("__file__") if is_user_module(name) else None
+    return str(path).endswith(tuple(EXTENSION_SUFFIXES))
 
 
 def is_library_module(name: Any) -> bool:

@@ -1,6 +1,7 @@
 """What a value holds now: a digest to compare later, and enough to rebuild it in this process."""
 
 import functools
+import pathlib
 import types
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -29,6 +30,14 @@ def digest_of(array: Array) -> bytes:
         return repr(extent_of(array)).encode()
     data = array.ravel("K").view(np.uint8).data
     return blake3(data, max_threads=blake3.AUTO if len(data) > 64 * LARGE_BYTES else 1).digest()
+
+
+def _identity_of(obj: Any) -> bytes:
+    """A dtype or a path counts by its value, since a reduction may make a new one each time."""
+    if issubclass(kind := type(obj), np.dtype | pathlib.PurePath):
+        text = obj.str if issubclass(kind, np.dtype) and obj.kind in "biufcmMSU" else str(obj)
+        return f"{id(kind)}{text!a},".encode()
+    return b"%d," % id(obj)
 
 
 class Snapshot(Pickler):
@@ -65,7 +74,7 @@ class Snapshot(Pickler):
         for frame in self.frames:
             hasher.update(frame)
         for each, order in self.arrays:
-            hasher.update(b"%d," % id(each) if order is _ITSELF else of_array(each))
+            hasher.update(_identity_of(each) if order is _ITSELF else of_array(each))
         return hasher.digest()
 
     @property

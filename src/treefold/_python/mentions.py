@@ -4,10 +4,11 @@ import contextlib
 import dis
 import functools
 import importlib.util
+import itertools
 import re
 import types
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 
 class Mentions(NamedTuple):
@@ -56,6 +57,16 @@ def parts_read(code: types.CodeType, name: str) -> set[str] | None:
             else:
                 return None
     return parts or None
+
+
+def effects_of(function: Any) -> tuple[bool, list[Any]]:
+    """Whether it makes a call whose result it drops, and if so the constants that it returns, such as True."""
+    pairs = [*itertools.pairwise(dis.get_instructions(function))] if type(function) is types.FunctionType else []
+    if not any(first.opname.startswith("CALL") and second.opname == "POP_TOP" for first, second in pairs):
+        return False, []
+    returned = [first for first, second in pairs if second.opname == "RETURN_VALUE"]
+    returned += (second for _, second in pairs if second.opname == "RETURN_CONST")
+    return True, [each.argval for each in returned if "CONST" in each.opname or each.opname == "LOAD_SMALL_INT"]
 
 
 def names_in(code: types.CodeType) -> set[str]:
