@@ -12,5 +12,6 @@
   A tester then showed three faults of the fix: it signalled a script's own nodes before the save, doubled a signal under a shell that passes it on, and missed a script in a group
   of its own. So nodes are spared, other groups are signalled, and a child is left to a parent that passes signals on: a shell that traps it and has the child in the background, or
   `timeout` and a few like it. If that parent ends and a caller remains, the child gets the signal 10 s later.
+  A second tester found steps that never got it: all seemed to be in the background if `run` was, and the terminal's Ctrl-C missed other groups. A child with no handler is now always signalled.
 - **Cost:** one more small Python process, and a signal to `run` alone arrives a quarter of a second later. A parent of another kind that passes signals on still doubles them, as it does under `timeout` or Slurm.
 - **Test:** `tests/launch/test_command_trees.py`

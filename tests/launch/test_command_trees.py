@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import functools
 import os
 import pty
 import shlex
@@ -22,6 +23,8 @@ STEP = """
 import operator, os, signal, sys, treefold
 
 signal.pthread_sigmask(signal.SIG_BLOCK, awaited := {1, 2, 10, 12, 15, signal.SIGWINCH})
+if "apart" in sys.argv:
+    os.setpgrp()
 if "calls" in sys.argv:
     treefold.map_reduce(abs, operator.add, range(4))
 print(os.getpid(), flush=True)
@@ -72,6 +75,29 @@ def test_sigterm_reaches_a_step_once_whatever_its_shell_does(script, kill):
         time.sleep(1)  # for a second copy, which must not come
         os.kill(step, signal.SIGWINCH)
         assert run.stdout.read() == ""
+
+
+def test_sigterm_reaches_a_foreground_step_if_run_itself_is_in_the_background():
+    ignore_quit = functools.partial(signal.signal, signal.SIGQUIT, signal.SIG_IGN)
+    with running_a_step(script="trap : TERM; {}; exit 7", preexec_fn=ignore_quit) as (run, _):
+        run.terminate()
+        assert run.stdout.readline() == "15\n"
+
+
+def test_sigterm_ends_a_background_step_whose_shell_keeps_it():
+    with subprocess.Popen([*RUN, "bash", "-c", "trap : TERM; sleep 600 & echo; wait; wait"], **PIPES) as run:
+        run.stdout.readline()
+        run.terminate()
+        run.communicate()
+
+
+def test_ctrl_c_reaches_a_step_in_a_group_of_its_own():
+    keyboard, terminal = pty.openpty()
+    options = {"stdin": terminal, "preexec_fn": lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0)}
+    with open(keyboard, "wb", buffering=0) as keys, open(terminal), running_a_step("apart", **options) as (run, step):
+        keys.write(b"\x03")
+        assert run.stdout.readline() == "2\n"
+        os.kill(step, signal.SIGWINCH)
 
 
 def test_sigterm_leaves_a_script_its_own_nodes():

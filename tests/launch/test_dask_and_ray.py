@@ -149,7 +149,7 @@ def occupy_the_first_worker_of_each_host():
 
 
 def take_a_turn(system):
-    with system.cluster(connect_timeout=120) as cluster:
+    with system.cluster(connect_timeout=40) as cluster:  # If each gets one machine, they wait so long for the other.
         return cluster.map_reduce(abs, operator.add, range(10))
 
 
@@ -169,6 +169,19 @@ def test_dask_gives_what_is_free_to_one_caller_at_a_time():
 
         site.bed.pause(2)
         assert callers[0].run(open_cluster, system, workers=1, connect_timeout=10) == [1]
+
+
+def queue_long_tasks():
+    kept()["tasks"] = [kept()["client"].submit(time.sleep, 5 + index % 4, pure=False) for index in range(400)]
+
+
+def test_dask_holds_are_not_lost_to_a_backlog():
+    pytest.importorskip("distributed")
+    with fresh_site(3) as site:
+        (system := Dask()).start(site)
+        (caller := site.driver()).run(system.join)
+        caller.run(queue_long_tasks)
+        assert caller.run(open_cluster, system) == [4, 4]
 
 
 def test_a_machine_that_is_lost_after_its_node_has_started_costs_only_itself():

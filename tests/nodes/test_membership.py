@@ -17,6 +17,7 @@ import pytest
 import treefold
 from tests.memory.gauge import wait_until
 from tests.nodes.test_connections import free_address, joined_node
+from treefold._core.timings import REGISTER_S
 from treefold._driver import links
 from treefold._supervision.protocol import Fork
 
@@ -56,6 +57,23 @@ def test_a_node_that_joins_one_whose_seed_is_gone_becomes_known_to_all(start):
     second.kill()
     with treefold.Cluster(third.address) as cluster:
         wait_until(lambda: answering(cluster) == {third.address, new.address})
+
+
+def test_a_seed_that_was_not_given_is_dropped_when_its_node_has_gone(start):
+    first = start()
+    second = start(first)
+    wait_until_listed(second, first)
+    third = start(second)
+    wait_until_listed(first, second, third)
+    for node in (first, second):
+        node.kill()
+    stays = start(listen=second.address)  # the seed that `third` was given
+    wait_until_listed(stays, third)
+    time.sleep(2 * REGISTER_S)  # for a refusal
+    strangers = start(listen=first.address)
+    time.sleep(2 * REGISTER_S)  # for a registration, which must not come
+    with treefold.Cluster(strangers.address) as cluster:
+        assert answering(cluster) == {strangers.address}
 
 
 def test_a_leaving_node_tells_an_idle_caller_of_the_others(start, monkeypatch):

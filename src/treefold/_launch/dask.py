@@ -24,6 +24,7 @@ from treefold._launch.supervised import LOOPBACK
 
 _POLL_S, _FIRST_TRY_S = 0.05, 1.0
 _RANDOM = random.SystemRandom()  # The global one is the user's, and two callers may have seeded it alike.
+_PREFIX = "treefold-"
 _PRIORITY = 10**9  # ahead of the tasks that are waiting already
 
 _holding: dict[str, Outcome | None] = {}
@@ -31,7 +32,7 @@ _holding: dict[str, Outcome | None] = {}
 
 
 class _Machine:
-    """Its threads are held all or not at all. Two callers that each kept some would wait for each other."""
+    """Two callers that each kept some of its threads would wait for each other, so both start over."""
 
     def __init__(self, client: Client, prefix: str, workers: dict[str, tuple[int, int]], request: NodeRequest) -> None:
         self.name, self.workers = next(iter(workers)), workers
@@ -49,7 +50,8 @@ class _Machine:
         elif self._tasks and all(task.key in holding for task in self._tasks):
             self.outcome = holding[self._tasks[0].key] or STILL_BUSY
         elif (now := time.monotonic()) >= self._due_at and self._tasks:
-            self.release()
+            if self._should_start_over(busy()):
+                self.release()
             self._due_at = now + _RANDOM.uniform(0, _FIRST_TRY_S)
         elif now >= self._due_at:
             self._ask_for_threads(busy())
@@ -58,6 +60,12 @@ class _Machine:
     def release(self) -> None:
         while self._tasks:
             self._tasks.pop().release()
+
+    def _should_start_over(self, tasks_on: dict[str, Any]) -> bool:
+        """If another thread is free, or another caller is there. Otherwise queued tasks would only take its own."""
+        keys = {str(key) for address in self.workers for key in tasks_on.get(address, ())}
+        has_a_rival = any(key.startswith(_PREFIX) for key in keys - {task.key for task in self._tasks})
+        return has_a_rival or any(len(tasks_on.get(each, ())) < count for each, (count, _) in self.workers.items())
 
     def _ask_for_threads(self, tasks_on: dict[str, Any]) -> None:
         by_freedom = sorted(
@@ -76,7 +84,7 @@ class _Machine:
 def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterator[list[str]]:
     if not isinstance(client, Client) or client.asynchronous:
         raise TypeError(f"from_dask needs a distributed.Client that is not asynchronous, not {client!r}")
-    prefix, everyone = f"treefold-{secrets.token_hex(8)}", [*client.nthreads()]
+    prefix, everyone = f"{_PREFIX}{secrets.token_hex(8)}", [*client.nthreads()]
     sizes = _ask_each(client, everyone, max(timeout_s, STOP_S), _describe)
     machines = [_Machine(client, f"{prefix}-{at}", each, request) for at, each in enumerate(_by_machine(sizes))]
     try:

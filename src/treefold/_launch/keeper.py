@@ -14,7 +14,7 @@ import time
 from math import inf
 
 from treefold._core.timings import STOP_S
-from treefold._launch.process_tree import descendants, is_alive, is_in_our_group, to_signal
+from treefold._launch.process_tree import descendants, is_alive, is_in_our_group, is_in_our_session, to_signal
 from treefold._signals import BATCH_WARNINGS
 from treefold._under_run import noted_callers
 
@@ -80,7 +80,7 @@ class _Signals:
                 pids, left = ([pid for pid in each if pid in wanted] for each in (pids, left))
             self._left_to_parents[number] = left
             if has_reached_the_group:
-                pids = [pid for pid in pids if sender and not is_in_our_group(pid)]
+                pids = [pid for pid in pids if not is_in_our_group(pid) and (sender or is_in_our_session(pid))]
             _send(number, pids)
 
     def send_those_left_to_parents(self) -> None:
@@ -92,7 +92,7 @@ class _Signals:
 
 def _prepare() -> None:
     _prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-    for number in BATCH_WARNINGS:
+    for number in (*BATCH_WARNINGS, signal.SIGQUIT):  # The last shows which of a shell's steps are in the background.
         signal.signal(number, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
 

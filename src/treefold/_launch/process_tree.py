@@ -29,6 +29,8 @@ def to_signal(number: int) -> tuple[list[int], list[int]]:
     """
     everyone = descendants(lambda _, child: not _starts_a_node(child))
     own = {*descendants(lambda parent, child: not _passes_on(number, parent, child))}
+    # To one that it simply ends, a second copy does no harm.
+    own |= {pid for pid in everyone if not _handles(pid, number)}
     return [pid for pid in everyone if pid in own], [pid for pid in everyone if pid not in own]
 
 
@@ -39,6 +41,12 @@ def is_alive(pid: int) -> bool:
 def is_in_our_group(pid: int) -> bool:
     with contextlib.suppress(OSError):
         return os.getpgid(pid) == os.getpgrp()
+    return False
+
+
+def is_in_our_session(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return os.getsid(pid) == os.getsid(0)
     return False
 
 
@@ -54,6 +62,11 @@ def _passes_on(number: int, parent: int, child: int) -> bool:
     if program in _SHELLS:
         return _has(parent, "SigCgt", number) and _has(child, "SigIgn", signal.SIGQUIT)
     return _status(parent, "Name") in _FORWARDERS and _has(parent, "SigCgt", number)
+
+
+def _handles(pid: int, number: int) -> bool:
+    """What a process waits for in `sigwait` does not show as blocked."""
+    return _has(pid, "SigCgt", number) or _has(pid, "SigBlk", number) or "sigtimedwait" in _read(pid, "wchan")
 
 
 def _has(pid: int, mask: str, number: int) -> bool:

@@ -98,6 +98,8 @@ class Membership:
             except OSError as error:
                 self._replace(seed)
                 lost_s = time.monotonic() - reached_at
+                if lost_s > EXPIRY_S or isinstance(error, ConnectionRefusedError):
+                    self._drop(seed)
                 if (
                     lost_s > REGISTER_S
                     and seed in self._given
@@ -149,11 +151,22 @@ class Membership:
             with contextlib.suppress(RuntimeError):
                 self._add_seed(first)
 
+    def _drop(self, seed: str) -> None:
+        """One that was not given ends with its node, since the next at that address may be another cluster's."""
+        with self._lock:
+            if seed not in self._given and seed in self._lists and self._has_a_fresh_list():
+                del self._lists[seed]
+                self._lost_seeds.discard(seed)
+                self._listings.clear()
+
+    def _has_a_fresh_list(self) -> bool:
+        return any(self._lists[other].addresses for other in self._lists.keys() - {*self._failing, self.address})
+
     def _forget(self, seed: str) -> None:
         """Its last list is kept, since callers need that to find the others, unless another seed gives a fresh one."""
         with self._lock:
             if seed in self._lists:
                 self._lost_seeds.add(seed)
-            if any(self._lists[other].addresses for other in self._lists.keys() - {*self._failing, self.address}):
+            if self._has_a_fresh_list():
                 self._lists |= dict.fromkeys(self._lost_seeds, _NONE)
             self._listings.clear()
