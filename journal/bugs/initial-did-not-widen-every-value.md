@@ -6,3 +6,4 @@
   A sparse matrix keeps its type beside a scalar, and a masked value loses its mask beside a plain array under `+=`, as in a loop. Sums of array subclasses are tried.
 - **Cost:** a long list in `initial` travels whole.
 - **Test:** `tests/usercode/test_trial_of_op.py::test_an_associative_op_gives_the_loops_value`, `test_a_librarys_values_take_the_type_that_initial_gives_them`
+- **Found later:** a frame with two columns of one name raised `RecursionError` (`frames_with_a_repeated_column_cannot_be_summed`), so its columns are now taken by position. An `initial` of Python integers did not widen int64 values, which overflowed (`object_initial_does_not_widen`); it does now. Tests: `test_frames_with_two_columns_of_one_name`, `test_values_take_the_python_integers_of_initial`.

@@ -169,6 +169,20 @@ def test_a_librarys_values_take_the_type_that_initial_gives_them(kind):
     assert int(look(found)) == int(look(functools.reduce(operator.add, [value] * 300, initial)))
 
 
+@pytest.mark.parametrize("value", [np.full(2, 10**17), np.ones(2, "u1"), np.int64(10**17)], ids=repr)
+def test_values_take_the_python_integers_of_initial(anywhere, value):
+    found = anywhere(lambda _: value, operator.add, range(300), initial=np.zeros(2, object))
+    assert [*found] == [300 * int(np.max(value))] * 2
+
+
+@pytest.mark.parametrize("starts_from_a_frame", [False, True])
+def test_frames_with_two_columns_of_one_name(anywhere, starts_from_a_frame):
+    pd = pytest.importorskip("pandas")
+    masks, zeros = (pd.DataFrame([row], columns=["Z", "Z"]) for row in ([True, False], [0, 0]))
+    found = anywhere(lambda _: masks, operator.add, range(300), initial=zeros if starts_from_a_frame else 0)
+    assert found.to_numpy().tolist() == [[300, 0]]
+
+
 @pytest.fixture
 def paths(tmp_path):
     for number in range(8):

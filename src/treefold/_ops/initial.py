@@ -57,6 +57,10 @@ def promote(initial: Any, value: Any, *, op: Any, leafwise: bool) -> Any:
         value = np.asarray(value)  # A plain array takes no notice of the mask.
     if hasattr(value, "tocsr") and np.isscalar(initial) and op not in PRODUCTS:  # `0 + matrix` is the matrix.
         return value
+    if type(initial) is np.ndarray and initial.dtype == object and isinstance(value, np.ndarray | np.generic):
+        return value if number_type(value) is None else value.astype(object)
+    if _repeats_a_column(value):
+        return _promote_by_position(initial, value, op)
     if columns := _columns_of(value):
         starts = _columns_of(initial) or dict.fromkeys(columns, initial)
         promoted = {
@@ -78,6 +82,21 @@ def _columns_of(value: Any) -> dict[Any, Any]:
         return dict(value.data_vars)
     is_a_frame = hasattr(type(value), "dtypes") and hasattr(type(value), "columns")
     return {name: value[name] for name in value.columns} if is_a_frame else {}
+
+
+def _repeats_a_column(value: Any) -> bool:
+    return hasattr(type(value), "isetitem") and not value.columns.is_unique
+
+
+def _promote_by_position(initial: Any, frame: Any, op: Any) -> Any:
+    is_a_frame = hasattr(type(initial), "isetitem")
+    if is_a_frame and not initial.columns.equals(frame.columns):
+        return frame
+    wider = frame.copy()
+    for place in range(frame.shape[1]):
+        start = initial.iloc[:, place] if is_a_frame else initial
+        wider.isetitem(place, promote(start, frame.iloc[:, place], op=op, leafwise=False))
+    return wider
 
 
 def _with_columns(frame: Any, wider: dict[Any, Any]) -> Any:
