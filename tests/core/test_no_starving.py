@@ -119,6 +119,31 @@ def test_a_task_of_many_items_that_outgrows_the_node_leaves_no_estimate():
     assert (node.scheduler.jobs["job"].state, node.scheduler.jobs["job"].worker_bytes) == ("ready", usual)
 
 
+def test_slow_items_are_not_charged_for_what_a_merge_has_needed():
+    node, slow = Node(4, 10 * GB), {(4, 5), (5, 6), (6, 7)}
+    node.submit("job", "job", count=16)
+    node.decide()
+    while run := next((run for run in node.runs if run.task.span not in slow), None):
+        if run.task.span == (0, 2):
+            node.scheduler.measured(run.worker, 3 * GB)
+            node.scheduler.measured(run.worker, 0)
+        node.runs.remove(run)
+        node.scheduler.task_done(run.task, run.worker, Form(8), 1.0, node.now)
+        node.decide()
+    assert node.scheduler.jobs["job"].folding.done() == [(0, 4), (7, 16)]
+
+
+def test_operands_that_leave_no_room_for_their_merge_go_to_disk():
+    node = Node(3, 10 * GB)
+    node.submit("job", "job", count=3, item_bytes=GB)
+    node.decide()
+    node.scheduler.jobs["job"].merge_bytes = 5 * GB
+    for run in node.runs[:2]:
+        node.scheduler.place_result(run.worker, 1500 * MB)
+        node.scheduler.task_done(run.task, run.worker, Form(1500 * MB), 1.0, node.now)
+    assert any(isinstance(command, Spill) and command.values for command in node.scheduler.decide(node.now + 8))
+
+
 def test_a_success_ends_a_spell_of_refusals():
     node = Node(1)
     node.submit("job", "job")

@@ -156,7 +156,8 @@ class Dispatch:
             warm = None
         if (gpus := warm.gpus if warm else self._gpus.for_new_worker(job)) is None:
             return False
-        private = max(job.worker_bytes - (warm.private_bytes if warm else 0), 0)
+        kind = "merge" if job.folding.waiting_operands() else step.kind  # or maps would take what that merge needs
+        private = max(job.bytes_for(kind) - (warm.private_bytes if warm else 0), 0)
         owed = sum(map(self._budget.owed_bytes, self._workers.busy.values()))
         if not self._budget.make(nbytes := owed + private + job.folding.output_bytes(step), job, silent, warm):
             self._budget.spill_for_a_task(nbytes, job, now)

@@ -294,10 +294,14 @@ class Folding:
         return [partial.value for partial in everything if partial not in in_use] + pages
 
     def long_waiting_values(self, now: float) -> list[ValueId]:
-        """The partials that nothing can be merged with, and that have waited for as long as a disk would take."""
+        """The partials that lack a sibling or room to merge, and that have waited for as long as a disk would take."""
         alone = (partials[0] for partials in self._unpaired.values() if len(partials) == 1)
         waiting = sorted((*alone, *(() if self.round else self.pieces.values())), key=lambda each: each.made_at)
+        waiting += self.waiting_operands()
         return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
+
+    def waiting_operands(self) -> list[Partial]:
+        return [operand for step in self._merges if step.kind == "merge" for operand in step.operands]
 
     def is_in_striped_round(self) -> bool:
         return bool(self.round and self.round.chunk_bytes)

@@ -63,6 +63,8 @@ class NodeJob:
     """A limit, once the system has refused it something."""
     refused_at: float = float("inf")
     """When that first happened with one worker, since a task last succeeded."""
+    merge_bytes: int = 0
+    """The most that a worker has grown in a merge. Promised to slow items too, it could leave no room for others."""
     has_met_a_full_disk: bool = False
     """From then on it waits for running tasks, and spills only if there are none."""
     failed_at: float = 0.0
@@ -122,7 +124,7 @@ class NodeJob:
     def working_bytes(self) -> int:
         """What it needs beside its inputs to take one step."""
         beside_inputs = least_bytes(self.admit) - sum(self.admit.buffer_sizes)
-        return max(beside_inputs, self.worker_bytes) + 2 * self.folding.work.partial_bytes
+        return max(beside_inputs, self.bytes_for("merge")) + 2 * self.folding.work.partial_bytes
 
     @property
     def is_of_use_here(self) -> bool:
@@ -153,6 +155,10 @@ class NodeJob:
         if not self.folding.work.items:
             return 2 * sum(self.admit.buffer_sizes)
         return (self.admit.count // self.nodes).bit_length() * self.folding.sizing.mapped_bytes // 2
+
+    def bytes_for(self, kind: str) -> int:
+        """What a worker is expected to reach in a task."""
+        return max(self.worker_bytes, self.merge_bytes if kind == "merge" else 0)
 
     def succeeded(self, task: Task) -> None:
         """A worker's task has. That ends a spell of refusals, and a guess at what a stopped task would need."""

@@ -183,7 +183,10 @@ class Scheduler:
         worker.private_bytes = private_bytes
         if (job := worker.job) and not (worker.ending and worker.task and worker.task.is_divisible):
             job.need.measured(private_bytes, worker.bytes_before_task)
-            job.worker_bytes = max(job.worker_bytes, job.need.grown_bytes)
+            if worker.task and worker.task.kind == "merge":
+                job.merge_bytes = max(job.merge_bytes, private_bytes - worker.bytes_before_task)
+            else:
+                job.worker_bytes = max(job.worker_bytes, private_bytes - worker.bytes_before_task)
 
     def sampled(self, worker_id: WorkerId, item: int | None, activity: int, now: float) -> None:
         self.workers.all[worker_id].sample(item, activity, now)

@@ -69,7 +69,9 @@ class WorkerState:
 
     @property
     def expected_bytes(self) -> int:
-        return max(self.private_bytes, self.job.worker_bytes if self.job and not self.ending else 0)
+        if self.ending or not (self.job and self.task):
+            return self.private_bytes
+        return max(self.private_bytes, self.job.bytes_for(self.task.kind))
 
 
 class WorkerTable:
