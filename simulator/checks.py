@@ -119,7 +119,8 @@ def _is_hopeless(world: Cluster, run: Run) -> bool:
         return False
     its_own = [mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= item < mishap.span[1]]
     bad = {*run.spec.bad_items, *(item for job, item in world.garbled if job == run.id)}
-    return 4 * len(bad) > 3 * run.spec.count or _has_no_sound_node(world, run, its_own)
+    is_mostly_failing = 4 * len(failing) > 3 * run.spec.count
+    return is_mostly_failing or len(bad) == run.spec.count or _has_no_sound_node(world, run, its_own)
 
 
 def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:

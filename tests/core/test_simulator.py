@@ -56,6 +56,7 @@ def test_rare_seeds_with_departures_keep_every_promise(offset):
         2589,
         4176,
         5007,
+        18436,
         23606,
         29302,
         30570,
@@ -191,7 +192,7 @@ def plant_a_leak(patch):
 )
 def test_a_planted_bug_is_caught(monkeypatch, plant, verdict):
     plant(monkeypatch.setattr)
-    seeds = [760, *range(400)]  # A needless error is too rare to turn up in the first 400.
+    seeds = [2306, 760, *range(400)]  # A needless error is too rare to turn up in the first 400.
     failures = ((seed, try_seed(seed)) for seed in seeds)
     seed, failure = next((seed, failure) for seed, failure in failures if failure.startswith(f"Violation: {verdict}"))
     assert failure.endswith(f"python -m simulator --seed {seed}")

@@ -121,7 +121,7 @@ class Attempts:
     def _enter(self, member: Member, failure: FailedAttempt, now: float, stalled_s: float = 0.0) -> None:
         self._is_due, record, span = True, self._records[member], failure.span
         record.review(member)
-        record.failed_trials, record.trial_item = record.failed_trials + bool(record.trial_item), None
+        record.failed_trials, record.trial_item = record.failed_trials + (record.trial_item == span), None
         attempt = Attempt(member, failure, now, span not in self._items, failure.work == "probe", stalled_s)
         attempt.first = self._first
         attempt.spell = record.recent[0].spell if record.recent else failure.serial
