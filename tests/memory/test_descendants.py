@@ -46,3 +46,18 @@ def test_the_node_counts_it(fn, tmp_path):
         wait_until(lambda: node.status()["memory_used_bytes"] >= 300 * MB)
         (tmp_path / "go").touch()
         assert job.result() is None
+
+
+def test_a_file_that_a_fork_has_mapped_does_not_count(tmp_path):
+    def fill():
+        traces = np.memmap(tmp_path / "traces", np.uint8, "w+", shape=300 * MB)
+        traces[:] = 1
+        time.sleep(1)
+
+    def fn(_):
+        (child := multiprocessing.get_context("fork").Process(target=fill)).start()
+        child.join()
+        return child.exitcode
+
+    with WatchedNode(workers=1, memory=280 * MB) as node:
+        assert node.cluster.map_reduce(fn, max, [0]) == 0

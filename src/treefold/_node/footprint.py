@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
 _RESIDENT = re.compile(rb"^VmRSS:\s+(\d+) kB", re.MULTILINE)
-_COPIED = re.compile(rb"^Private_Dirty:\s+(\d+) kB", re.MULTILINE)
+_COPIED = re.compile(rb"^(?:Private_Dirty|Anonymous):\s+(\d+) kB", re.MULTILINE)
 _PF_FORKNOEXEC = 0x40
 _WALK_SHARE = 0.02  # of the node's time, for each fork
 _walks: dict[int, tuple[float, int]] = {}
@@ -58,7 +58,8 @@ def _copied_bytes(fork: int) -> int:
     if (now := time.monotonic()) >= _walks.get(fork, (0.0, 0))[0]:
         for pid in [pid for pid, (due, _) in _walks.items() if due < now - 1]:
             del _walks[pid]
-        began, nbytes = time.thread_time(), 1024 * sum(map(int, _COPIED.findall(_read(f"/proc/{fork}/smaps_rollup"))))
+        began, sizes = time.thread_time(), _COPIED.findall(_read(f"/proc/{fork}/smaps_rollup"))
+        nbytes = 1024 * min(map(int, sizes), default=0)  # The dirty pages of a mapped file are only cache.
         _walks[fork] = now + (time.thread_time() - began) / _WALK_SHARE, nbytes
     return _walks[fork][1]
 
