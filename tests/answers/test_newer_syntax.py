@@ -44,6 +44,10 @@ CLASSES = {
                 return self.given
         """,
     ),
+    "NewType": (
+        11,
+        "Id = typing.NewType('Id', int)\nclass Shot:\n    def __init__(self, x: Id):\n        self.x = Id(x)",
+    ),
     "quoted self-reference": (11, "@dataclasses.dataclass\nclass Shot:\n    x: int\n    next: 'Shot | None' = None"),
     "generic": (12, "class Shot[T: int, *Rest]:\n    def __init__(self, x: T):\n        self.x = x"),
     "generic dataclass": (12, "@dataclasses.dataclass\nclass Box[T]:\n    x: T\nclass Shot(Box[int]):\n    pass"),

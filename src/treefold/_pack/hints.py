@@ -107,6 +107,12 @@ def _sentinel(name: str, text: str, module: str) -> Any:
     return marker
 
 
+def _reduce_new_type(hint: Any) -> Any:
+    """Its own pickle is only a name."""
+    is_a_librarys = is_library_module(hint.__module__) and hasattr(sys.modules[hint.__module__], hint.__name__)
+    return NotImplemented if is_a_librarys else (typing.NewType, (hint.__name__, None), dict(vars(hint)))
+
+
 def _reduce_type_variable(variable: Any) -> Any:
     try:
         _ = variable.__bound__, variable.__constraints__
@@ -119,6 +125,7 @@ _ALIASES: list[Any] = [vars(typing)["TypeAliasType"]] if sys.version_info >= (3,
 
 REDUCERS: dict[type, Callable[[Any], Any]] = {
     typing.ForwardRef: lambda hint: (typing.ForwardRef, (hint.__forward_arg__,)),
+    typing.NewType: _reduce_new_type,
     typing.TypeVar: _reduce_type_variable,
     typing.ParamSpec: lambda hint: (typing.ParamSpec, (hint.__name__,)),
     typing.TypeVarTuple: lambda hint: (typing.TypeVarTuple, (hint.__name__,)),
