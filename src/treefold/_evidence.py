@@ -17,11 +17,13 @@ from treefold._file_stamps import times_of
 from treefold._machine import installed_versions
 
 MISSING, OUT_OF_REACH, FOLDER, SPECIAL = "", "out of reach", "a folder", "no file"
+LISTINGS = ("listed", "searched")
+"""Of a folder that was searched for modules, only those count."""
 
 
 class Use(NamedTuple):
     how: str
-    """One of "read", "listed", "variable", "library", and "unwatched", whose name says why there is no evidence."""
+    """One of `LISTINGS`, "read", "link", "variable", "library", and "unwatched", whose name says why."""
     name: str
     state: str
 
@@ -87,12 +89,19 @@ def look_at(path: str) -> tuple[str, str]:
         state = (
             times_of(status) if stat.S_ISREG(status.st_mode) else FOLDER if stat.S_ISDIR(status.st_mode) else SPECIAL
         )
+        if not status.st_size and is_beside_a_database(path, "-wal"):
+            return MISSING, real
     except OSError as error:
         state = MISSING if isinstance(error, FileNotFoundError | NotADirectoryError) else OUT_OF_REACH
         real = os.path.realpath(path)
         if not os.path.islink(path):
             return state, real
     return state if real == os.path.normpath(path) else f"{state} -> {real}", real
+
+
+def is_beside_a_database(path: str, suffix: str) -> bool:
+    """Even a reader of an SQLite file makes an empty log, "-wal", and an index of that, "-shm"."""
+    return path.endswith(suffix) and os.path.isfile(path.removesuffix(suffix))
 
 
 def is_of_a_file(state: str) -> bool:
@@ -107,8 +116,18 @@ def state_of(how: str, name: str) -> str:
     if how == "library":
         return installed_versions().get(name, MISSING)
     with contextlib.suppress(OSError, ValueError):
-        return _digest(b"/".join(sorted(os.listdir(os.fsencode(name))))) if how == "listed" else look_at(name)[0]
+        if how == "link":
+            return os.path.realpath(name)
+        if how not in LISTINGS:
+            return look_at(name)[0]
+        names = {*os.listdir(name)} - {"__pycache__"}
+        counted = (each for each in names if how == "listed" or _is_a_module(f"{name}/{each}"))
+        return _digest(b"/".join(sorted(map(os.fsencode, counted))))
     return OUT_OF_REACH
+
+
+def _is_a_module(path: str) -> bool:
+    return path.endswith((".py", ".pyc", ".so")) or os.path.exists(f"{path}/__init__.py")
 
 
 def _digest(data: bytes) -> str:

@@ -2,10 +2,13 @@
 
 import operator
 import os
+import platform
 import signal
 import sqlite3
 import subprocess
 import textwrap
+import time
+import zlib
 
 import pytest
 
@@ -70,6 +73,31 @@ def behind_a_link(folder, gain):
         (folder / "shots").symlink_to("disk/shots")
 
 
+def database_with_a_log(folder, gain):
+    database(folder, gain)
+    connection = sqlite3.connect(folder / "line0.db")
+    connection.execute("pragma journal_mode=wal")
+    connection.close()
+
+
+def switched_link(first):
+    def write(folder, gain):
+        text(f"version{gain}")(folder, gain)
+        (folder / "gain0").unlink(missing_ok=True)
+        (folder / "gain0").symlink_to(first if gain == 1 else f"version{gain}")
+
+    return write
+
+
+def solver(code, write):
+    def write_all(folder, gain):
+        if gain == 1:
+            (folder / "solver0.py").write_text(code)
+        write(folder, gain)
+
+    return write_all, "fn = lambda i: int(subprocess.check_output([sys.executable, f'solver{i * 0}.py']))"
+
+
 def hdf5(folder, gain):
     with pytest.importorskip("h5py").File(folder / "model0.h5", "w") as file:
         file["gain"] = [gain]
@@ -79,6 +107,15 @@ def optional(statement):
     return f"def fn(i):\n    try:\n        {statement}\n    except ImportError:\n        return 1\n    return GAIN"
 
 
+IN_A_RUN_FOLDER = """
+    import tempfile
+    def fn(i):
+        with tempfile.TemporaryDirectory(dir=".") as own:
+            for _ in range(LINKS):
+                pathlib.Path(own, "input").unlink(missing_ok=True)
+                os.symlink(os.path.abspath(f"gain{i * 0}"), f"{own}/input")
+            return int(np.loadtxt(f"{own}/input"))
+"""
 GAIN, MODULE = text("gain0"), "GAIN = {}"
 INPUTS = {
     "another program": (GAIN, "fn = lambda i: int(subprocess.check_output(['cat', f'gain{i * 0}']))"),
@@ -119,6 +156,27 @@ INPUTS = {
                 return int(np.loadtxt(f"{own}/input"))
         """,
     ),
+    "a link in a run folder": (switched_link("version1"), IN_A_RUN_FOLDER.replace("LINKS", "1")),
+    "a link that is made again": (GAIN, IN_A_RUN_FOLDER.replace("LINKS", "2")),
+    "a link to a device": (switched_link("/dev/null"), "fn = lambda i: int(open(f'gain{i * 0}').read() or 1)"),
+    "a database with a log": (
+        database_with_a_log,
+        """
+        def fn(i):
+            subprocess.run([sys.executable, "-c", HOLD], check=True)
+            return sqlite3.connect(f"line{i * 0}.db").execute("select * from t").fetchone()[0]
+        HOLD = "import os, sqlite3; rows = sqlite3.connect('line0.db').execute('select * from t'); os._exit(0)"
+        """,
+    ),
+    "a package's resources": (
+        lambda folder, gain: text("layers/b" if gain > 1 else "layers/__init__.py")(folder, gain),
+        "from importlib import resources\nfn = lambda i: 1 + 6 * ('b' in resources.contents('layers'))",
+    ),
+    "another Python's listing": solver("import glob; print(1 + 6 * len(glob.glob('*.layer')))", late("b.layer")),
+    "another Python's first listing": solver("import os; print(1 + 6 * ('b' in os.listdir()))", late("b")),
+    "another Python's new module": solver(
+        "try: from extra import GAIN\nexcept ImportError: GAIN = 1\nprint(GAIN)", late("extra.py", MODULE)
+    ),
     "Python as data": (text("params0.py", MODULE), "fn = lambda i: runpy.run_path(f'params{i * 0}.py')['GAIN']"),
     "a new module": (late("local_settings.py", MODULE), optional("from local_settings import GAIN")),
     "a module on fn's own path": (
@@ -153,6 +211,15 @@ def test_a_changed_input_is_noticed_and_an_unchanged_one_resumes(run, tmp_path, 
     assert run(body) == (items, 9), run.said
     write(tmp_path, 7)
     assert run(body) == (7 * items, 0)
+
+
+def test_a_listing_of_a_folder_above_the_temporary_one(run, tmp_path):
+    body = "fn = lambda i: len(os.listdir(f'disk{i * 0}'))"
+    (temporary := tmp_path / "disk0/tmp").mkdir(parents=True)
+    variables = {"TMPDIR": str(temporary), **OWN_NODE}
+    assert [run(body, **variables), run(body, **variables)] == [(9, 0), (9, 9)], run.said
+    (tmp_path / "disk0/layer").touch()
+    assert run(body, **variables) == (18, 0)
 
 
 def test_a_file_that_an_earlier_calls_workers_have_read(run, tmp_path):
@@ -199,6 +266,9 @@ OUTPUTS = {
     "a row of a shared file": "os.pwrite(os.open('qc0', os.O_RDWR), b'x', i)",
     "in a new folder": "os.makedirs(f'out/{i}', exist_ok=True); np.save(f'out/{i}/image', i)",
     "by renaming": "open(f'draft{i}', 'w').close(); os.replace(f'draft{i}', f'qc{i}')",
+    "beside another Python's modules": "subprocess.check_call([sys.executable, '-c', 'import colorsys'])",
+    "a named semaphore": "lock = __import__('multiprocessing').get_context('spawn').Lock(); "
+    "os.stat('/dev/shm/sem.' + lock._semlock.name[1:])",
     "by another program": "os.system(f'echo 1 >scratch{i}; cat scratch{i} >qc{i}; rm scratch{i}')",
 }
 
@@ -238,6 +308,28 @@ def test_a_signal_changes_no_answer_of_a_watched_call(cluster, tmp_path):
             signal.setitimer(signal.ITIMER_REAL, 0)
 
     assert cluster.map_reduce(look, operator.add, range(2), checkpoint=tmp_path / "saved") == 4000
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the tracer finishes writes only there")
+def test_an_ignored_signal_does_not_cut_a_write_short(cluster, tmp_path):
+    data = b"".join(b"%09d" % each for each in range(100_000))
+
+    def pipe(_):
+        (source, sink), worker = os.pipe(), os.getpid()
+        if not (child := os.fork()):
+            os.close(sink)
+            checksum = 0
+            while part := os.read(source, 50_000):
+                checksum = zlib.crc32(part, checksum)
+                os.kill(worker, signal.SIGCHLD)
+                time.sleep(0.005)
+            os._exit(checksum != zlib.crc32(data))
+        written = os.write(sink, data)
+        os.close(sink)
+        os.close(source)
+        return {(written, os.waitpid(child, 0)[1])}
+
+    assert cluster.map_reduce(pipe, operator.or_, range(4), checkpoint=tmp_path) == {(len(data), 0)}
 
 
 def test_a_watched_worker_can_stop_and_wait_for_its_children(cluster, tmp_path):

@@ -13,7 +13,14 @@ StatesOnNodes = Callable[[Sequence[tuple[str, str]]], list[set[str]]]
 """For each way and name, the states on the nodes that answer."""
 
 _LEAST_SEALED = 10_000  # A job may have a file for each of a million items, so a long list is not written again.
-_WORDS = {"read": "the file {}", "listed": "the names in {}", "variable": "${}", "library": "the version of {}"}
+_WORDS = {
+    "read": "the file {}",
+    "link": "the link {}",
+    "listed": "the names in {}",
+    "searched": "the modules in {}",
+    "variable": "${}",
+    "library": "the version of {}",
+}
 _VOUCHED_FOR = Use("unwatched", "the run that saved had same_inputs=True", SPECIAL)
 
 

@@ -12,8 +12,9 @@ from collections.abc import Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import PurePath
 
-from treefold._evidence import MISSING, SPECIAL, Event, look_at, state_of
+from treefold._evidence import LISTINGS, MISSING, SPECIAL, Event, is_beside_a_database, look_at, state_of
 from treefold._pack.packages import is_user_spec, top_of
+from treefold._worker.child_pythons import ChildPythons
 from treefold._worker.tracer import bytes_at, text_at
 
 SIGNS = "/proc/treefold/"
@@ -33,7 +34,7 @@ _HAVE_A_FOLDER = {call for call in _HOW if re.search("at2?$|statx", call)} - {"s
 _WORKING_FOLDER, _WAS_READ, _ONCE, _OVERFLOWED = -100, 0x1, 0x80000000, 0x4000
 _NOTICE = struct.Struct("iIII")
 _IN_A_SITE = re.compile(r"(.*/(?:site|dist)-packages)/([^/]+)(/?)")
-_NO_DATA = re.compile(r"(/__pycache__|\.(dist|egg)-info)(/|$)|^/dev/(?!shm/|std)|^[^/]")
+_NO_DATA = re.compile(r"(/__pycache__|\.(dist|egg)-info)(/|$)|^/dev/(?!shm/(?!sem\.)|std)|^[^/]")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -52,6 +53,9 @@ class Recorder:
         self._seen: set[tuple[str, str]] = set()
         self._importing: dict[int, int] = {}
         """By thread, for how many more paths a listing is the import system's."""
+        self._pythons = ChildPythons()
+        self._own_links: dict[str, str] = {}
+        """The targets of those that this task has made."""
         self._inotify: int | None = None
         self._updating: dict[int, Event] = {}
         """By their inotify watch, the files that are open for updating and have not been read."""
@@ -67,14 +71,18 @@ class Recorder:
                 self._was_read(watch)
         elif call.startswith("getdents"):
             if thread not in self._importing:
-                self._note("listed", _path_of(thread, arguments[0]))
+                folder = _path_of(thread, arguments[0])
+                self._note("searched" if self._pythons.is_importing(thread, folder) else "listed", folder)
+        elif call.startswith("symlink"):
+            self._linked(_path_in(thread, arguments[1 : 2 + (call == "symlinkat")]), text_at(thread, arguments[0]))
         else:
             self.lose_sight(f"fn used {call}")
 
     def executed(self, thread: int) -> None:
         """The kernel opens a script's interpreter by itself."""
-        with contextlib.suppress(FileNotFoundError):
-            self._note("read", os.readlink(f"/proc/{thread}/exe"))
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            self._note("read", program := os.readlink(f"/proc/{thread}/exe"))
+            self._pythons.executed(thread, program)
 
     def lose_sight(self, why: str) -> None:
         if ("unwatched", why) not in self._seen:
@@ -84,12 +92,15 @@ class Recorder:
     def _named(self, thread: int, call: str, arguments: Sequence[int]) -> None:
         how, width = _HOW[call], 1 + (call in _HAVE_A_FOLDER)
         path, rest = _path_in(thread, arguments[:width]), arguments[width:]
+        self._pythons.named(thread, path)
         if path.startswith(SIGNS):
             self._heed(thread, path.removeprefix(SIGNS))
         elif how == "moved":
             self._note("read", path)
-            self._note("emptied", path)
-            self._note("emptied", _path_in(thread, rest[:width]))
+            self._removed(path)
+            self._removed(_path_in(thread, rest[:width]))
+        elif call.startswith("unlink"):
+            self._removed(path)
         else:
             if how == "opened":
                 flags = int.from_bytes(bytes_at(thread, rest[0], 8), sys.byteorder) if call == "openat2" else rest[0]
@@ -100,6 +111,25 @@ class Recorder:
             is_source = is_source and os.path.exists(f"/proc/{self._worker}/task/{thread}")
             self._note("source" if is_source else how, path, may_create)
 
+    def _linked(self, path: str, target: bytes) -> None:
+        if not os.path.lexists(path):
+            for name in _names_of(path):
+                self._own_links[name] = os.path.join(os.path.dirname(path), os.fsdecode(target))
+
+    def _removed(self, path: str) -> None:
+        """What a link leads to stays as it is."""
+        if not os.path.islink(path):
+            self._note("emptied", path)
+        for name in _names_of(path) if self._own_links else ():
+            self._own_links.pop(name, None)
+
+    def _behind_own_link(self, path: str) -> str:
+        """The link may be gone by the next run. Any of the user's beyond it stays in the path."""
+        head = path
+        while self._own_links and head and head not in self._own_links:
+            head = head.rpartition("/")[0]
+        return self._own_links.get(head, head) + path[len(head) :]
+
     def _heed(self, thread: int, sign: str) -> None:
         if sign == IMPORT_LISTS:
             self._importing[thread] = 2
@@ -108,28 +138,35 @@ class Recorder:
         else:
             self._take_reads()
             self._seen.clear()
+            self._own_links.clear()
             self._write(Event("wrote", sign))
 
     def _note(self, how: str, path: str, may_create: bool = False) -> None:
-        if (how, path) in self._seen or not path.startswith("/") or ("/.." not in path and self._is_covered(path)):
+        path = self._behind_own_link(path)
+        if (how, path) in self._seen or not path.startswith("/") or ("/.." not in path and self._is_covered(how, path)):
             return
         self._seen.add((how, path))
         state, real = look_at(path)
         if path.startswith(self._passing) and real != path:  # Such a name is gone by the next run.
             state, path = state.partition(" -> ")[0], real
-        if state.startswith(SPECIAL) or f"{real}/".startswith(self._passing) or self._is_covered(real):
+        if f"{real}/".startswith(self._passing):
+            return
+        if state.startswith(SPECIAL) or self._is_covered(how, real):
+            is_a_link = real.startswith("/") and real != (plain := os.path.normpath(path))
+            if is_a_link and how not in ("emptied", "wrote") and not self._is_covered(how, plain):
+                self._write(Event("link", path, state_of("link", path), path))
             return
         if state == MISSING and may_create:
             how = "emptied"
-        event = Event(how, path, state_of(how, path) if how == "listed" else state, real)
+        event = Event(how, path, state_of(how, path) if how in LISTINGS else state, real)
         if how == "emptied":
             self._take_reads()
             self._updating = {watch: each for watch, each in self._updating.items() if each.real != real}
         self._write(event._replace(how="read") if how == "updating" and not self._awaits_a_read(event) else event)
 
-    def _is_covered(self, path: str) -> bool:
+    def _is_covered(self, how: str, path: str) -> bool:
         """By another fact: a library's version, or the source of a cached module."""
-        if _NO_DATA.search(path) or path in self._above:
+        if _NO_DATA.search(path) or (path in self._above and how not in LISTINGS) or is_beside_a_database(path, "-shm"):
             return True
         if not (found := _IN_A_SITE.match(path)):
             return f"{path}/".startswith(self._system)
@@ -172,6 +209,11 @@ def _how_opened(flags: int) -> str:
     if flags & os.O_TRUNC:
         return "emptied"
     return {os.O_RDONLY: "read", os.O_WRONLY: "wrote"}.get(flags & os.O_ACCMODE, "updating")
+
+
+def _names_of(link: str) -> tuple[str, str]:
+    folder, name = os.path.split(link)
+    return link, os.path.join(os.path.realpath(folder), name)
 
 
 def _path_in(thread: int, arguments: Sequence[int]) -> str:

@@ -15,6 +15,8 @@ import struct
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, NoReturn, Protocol
 
+from treefold._worker.short_writes import ShortWrites
+
 
 class _Machine(NamedTuple):
     column: int
@@ -49,6 +51,8 @@ _CALLS: dict[str, tuple[int | None, int | None]] = {
     "execveat": (322, 281),
     "link": (86, None),
     "linkat": (265, 37),
+    "symlink": (88, None),
+    "symlinkat": (266, 36),
     "getdents": (78, None),
     "getdents64": (217, 61),
     "mmap": (9, 222),
@@ -70,7 +74,8 @@ _AT_EMPTY_PATH = 0x1000
 _NAMES_NO_FILE = {"newfstatat": (3, _AT_EMPTY_PATH), "statx": (2, _AT_EMPTY_PATH), "mmap": (3, 0x20)}
 """An argument, and the flag in it with which the call is `fstat`, or maps plain memory."""
 
-_CONTINUE, _GET_REGISTERS, _SEIZE, _LISTEN = 7, 0x4204, 0x4206, 0x4208
+_CONTINUE, _TO_THE_CALL, _GET_REGISTERS, _SET_REGISTERS, _SEIZE, _LISTEN = 7, 24, 0x4204, 0x4205, 0x4206, 0x4208
+_MARK_CALLS, _AT_A_CALL = 1, signal.SIGTRAP | 0x80
 _FOLLOW_ALL, _STOP_FOR_SECCOMP, _KILL_AT_EXIT = 0x1E, 0x80, 1 << 20
 _EXECUTED, _FILTERED, _STOPPED, _ANY_CHILD = 4, 7, 128, 0x40000000
 _STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
@@ -162,7 +167,7 @@ def _become_the_tracer(
         os.write(descriptors[1], b"%d\n" % os.getpid())
         os.read(descriptors[0], 1)
         # Without a tracer the filtered calls would fail, and `fn` might take that for an answer.
-        is_refused = _ptrace(_SEIZE, worker, _FOLLOW_ALL | _STOP_FOR_SECCOMP | _KILL_AT_EXIT)
+        is_refused = _ptrace(_SEIZE, worker, _FOLLOW_ALL | _MARK_CALLS | _STOP_FOR_SECCOMP | _KILL_AT_EXIT)
         os.write(descriptors[1], b"%d\n" % (ctypes.get_errno() if is_refused else 0))
         _serve(machine, observer)
     finally:
@@ -176,8 +181,11 @@ def _ptrace(request: int, thread: int, data: int, address: int = 0) -> int:
 def _serve(machine: _Machine, observer: Observer) -> NoReturn:
     names, registers = _numbers(machine), (ctypes.c_uint64 * machine.register_count)()
     vector = (ctypes.c_size_t * 2)(ctypes.addressof(registers), 0)
+    writes = ShortWrites()
     while True:
         thread, status = os.waitpid(-1, _ANY_CHILD)
+        if not os.WIFSTOPPED(status) or status >> 16 == _EXECUTED:
+            writes.forget(thread)
         if not os.WIFSTOPPED(status):
             continue
         event, number, vector[1] = status >> 16, os.WSTOPSIG(status), ctypes.sizeof(registers)
@@ -192,7 +200,17 @@ def _serve(machine: _Machine, observer: Observer) -> NoReturn:
                     observer.called(thread, names[call], arguments)
             except Exception as error:
                 observer.lose_sight(str(error))
+        has_registers = not event and not _ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1)
+        if has_registers and machine is _MACHINES["x86_64"] and vector[1] == ctypes.sizeof(registers):
+            before = [*registers]
+            if number == _AT_A_CALL:
+                writes.at_the_call(thread, registers)
+            else:
+                writes.signalled(thread, number, registers)
+            if before != [*registers]:
+                _ptrace(_SET_REGISTERS, thread, ctypes.addressof(vector), 1)
         if event == _STOPPED and number in _STOP_SIGNALS:
             _ptrace(_LISTEN, thread, 0)
         else:
-            _ptrace(_CONTINUE, thread, 0 if event else number)
+            request = _TO_THE_CALL if thread in writes.interrupted else _CONTINUE
+            _ptrace(request, thread, 0 if event or number == _AT_A_CALL else number)

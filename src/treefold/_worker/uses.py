@@ -26,7 +26,7 @@ from treefold._worker.recorder import IMPORT_LISTS, SIGNS, TASK_ENDED, VARIABLE,
 from treefold._worker.tracer import trace_this_process
 
 _IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_frozen_importlib_external", "treefold"}
-_LIST_FOR_OTHERS = {"glob", "os", "pathlib"}
+_LIST_FOR_OTHERS = re.compile(r"(glob|os|pathlib|importlib\.resources)(\..*)?")
 _OF_A_SESSION = re.compile(r"(SLURM|PBS|LSB|SGE|SSH|XDG|PYTEST|TERM|COLOR).*|JOB_ID|COLUMNS|LINES|DISPLAY|PWD|_")
 """Libraries read these to describe where they run. The user's own code may compute with them."""
 
@@ -124,7 +124,7 @@ def _tell_of_imports_listings(event: str, _: tuple[Any, ...]) -> None:
     """The folders of the search path hold logs and outputs too. What matters there is only what was not found."""
     if event in ("os.listdir", "os.scandir"):
         modules = (module for module, _ in callers())
-        lister = next((each for each in modules if top_of(each) not in _LIST_FOR_OTHERS), "")
+        lister = next((each for each in modules if not _LIST_FOR_OTHERS.fullmatch(each)), "")
         if top_of(lister) in _IMPORT_SYSTEM and not lister.startswith(("treefold._ops", "treefold._libraries")):
             _sign(IMPORT_LISTS)
 
