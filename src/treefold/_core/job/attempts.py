@@ -43,6 +43,7 @@ class Attempts:
         history: History | None = None,
     ) -> None:
         self._count, self._first, self._replaces = count, stage.span[0] if stage else 0, replaces
+        self._is_a_stage = stage is not None
         self._sound_elsewhere = [(-1, 0)] if stage and stage.sound_item is not None else []
         self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster, history or History())
         self._items: dict[Span, WorkRecord] = {}
@@ -271,7 +272,9 @@ class Attempts:
             return False
         has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
-        may_be_an_outage = any(a.has_company for a in confirmed) and not any(a.follows_success for a in confirmed)
+        # A stage does not see the failures of the call's other stages.
+        may_have_company = any(a.has_company for a in confirmed) or (may_replace and self._is_a_stage)
+        may_be_an_outage = may_have_company and not any(a.follows_success for a in confirmed)
         if len(confirmed) > self._retries > 0 and may_be_an_outage:
             self._witnesses.update(attempt.member for attempt in credible if attempt.follows_success)
             return not any(attempt.follows_success for attempt in credible)
