@@ -8,4 +8,4 @@
   - A link that the task had made was an input (`linked_input_in_a_run_folder_never_resumes`). Its target is now.
   - SQLite's index and empty log, and named semaphores, were inputs (`sqlite_in_wal_mode_never_resumes`, `spawned_pool_never_resumes`).
 - **Cost:** `submit` can wait a minute for a node, if there is a save to compare.
-- **Test:** `tests/checkpoints/test_inputs.py::test_an_output_is_no_input`, `tests/checkpoints/test_inputs.py::test_an_attempt_that_failed_and_was_repeated_is_no_evidence`, `tests/checkpoints/test_losses.py::test_a_call_that_is_made_while_no_node_is_up_resumes`
+- **Test:** `tests/checkpoints/test_evidence.py::test_an_output_is_no_input`, `tests/checkpoints/test_evidence.py::test_an_attempt_that_failed_and_was_repeated_is_no_evidence`, `tests/checkpoints/test_losses.py::test_a_call_that_is_made_while_no_node_is_up_resumes`
