@@ -5,7 +5,8 @@
 - **Fix:** any write that `scratch=` does not list raises `ImpureFunction`, in the task that made it. The worker repeats that task's items once, only to decide whether the message may offer `scratch=`.
   All other replays, the remembered passes and the second start are gone. A change to a container that several items hold is judged when a worker reports it, not at the job's end.
   Lazy fields must not count, and the old rule for the warning (a library's object whose arrays are unchanged) would have let `args.count += 1` and `SeedSequence.spawn` pass.
-  So a mark leaves out only cached properties, and a library's private fields that were unset or that are named as caches. Three kinds of object needed a test of their own: Devito's unallocated `Function`, xarray's unread variable and scikit-learn's trees.
+  So a mark leaves out only cached properties, and a library's private fields that were unset or that are named as caches. Other objects have a row in the table of libraries, such as Devito's `Function`, xarray's unread variable and `np.vectorize`.
+  Taking an empty private container for unset would excuse more reads, but also the nodes added to an empty networkx graph.
   Seeding is now followed item by item, since a count of seedings cannot tell an item that draws nothing from one that draws unseeded.
 - **Cost:** programs with work arrays, memos, counters or Devito's `Function`s need `scratch=`, as do the examples and the Devito recipe. A global that `fn` fills needs `functools.cache`.
   A library's own unseeded draw, as in `SVC.fit`, needs a seed. An unknown library that changes a public field on a read is refused until it is listed. Each item takes one more Python call.

@@ -89,6 +89,11 @@ WRITES = {
         "`random`",
         False,
     ),
+    "state behind a library's decorator": (
+        "steps = [functools.singledispatch(lambda i, seen=[]: seen.append(i) or i)]\nfn = lambda i: steps[0](i)",
+        "steps`",
+        True,
+    ),
     "options": (
         "import argparse\nargs = argparse.Namespace(n=0)\ndef fn(i):\n    args.n += 1\n    return args.n",
         "args`",
@@ -186,6 +191,18 @@ NO_WRITES = {
             return lambda i: gain + globals()["GAIN".lower()]
         gain, fn = 5, make(1)
     """,
+    "dispatch": """
+        class Scale:
+            @functools.singledispatchmethod
+            def of(self, x):
+                return 1
+            of.register(int, lambda self, x: x)
+        steps = [functools.singledispatch(lambda x: x)]
+        fn = lambda i: Scale().of(steps[0](i))
+    """,
+    "vectorize": "square = np.vectorize(lambda t: t * t, otypes=[float])\nfn = lambda i: square([i])",
+    "decimal context": "import decimal\ncontext = decimal.Context(prec=5)\nfn = lambda i: [context.divide(i, 7)]",
+    "matcher": "import difflib\nmatcher = difflib.SequenceMatcher(None, 'ab', 'b')\nfn = lambda i: [matcher.ratio()]",
     "flags": "import enum\nMode = enum.Flag('Mode', 'A B C')\nfn = lambda i: (Mode.A | Mode(i % 8)).value",
     "paths": "paths = [pathlib.Path('a/b.sgy')]\nfn = lambda i: [paths[0].name, str(paths[0])]",
 }
@@ -303,6 +320,17 @@ READS = {
             lambda i: frame.filter(polars.col("a") > i).height + frame["a"].max() + frame.sort("b").height,
             lambda i: colours(i)[0] + picture.getpixel((i, i)),
         ]
+    """,
+    "pydantic matplotlib scipy": """
+        import matplotlib.colors, matplotlib.transforms, pydantic, scipy.sparse
+        class Survey(pydantic.BaseModel):
+            shots: int
+            @functools.cached_property
+            def offsets(self):
+                return list(range(self.shots))
+        survey, norm, turn = Survey(shots=9), matplotlib.colors.Normalize(0, 9), matplotlib.transforms.Affine2D()
+        diagonal = scipy.sparse.coo_matrix(([1.0, 2.0], ([0, 1], [0, 1])))
+        reads = [lambda i: survey.offsets[i] + norm(i) + turn.inverted().transform([1, i])[1] + abs(diagonal).sum()]
     """,
     "jax": """
         reads = [lambda i: __import__("jax").numpy.ones(i).sum()]  # Its import draws a number.

@@ -12,6 +12,12 @@ def never_written(_: Any) -> WhatCounts:
     return lambda: True
 
 
+def decimal_settings(context: Any) -> WhatCounts:
+    """Every rounding raises one of its flags."""
+    names = "prec", "rounding", "Emin", "Emax", "capitals", "clamp", "traps"
+    return lambda: [repr(getattr(context, name)) for name in names]
+
+
 def devito_data(function: Any) -> WhatCounts:
     """Building an Operator fills its symbols' assumptions. Its zeros come on first use, and may be too many to make."""
     if function.function is not function:  # `u.forward`, for example

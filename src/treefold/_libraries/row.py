@@ -67,6 +67,8 @@ class Library(NamedTuple):
     """By the name of a class that cannot be pickled: how a worker opens it again. A `TypeError` says why it cannot."""
     lazy: Mapping[str, Callable[[Any], WhatCounts | None]] = {}
     """For a class and its subclasses whose pickles change on a read: it is given each object once, before any."""
+    lazy_fields: Mapping[str, Collection[str]] = {}
+    """For a class and its subclasses: the fields that a read changes, though they were set or are public."""
     after_job: Callable[[Any], None] | None = None
     """It makes the library let go of a job's files and memory."""
     readers: Collection[str] = ()

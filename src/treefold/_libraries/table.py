@@ -15,7 +15,7 @@ from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_s
 from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
 from treefold._libraries.file_events import adapt_h5py, adapt_segyio
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
-from treefold._libraries.lazy import devito_data, devito_parameters, never_written, unread_xarray_data
+from treefold._libraries.lazy import decimal_settings, devito_data, devito_parameters, never_written, unread_xarray_data
 from treefold._libraries.numba import (
     adapt_numba,
     cannot_gain_loops,
@@ -74,6 +74,13 @@ def lazy_for(kind: Any) -> Callable[[Any], Any] | None:
     """It may give `NotImplemented`, as a reducer may."""
     found = (row_of(each.__module__).lazy.get(each.__name__) for each in kind.__mro__)
     return (lazy := next(filter(None, found), None)) and functools.partial(_if_it_fits, lazy)
+
+
+@functools.lru_cache(maxsize=1024)
+def lazy_fields_of(kind: Any) -> frozenset[str]:
+    return frozenset(
+        name for each in kind.__mro__ for name in row_of(each.__module__).lazy_fields.get(each.__name__, ())
+    )
 
 
 def _if_it_fits(reduce: Callable[[Any], Any], obj: Any) -> Any:
@@ -153,6 +160,9 @@ def _close_xarrays_files(_: Any) -> None:
 
 
 TABLE = {
+    "scipy": Library(lazy_fields=dict.fromkeys(("_coo_base", "coo_matrix"), ("has_canonical_format",))),
+    "decimal": Library(lazy={"Context": decimal_settings}),
+    "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),
     "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),
     "mpmath": Library(lambda mpmath: mpmath.mp.prec, lambda mpmath, bits: setattr(mpmath.mp, "prec", bits)),
     "torch": Library(
@@ -211,6 +221,7 @@ TABLE = {
     "matplotlib": Library(
         lambda mpl: {name: value for name, value in dict.items(mpl.rcParams) if not name.startswith("backend")},
         lambda mpl, values: dict.update(mpl.rcParams, values),
+        lazy_fields={"TransformNode": ["_invalid", "_inverted", "_parents"], "CallbackRegistry": ["_cid_gen"]},
     ),
     "astropy.units": Library(
         lambda units: units.get_current_unit_registry().equivalencies, _set_astropy_units, array_class="Quantity"

@@ -5,16 +5,18 @@ import functools
 import re
 import threading
 import types
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
+import numpy as np
+
 from treefold._libraries.row import WhatCounts
-from treefold._libraries.table import lazy_for
+from treefold._libraries.table import lazy_fields_of, lazy_for
 from treefold._pack.caches import CACHE
 from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot
 from treefold._python.containers import attributes
-from treefold._python.objects import CONSTANTS, shows_all_its_state
+from treefold._python.objects import CONSTANTS, referents, shows_all_its_state
 
 PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
 _NAME_OF_A_CACHE = re.compile(r"cache|memo(?!ry)|lazy|reify", re.IGNORECASE)
@@ -50,6 +52,16 @@ def _chooses_its_state(kind: type) -> bool:
     """Whether the user has written how it is pickled."""
     own = [base for base in kind.__mro__ if not is_library_module(base.__module__)]
     return any(hook in vars(base) for base in own for hook in PICKLING_HOOKS)
+
+
+def _is_a_librarys_decorator(value: Any) -> bool:
+    """What it keeps for itself, such as a cache, is not the user's state."""
+    is_a_closure = type(value) is types.FunctionType and value.__closure__
+    return bool(is_a_closure) and is_library_module(value.__globals__.get("__name__"))
+
+
+def _functions_in(cells: Iterable[types.CellType]) -> list[Any]:
+    return [each for each in referents(*cells) if type(each) is types.FunctionType]
 
 
 class LazyFields:
@@ -102,6 +114,8 @@ class LazyFields:
         """The `fields` of `obj` that count."""
         kind: Any = type(obj)
         is_a_librarys, properties = _is_a_librarys(kind), cached_properties(kind)
+        if listed := {"_ufunc"} if issubclass(kind, np.vectorize) else lazy_fields_of(kind):
+            fields = {name: each for name, each in fields.items() if name not in listed}
         if not (is_a_librarys or properties):
             return fields
         if self._is_learning and id(obj) not in self._had:
@@ -133,12 +147,16 @@ class WithoutLazyFields(Snapshot):
         self._lazy.meet(obj)
         if what_counts := self._lazy.what_counts(obj):
             return *self._itself(obj), [what_counts()]
+        if _is_a_librarys_decorator(obj):
+            return *self._itself(obj), [vars(obj).get("__wrapped__"), *_functions_in(obj.__closure__ or ())]
         reduction = super().reducer_override(obj)
         if type(reduction) is not tuple or issubclass(type(obj), CONSTANTS):
             return reduction
         make, arguments, state, *rest = (*reduction, None) if len(reduction) == 2 else reduction
         if type(state) is tuple and len(state) == 2 and type(state[1]) is dict and type(state[0] or {}) is dict:
             state = (state[0] or {}) | state[1]  # It has slots.
+        if type(state) is dict and type(state.get("__dict__")) is dict:  # as pydantic has it
+            state = state["__dict__"] | {name: each for name, each in state.items() if name != "__dict__"}
         kind: Any = type(obj)
         if _chooses_its_state(kind):
             state = [self._lazy.without(obj, attributes(obj)), None if shows_all_its_state(obj) else state]
