@@ -6,7 +6,9 @@ import operator
 import os
 import re
 import shutil
+import signal
 import sqlite3
+import subprocess
 import sys
 import threading
 from contextlib import closing, nullcontext
@@ -16,6 +18,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._environment import VARIABLES_AT_START
 from treefold._worker import landlock
 
 PRELUDE = "import bz2, io, logging.handlers, os, pathlib, shutil, sqlite3, subprocess, threading\nimport numpy as np\n"
@@ -63,6 +66,7 @@ REFUSED = {
     "(thread := threading.Thread(target=empty)).start(); thread.join()",
     "h5py": "import h5py; h5py.File('a', 'w').close()",
     "netCDF4": "import netCDF4; netCDF4.Dataset('a', 'w').close()",
+    "netCDF4's subclass": "import netCDF4\nclass Survey(netCDF4.Dataset): ...\nSurvey(filename='a', mode='w').close()",
     "segyio": "import segyio; segyio.tools.from_array2D('a', np.ones((2, 2), 'f4'))",
     "polars": "import polars; polars.DataFrame({'x': [1]}).write_csv('a')",
 }
@@ -89,8 +93,8 @@ def test_what_the_callers_import_has_done_is_skipped(cluster, module, name):
 
 @pytest.mark.parametrize("name", REFUSED)
 def test_any_other_damage_is_refused_by_the_files_name(cluster, module, tmp_path, name):
-    if name in ("h5py", "netCDF4", "segyio", "polars"):
-        pytest.importorskip(name)
+    if library := re.match("h5py|netCDF4|segyio|polars", name):
+        pytest.importorskip(library[0])
     loaded, before = import_and_save(module, REFUSED[name])
     with pytest.raises(treefold.JobError, match=f"{tmp_path}/a"):
         cluster.map_reduce(loaded.shoot, operator.add, range(8))
@@ -299,3 +303,67 @@ def test_a_process_that_the_import_has_forked_drops_no_write(one_worker, module)
     (result := Path("result")).write_text("old")
     with pytest.raises(treefold.JobError, match="result"):
         one_worker.map_reduce(lambda _: importlib.import_module(name).POOL.apply(result.write_text, ["new"]), max, [0])
+
+
+def shown_to_a_program(name):
+    return subprocess.check_output(["sh", "-c", f"echo ${name}"], text=True).strip()
+
+
+def test_a_variable_that_a_module_sets_reaches_programs_though_the_callers_shell_had_it(module, monkeypatch):
+    name = "solver_scale".upper()  # One that the job's code names is always sent.
+    with treefold.Cluster.local(workers=1) as cluster:
+        assert cluster.map_reduce(shown_to_a_program, max, [name]) == ""
+        monkeypatch.setenv(name, "3")
+        monkeypatch.setitem(VARIABLES_AT_START, name.encode(), b"3")
+        solver = module(f"os.environ[{name!r}] = '3'")
+        for _ in range(2):
+            assert cluster.map_reduce(lambda each: solver.shoot(shown_to_a_program(each)), max, [name]) == "3"
+
+
+def test_a_modules_choice_of_devices_holds_for_its_jobs_and_no_other(one_worker, module, monkeypatch):
+    monkeypatch.setenv(name := "HIP_VISIBLE_DEVICES", "")
+    usual = one_worker.map_reduce(shown_to_a_program, max, [name])
+    solver = module(f"os.environ[{name!r}] = '-1'")
+    for _ in range(2):
+        assert one_worker.map_reduce(lambda each: solver.shoot(shown_to_a_program(each)), max, [name]) == "-1"
+    assert one_worker.map_reduce(shown_to_a_program, max, [name]) == usual
+
+
+TIMED = """
+import signal
+def too_slow(*_):
+    raise TimeoutError
+before = signal.signal(signal.SIGALRM, too_slow)
+def solve(shot):
+    try:
+        signal.raise_signal(signal.SIGALRM)
+    except TimeoutError:
+        return shot
+"""
+
+
+def test_a_modules_handler_of_alarms_works(one_worker, module):
+    solver = module(TIMED)
+    signal.signal(signal.SIGALRM, solver.before)  # It is pytest's.
+    del solver.before
+    assert [one_worker.map_reduce(solver.solve, operator.add, range(4)) for _ in range(2)] == [6, 6]
+
+
+def test_a_librarys_pool_that_the_import_has_started_may_write_for_fn(one_worker, module):
+    pytest.importorskip("dask")
+    steps = module(
+        "import dask\nrun = lambda step, *parts: dask.delayed(step)(*parts).compute(num_workers=1)\nrun(abs, 1)\n"
+        "save = lambda shot: run(np.savetxt, 'image', [shot]) or shot"
+    )
+    Path("image").write_text("the last run's")
+    assert one_worker.map_reduce(steps.save, max, [7]) == 7 == np.loadtxt("image")
+
+
+def test_netcdfs_class_is_its_own_and_may_be_subclassed(cluster, module):
+    pytest.importorskip("netCDF4").Dataset("a.nc", "w").close()
+    survey = module(
+        "import netCDF4\nclass Survey(netCDF4.Dataset): ...\n"
+        "def kinds(path):\n    with netCDF4.Dataset(path) as plain, Survey(path) as own:\n"
+        "        return type(plain) is netCDF4.Dataset, type(own) is Survey"
+    )
+    assert cluster.map_reduce(survey.kinds, min, ["a.nc"]) == (True, True)

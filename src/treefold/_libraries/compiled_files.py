@@ -1,13 +1,17 @@
 """Tells the guard of imports about the libraries that open files in compiled code, where Python sees nothing."""
 
 import contextlib
+import ctypes
 import functools
 import importlib
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._libraries.row import FileGuard
+
+_TP_FLAGS, _IMMUTABLE = object.__basicsize__ + 19 * ctypes.sizeof(ctypes.c_void_p), 1 << 8
+"""The place of `tp_flags` in a `PyTypeObject`, and `Py_TPFLAGS_IMMUTABLETYPE`."""
 
 
 def _wrap(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
@@ -44,20 +48,27 @@ def guard_segyio(_: Any, guard: FileGuard) -> None:
 
 
 def guard_netcdf(netcdf: Any, guard: FileGuard) -> None:
-    """Its class is compiled, and cannot be changed. The one that takes its name makes and recognises its objects."""
-    real = netcdf.Dataset
+    """The class itself is changed, since `type(file) is Dataset` would be false of any that took its name."""
 
-    class Like(type):
-        def __call__(cls, *arguments: Any, **options: Any) -> Any:
-            if arguments:
-                path, *rest = arguments
-                arguments = path, _guarded_mode(guard, path, rest[0] if rest else options.pop("mode", "r")), *rest[1:]
-            return real(*arguments, **options) if cls is stand_in else super().__call__(*arguments, **options)
+    def init(original: Any, file: Any, filename: Any, mode: str = "r", *rest: Any, **options: Any) -> None:
+        original(file, filename, _guarded_mode(guard, filename, mode), *rest, **options)
 
-        def __instancecheck__(cls, instance: Any) -> bool:
-            return isinstance(instance, real) if cls is stand_in else super().__instancecheck__(instance)
+    with _mutable(netcdf.Dataset):
+        _wrap(netcdf.Dataset, "__init__", init)
 
-    stand_in = netcdf.Dataset = Like("Dataset", (real,), {"__module__": netcdf.__name__})
+
+@contextlib.contextmanager
+def _mutable(kind: type) -> Iterator[None]:
+    """Only a flag keeps Python from setting the attributes of a compiled class."""
+    flags, before = ctypes.c_ulong.from_address(id(kind) + _TP_FLAGS), kind.__flags__
+    is_locked = flags.value == before and before & _IMMUTABLE
+    if is_locked:
+        flags.value &= ~_IMMUTABLE
+    try:
+        yield
+    finally:
+        if is_locked:
+            flags.value |= _IMMUTABLE
 
 
 def guard_sqlite(sqlite3: Any, guard: FileGuard) -> None:

@@ -25,6 +25,13 @@ class _Reads:
         """The very names that the last listing gave."""
         self.note: Callable[[str, str], None] = lambda name, asker: None
         """It is told of each variable whose value has not come from the caller, and of the module that reads it."""
+        self.set_by_imports: set[str] = set()
+
+    def fetch_those_set_by_imports(self) -> None:
+        """The caller's shell may have had the same value, and then a job does not bring it."""
+        for name in sorted(self.set_by_imports - self.settled):
+            if not is_the_nodes_own(name):
+                self.fetch(name)
 
 
 reads = _Reads()

@@ -35,6 +35,9 @@ _guards: weakref.WeakKeyDictionary[threading.Thread, "Guard"] = weakref.WeakKeyD
 """Of the threads that are importing, and of those that an import has started."""
 started: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 """The threads that imports have started."""
+_serving: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+"""Those of them that belong to a library's pool or event loop, and so go on to run fn's tasks."""
+_SERVERS = ("concurrent.futures.thread", "multiprocessing.pool", "asyncio.base_events")
 _passing = threading.local()
 _unwritten: dict[str, tuple[str, str, int]] = {}
 """Files that a module which only workers import has meant to write anew: its name, their times, and what it wrote."""
@@ -196,8 +199,9 @@ def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *,
             guard.is_importing = False
             _guards.update({thread: outer}) if outer else _guards.pop(thread)
             # A pool of a module that only workers have goes on to run fn's tasks.
-            for each in [] if is_callers else [each for each in _guards if _guards[each] is guard]:
-                del _guards[each]
+            for each in list(_serving if is_callers else _guards):
+                if _guards.get(each) is guard:
+                    del _guards[each]
             flush()
             guard.afterwards.close()
     if guard.refusal:  # The module has caught it.
@@ -294,12 +298,16 @@ def _remove(guard: Guard, remove: Callable[..., None], path: Any, *, dir_fd: int
         remove(path, dir_fd=dir_fd)
 
 
+def _is_a_librarys_call() -> bool:
+    outside = (name for name, _ in callers() if name != __name__ and top_of(name) not in sys.stdlib_module_names)
+    return is_library_module(next(outside, ""))
+
+
 def _mkdir(
     guard: Guard, mkdir: Callable[..., None], path: Any, mode: int = 0o777, *, dir_fd: int | None = None
 ) -> None:
     """A library may use a folder as a lock, and must then hear that it exists."""
-    outside = (name for name, _ in callers() if name != __name__ and top_of(name) not in sys.stdlib_module_names)
-    if not os.path.lexists(full := _full_path(path, dir_fd)) or is_library_module(next(outside, "")):
+    if not os.path.lexists(full := _full_path(path, dir_fd)) or _is_a_librarys_call():
         guard.note_made(full)
         mkdir(path, mode, dir_fd=dir_fd)
 
@@ -343,6 +351,9 @@ def _install() -> None:
         if guard := current():
             _guards[self] = guard
             started.add(self)
+            is_a_server = getattr(getattr(self, "_target", None), "__module__", None) in _SERVERS
+            if is_a_server and (threading.current_thread() in _serving or _is_a_librarys_call()):
+                _serving.add(self)
         start_thread(self)
 
     threading.Thread.start = start_guarded  # type: ignore[method-assign]

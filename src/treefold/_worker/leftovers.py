@@ -16,9 +16,11 @@ from treefold._report.output import leave_files_to_the_caller
 from treefold._worker import import_guard
 from treefold._worker.environ import reads
 
+_TIMERS = {signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF}
+"""Only the user's code raises these in a worker, and no job brings their handlers."""
 _handles: dict[int, os.stat_result] = {}
 has_changed_settings = False
-"""Whether a module that the caller lacks has. Its changes stand for the job that imported it, and no other."""
+"""Whether an import has, for good. Its changes stand for the job that made it, and no other."""
 
 
 def outlive_a_job() -> bool:
@@ -76,8 +78,15 @@ class _ProcessState:
         return {name: before.get(name) for name in {*os.environ, *before} if os.environ.get(name) != before.get(name)}
 
     def restore(self) -> None:
-        swap_variables(self.changed_variables())
+        global has_changed_settings
+        changed = self.changed_variables()
+        # No job brings these, and the module may have chosen them for fn.
+        standing = {name for name in changed if name == "TMPDIR" or name.endswith("_VISIBLE_DEVICES")}
+        has_changed_settings |= bool(standing)
+        swap_variables({name: value for name, value in changed.items() if name not in standing})
+        reads.set_by_imports |= {*changed, *(reads.settled - self._settled - reads.callers.keys())}
         reads.settled &= self._settled | reads.callers.keys()
+        reads.fetch_those_set_by_imports()
         apply_settings(self._settings, self.changed_settings())
 
 
@@ -89,7 +98,8 @@ def _differ(one: bytes, other: bytes) -> bool:
 @contextlib.contextmanager
 def undoing_changes(jobs: Settings) -> Iterator[None]:
     """For a module that the caller has imported. What still holds of its changes there has come with the job."""
-    before, handlers = _ProcessState(jobs), {each: signal.getsignal(each) for each in signal.valid_signals()}
+    signals = signal.valid_signals() - _TIMERS
+    before, handlers = _ProcessState(jobs), {each: signal.getsignal(each) for each in signals}
     streams = sys.stdout, sys.stderr
     try:
         yield

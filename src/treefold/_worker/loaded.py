@@ -156,6 +156,7 @@ class LoadedJob(Originals):
             apply_settings(self.manifest.settings, [name for name in LIBRARIES if with_warnings or name != "warnings"])
             if with_warnings:
                 np.seterrcall(self.roots["error_callback"])
+        reads.fetch_those_set_by_imports()
         if not with_warnings:
             warnings.simplefilter("ignore")  # The caller's imports have shown theirs.
 
