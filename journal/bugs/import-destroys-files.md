@@ -7,3 +7,5 @@
   Landlock on the import itself was not built: it cannot be lifted, so the import would need a thread of its own, which deadlocks on circular imports and passes the restriction to every pool that it starts. So other compiled code in the worker's own process is still not seen.
 - **Cost:** Such imports now raise `JobError`. The audit hook slows each `id()` in a worker that has imported a user's module.
 - **Test:** `tests/usercode/test_imports_and_files.py::test_any_other_damage_is_refused_by_the_files_name`, and the four tests beside it
+- **Regression:** A model tester found that the stand-in for `netCDF4.Dataset` failed `type(file) is Dataset`, and had subclasses refused (`netcdf_dataset_is_not_of_its_type`, `netcdf_subclass_is_refused`). The real class's `__init__` is wrapped instead. Older releases make the class immutable, so that flag is lifted for a moment. Test: `tests/usercode/test_imports_and_files.py::test_netcdfs_class_is_its_own_and_may_be_subclassed`
+- **Regression:** Dask's pool stayed guarded if an import had started it, and could not save `fn`'s files (`library_pool_stays_under_the_imports_guard`). A pool or an event loop that a library starts loses the guard when the import ends. Test: `tests/usercode/test_imports_and_files.py::test_a_librarys_pool_that_the_import_has_started_may_write_for_fn`

@@ -68,6 +68,31 @@ MEMBERS = {
         "class Settings:\n    gain = 1\n    def __reduce__(self):\n        return 'SETTINGS'\nSETTINGS = Settings()",
         "physics.SETTINGS.gain = 10\nfn = lambda i: physics.SETTINGS.gain",
     ),
+    "default of a pydantic model": program(
+        """
+        # needs: pydantic
+        import pydantic
+        class Run(pydantic.BaseModel):
+            owner: int = os.getpid()
+        @pydantic.dataclasses.dataclass
+        class Line:
+            run: Run
+        class Survey(pydantic.BaseModel):
+            line: Line
+        """,
+        "fn = lambda i: [physics.Run().owner, physics.Survey(line={'run': {}}).line.run.owner]",
+    ),
+    "default of a pydantic model that only another names": program(
+        """
+        # needs: pydantic
+        import pydantic
+        class Run(pydantic.BaseModel):
+            owner: int = os.getpid()
+        class Survey(pydantic.BaseModel):
+            runs: list[Run]
+        """,
+        "fn = lambda i: physics.Survey(runs=[{}]).runs[0].owner",
+    ),
     "virtual subclass": program(
         "class Point(abc.ABC):\n    pass", "physics.Point.register(tuple)\nfn = lambda i: isinstance((), physics.Point)"
     ),
@@ -149,8 +174,9 @@ SHAPES = {
     "namedtuple": ("Solver = collections.namedtuple('Solver', config.AXES)", "fields"),
     "dataclass": ("Solver = dataclasses.make_dataclass('Solver', config.AXES)\nSolver.__module__ = __name__", "fields"),
     "pydantic": (
-        "# needs: pydantic\nimport pydantic\nclass Solver(pydantic.BaseModel):\n    n: int = config.ORDER",
-        "4",
+        "# needs: pydantic\nimport pydantic\n"
+        "Solver = pydantic.create_model('Solver', __module__=__name__, **dict.fromkeys(config.AXES, (int, 0)))",
+        "fields",
     ),
 }
 

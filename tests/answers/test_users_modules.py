@@ -300,6 +300,36 @@ WITHOUT_STATE = {
     "condition": "thing = threading.Condition()\ndef use(i):\n    with thing:\n        return i",
     "process lock": "import multiprocessing\nthing = multiprocessing.Lock()\n"
     "def use(i):\n    with thing:\n        return i",
+    "lock among forks": """
+import multiprocessing
+forks = multiprocessing.get_context("fork")
+thing = forks.Lock()
+def use(i):
+    (child := forks.Process(target=thing.acquire)).start()
+    child.join()
+    was_free = thing.acquire(False)
+    thing.release()
+    return was_free
+""",
+    "pause": "thing = threading.Event()\nuse = lambda i: thing.wait(0.001) + i",
+    "JSON decoder": "import json\nthing = json.JSONDecoder(parse_int=float)\n"
+    "use = lambda i: repr(thing.decode(f'[{i}, NaN]'))",
+    "msgspec": "# needs: msgspec\nimport msgspec\n"
+    "thing = msgspec.json.Decoder(dict[str, int], strict=False), msgspec.msgpack.Encoder(order='sorted')\n"
+    """use = lambda i: thing[1].encode(thing[0].decode('{"z": "1", "x": 2}'))""",
+    "JAX device": "# needs: jax\nimport jax\nthing = jax.devices('cpu')[0]\n"
+    "use = lambda i: int(jax.device_put(i, thing))",
+    "cffi": """
+# needs: cffi
+import cffi
+ffi = cffi.FFI()
+ffi.cdef("struct in_addr {unsigned s_addr;}; int inet_aton(char *, struct in_addr *); int abs(int);")
+thing = ffi.dlopen("c")
+size = thing.abs
+def use(i):
+    thing.inet_aton(b"1.0.0.1", address := ffi.new("struct in_addr *"))
+    return address.s_addr + size(-i)
+""",
     "null device": "thing = open(os.devnull, 'w')\nuse = lambda i: thing.write('shot')",
     "weak reference": "import weakref\nclass Grid:\n    cells = 5\ngrid = Grid()\nthing = weakref.ref(grid)\n"
     "use = lambda i: thing().cells",
@@ -330,6 +360,9 @@ WITH_STATE = {
         "import sqlite3\nthing = sqlite3.connect('')\nthing.execute('create table picks (shot)')\n"
         "use = lambda i: thing.execute('select count(*) from picks').fetchone()[0]",
         "survey.thing.execute('insert into picks values (1)')",
+    ),
+    "cffi's memory": SURVEY.format(
+        "# needs: cffi\nimport cffi\nthing = cffi.FFI().new('int *')\nuse = lambda i: thing[0]", "survey.thing[0] = 5"
     ),
     "position": SURVEY.format("thing = open(__file__, 'rb')\nuse = lambda i: thing.read(6)", ""),
     "factors": SURVEY.format(f"# needs: scipy{SOLVER}", "survey.thing = survey.factorise(2.0)"),

@@ -7,6 +7,7 @@ import operator
 import os
 import shutil
 import subprocess
+import sys
 import sysconfig
 import threading
 import time
@@ -95,6 +96,26 @@ def test_a_read_only_file_and_its_parts(cluster, tmp_path, kind, part_of, read):
     with opened(write(tmp_path / "a")) as file:
         part = part_of(file)
         same_as_the_loop(cluster, lambda i: read(part, i))
+
+
+OPEN_TWICE = """
+import os, netCDF4, pytest, treefold
+first, second = netCDF4.Dataset("a"), netCDF4.Dataset("a")
+with treefold.Cluster.local(workers=1) as cluster:
+    read = lambda i: float(first["line/shots"][i])
+    assert cluster.map_reduce(read, max, range(4)) == 30
+    os.replace("b", "a")
+    third = netCDF4.Dataset("a")
+    with pytest.raises(treefold.NotSerializable, match="replaced"):
+        cluster.map_reduce(read, max, range(4))
+"""
+
+
+def test_a_netcdf_file_that_is_open_twice(tmp_path):
+    """In a process of its own, where no other test has left an HDF5 file open."""
+    write_netcdf(tmp_path / "a")
+    write_netcdf(tmp_path / "b", 2)
+    subprocess.run([sys.executable, "-c", OPEN_TWICE], cwd=tmp_path, check=True)
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -367,3 +367,20 @@ def test_netcdfs_class_is_its_own_and_may_be_subclassed(cluster, module):
         "        return type(plain) is netCDF4.Dataset, type(own) is Survey"
     )
     assert cluster.map_reduce(survey.kinds, min, ["a.nc"]) == (True, True)
+
+
+def test_a_progress_bar_of_the_import_does_not_end_the_worker(one_worker, module):
+    pytest.importorskip("tqdm")
+    tables = module("import tqdm\nTABLE = list(tqdm.tqdm(range(4)))")
+    assert len({one_worker.map_reduce(lambda _: tables.shoot(os.getpid()), max, [0]) for _ in range(3)}) == 1
+
+
+def test_a_modules_log_keeps_its_dialect_and_its_ends_of_lines(one_worker, module):
+    loaded = module(
+        "import csv\nLOG = open('picks.csv', 'a', newline='\\r\\n')\n"
+        "PICKS = csv.writer(LOG, delimiter=';', lineterminator='\\n')\n"
+        "def pick(shot): return PICKS.writerow([shot, 'p']) + LOG.write('end\\n')"
+    )
+    with loaded.LOG:
+        one_worker.map_reduce(loaded.pick, max, [7])
+    assert Path("picks.csv").read_bytes() == b"7;p\r\nend\r\n"

@@ -35,21 +35,17 @@ class OpenLibrary(NamedTuple):
     arguments: tuple[Any, ...]
 
 
-def reopen_library(library: Any, _: InstancesOf) -> Any:
+def open_library_of(library: Any) -> OpenLibrary:
     path, address = _place_of(library)
     if not (content := _content_of(path)):
         raise TypeError("its file has been removed or built again since it was loaded. Restart this process.")
     uses_errno = bool(library._FuncPtr._flags_ & vars(ctypes)["_FUNCFLAG_USE_ERRNO"])
+    return OpenLibrary(path, _state_of(path, address), (type(library), library._name, uses_errno, content))
+
+
+def reopen_library(library: Any, _: InstancesOf) -> Any:
     held = {name: each for name, each in vars(library).items() if name not in ("_handle", "_FuncPtr")}
-    arguments = type(library), library._name, uses_errno, content
-    return (
-        operator.getitem,
-        ((OpenLibrary(path, _state_of(path, address), arguments),), 0),
-        held,
-        None,
-        None,
-        _set_attributes,
-    )
+    return operator.getitem, ((open_library_of(library),), 0), held, None, None, _set_attributes
 
 
 def reopen_function(function: Any, _: InstancesOf) -> Any:

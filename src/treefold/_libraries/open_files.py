@@ -75,7 +75,9 @@ def reopen_netcdf(part: Any, instances_of: InstancesOf) -> Any:
     if any(fcntl.fcntl(each, fcntl.F_GETFL) & os.O_ACCMODE for each in descriptors):
         raise TypeError(_WRITABLE)
     alike = (each for each in instances_of(type(root)) if each.parent is None and each.isopen())
-    if not descriptors or sum(os.path.realpath(each.filepath()) == path for each in alike) > len(descriptors):
+    has_its_own = sum(os.path.realpath(each.filepath()) == path for each in alike) <= len(descriptors)
+    # HDF5 has one descriptor for a file, however often it is opened.
+    if not descriptors or not (has_its_own or (root.disk_format == "HDF5" and _open_hdf5_files() == {path})):
         raise TypeError(_UNKNOWN)
     how = tuple(tuple(getattr(each, name) for name in _HOW_READ) for each in _netcdf_variables(root))
     whole = _open_file(path, os.fstat(descriptors[0]), _open_netcdf, (how,))
@@ -100,6 +102,18 @@ def _open_netcdf(path: str, how: tuple[tuple[bool, ...], ...]) -> Any:
 
 def _descriptors_of(path: str) -> list[int]:
     return [int(each.name) for each in Path("/proc/self/fd").iterdir() if os.path.realpath(each) == path]
+
+
+def _open_hdf5_files() -> set[str]:
+    """Their signature is at the start, or after a block whose size is a power of two."""
+    found = set()
+    for each in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(OSError):
+            size = each.stat().st_size if each.is_file() else 0
+            places = [0, *(1 << k for k in range(9, size.bit_length()))] if size else []
+            if any(os.pread(int(each.name), 4, at) == b"\x89HDF" for at in places):
+                found.add(os.path.realpath(each))
+    return found
 
 
 def reopen_segy(descriptor: Any, instances_of: InstancesOf) -> Any:

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.c_libraries import reopen_function, reopen_library
+from treefold._libraries.cffi import redeclare, reopen_cffi_function, reopen_cffi_library
 from treefold._libraries.compiled_files import guard_h5py, guard_netcdf, guard_polars, guard_segyio, guard_sqlite
 from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array
 from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series
@@ -252,6 +253,11 @@ TABLE = {
     "segyio": Library(lazy={"SegyFile": never_written}, on_import=adapt_segyio, guard_files=guard_segyio),
     "_segyio": Library(handles={"segyfd": reopen_segy}),
     "ctypes": Library(handles={"CDLL": reopen_library, "PyDLL": reopen_library, "_FuncPtr": reopen_function}),
+    "cffi": Library(
+        handles={"FFI": redeclare, "FFILibrary": reopen_cffi_library},
+        lazy=dict.fromkeys(("FFI", "FFILibrary"), never_written),
+    ),
+    "_cffi_backend": Library(handles={"_CDataBase": reopen_cffi_function}),
     "concurrent": Library(lazy={"Executor": never_written}),
     "logging": Library(fixed_classes=("Logger",)),
     "polars": Library(

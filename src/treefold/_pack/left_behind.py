@@ -59,7 +59,8 @@ def _remedy(kind: Any) -> str:
 
 
 def reopener_for(kind: Any) -> Reducer | None:
-    reopen = reopen_npz if kind is NpzFile else row_of(kind.__module__).handles.get(kind.__name__)
+    name = kind.__qualname__.rpartition(".")[2]  # cffi puts a library's path into its class's `__name__`.
+    reopen = reopen_npz if kind is NpzFile else row_of(kind.__module__).handles.get(name)
     return (lambda handle: reopen(handle, instances_of)) if reopen else None
 
 
@@ -72,6 +73,8 @@ def steps_in(value: Any) -> list[tuple[str, Any]]:
     if issubclass(type(value), type):
         own = [] if is_library_module(value.__module__) else vars(value).items()
         return [(f".{name}", part) for name, part in own if name not in ("__dict__", "__weakref__", "_abc_impl")]
+    if type(value).__module__ == "cffi.api":  # It is opened again as a whole.
+        return []
     if type(value) is property:
         return [(".fget", value.fget), (".fset", value.fset)]
     steps = named_parts(value) or []

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._pack.model_defaults import plain_defaults
 from treefold._pack.packages import is_importable, is_library_module, is_user_module
 from treefold._pack.pickling import receive
 from treefold._python.objects import ATOMS, is_immutable
@@ -62,7 +63,8 @@ def shape_of(kind: type, left: Collection[str]) -> dict[str, str]:
     shape = {"bases": ", ".join(each.__qualname__ for each in kind.__mro__[1:]), "metaclass": type(kind).__name__}
     for name in left:
         if name in _WORDS:
-            shape[name] = _outline(vars(kind).get(name))
+            held, sent = vars(kind).get(name), plain_defaults(kind) if name == "__pydantic_fields__" else {}
+            shape[name] = _outline(vars(kind)[name] | dict.fromkeys(sent, "optional") if sent else held)
         elif not name.startswith("_"):
             shape[name] = type(vars(kind).get(name)).__name__
     return shape

@@ -15,6 +15,7 @@ from treefold._pack.arrays import LARGE_BYTES
 from treefold._pack.identity import Space, globals_of, module_space
 from treefold._pack.left_behind import Unavailable
 from treefold._pack.members import check_shape, is_users_member, order_subclasses, shape_of, virtual_subclasses
+from treefold._pack.model_defaults import classes_in_schema, plain_defaults, set_defaults
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._pack.pickling import Call, receive
@@ -139,6 +140,9 @@ class Reach:
             ]
             left = [name for name in members if name not in wanted]
             self.pending.append((None, "", Call(check_shape, kind, left, shape_of(kind, left))))
+            if defaults := plain_defaults(kind):
+                self.pending.append((None, "", Call(set_defaults, kind, defaults)))
+            self.pending += [(None, "", each) for each in classes_in_schema(kind)]
             self.pending += [(None, "", each) for each in (*kind.__bases__, *{type(kind)} - {type(kind.__base__)})]
             self.pending += self.unsent(kind, wanted)
             self.pending.append((None, "", Call(receive, "keep_only", kind, list(members))))

@@ -1,8 +1,12 @@
 """What cannot be pickled, but has no state to lose. If a module holds it, a job makes a new one."""
 
 import contextlib
+import csv
 import ctypes
+import functools
+import importlib
 import io
+import json
 import os
 import random
 import struct
@@ -10,7 +14,7 @@ import sys
 import threading
 import types
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -20,7 +24,10 @@ from treefold._pack.pickling import Call, by_name, receive
 from treefold._python.objects import compares_by_identity, referents, walk
 from treefold._python.reductions import set_attributes
 
-_NEVER_SET = "fn or op waited for a module's event or condition. No thread of the caller's can reach a worker's copy."
+_NEVER_SET = (
+    "fn or op waited with no timeout for a module's event or condition. "
+    "No thread of the caller's can reach a worker's copy."
+)
 
 
 def recipe_for(obj: Any) -> Any:
@@ -29,10 +36,8 @@ def recipe_for(obj: Any) -> Any:
 
 
 def _recipe_of(kind: type) -> Callable[[Any], Any] | None:
-    if kind.__module__ == "multiprocessing.synchronize" and kind.__name__ in ("Lock", "RLock"):
-        return lambda _: _RECIPES[type(getattr(threading, kind.__name__)())](None)
-    if (kind.__module__, kind.__name__) == ("concurrent.futures.thread", "ThreadPoolExecutor"):
-        return _pool  # Its module cannot be imported once the main thread has ended.
+    if recipe := _BY_NAME.get(f"{kind.__module__}.{kind.__name__}"):
+        return recipe
     return _RECIPES.get(kind) or next((each for base, each in _FOR_SUBCLASSES.items() if issubclass(kind, base)), None)
 
 
@@ -41,23 +46,78 @@ def stateless_parts(obj: Any, *, may_wait: bool) -> list[Any]:
     ends = (type, types.FunctionType, types.ModuleType)
     parts = list(walk([obj], lambda part: () if _is_whole(part) else referents(part), ends=ends))
     is_waited_on = not may_wait and any(type(each) is threading.Condition for each in parts if each is not obj)
-    return [] if is_waited_on else [each for each in parts if _is_whole(each) or (each is obj and recipe_for(obj))]
+    remade = (each for each in parts if each is obj or type(each) is not threading.Condition)
+    return [] if is_waited_on else list(filter(recipe_for, remade))
 
 
 def _is_whole(part: Any) -> bool:
-    """A condition's lock may be shared."""
-    return type(part) is not threading.Condition and bool(recipe_for(part))
+    """A condition's lock and a writer's file may be shared."""
+    return type(part) not in (threading.Condition, _CSV_WRITER) and bool(recipe_for(part))
 
 
-def _event(is_set: bool, wait: Any) -> threading.Event:
+def _event(is_set: bool, refuse: Any) -> threading.Event:
     event = threading.Event()
-    event.set() if is_set else vars(event).update(wait=wait)
+    event.set() if is_set else _refuse_endless_waits(vars(event)["_cond"], refuse)
     return event
 
 
-def _condition(lock: Any, wait: Any) -> threading.Condition:
-    vars(condition := threading.Condition(lock)).update(wait=wait)
+def _condition(lock: Any, refuse: Any) -> threading.Condition:
+    _refuse_endless_waits(condition := threading.Condition(lock), refuse)
     return condition
+
+
+def _refuse_endless_waits(condition: threading.Condition, refuse: Any) -> None:
+    vars(condition)["wait"] = functools.partial(_wait, condition, refuse)
+
+
+def _wait(condition: threading.Condition, refuse: Any, timeout: float | None = None) -> Any:
+    return refuse() if timeout is None else threading.Condition.wait(condition, timeout)
+
+
+def _process_lock(lock: Any) -> Any:
+    """Only one that has a name can be given to a process that is not forked."""
+    return _new_process_lock, (type(lock).__name__, "spawn" if lock._semlock.name else "fork")
+
+
+def _new_process_lock(kind: str, start_method: str) -> Any:
+    return getattr(importlib.import_module("multiprocessing").get_context(start_method), kind)()
+
+
+def _json_scanner(scanner: Any) -> Any:
+    names = ("strict", "object_hook", "object_pairs_hook", "parse_float", "parse_int", "parse_constant", "array_hook")
+    return _new_json_scanner, (_options(scanner, names),)
+
+
+def _new_json_scanner(options: dict[str, Any]) -> Any:
+    return vars(json.JSONDecoder(**options))["scan_once"]
+
+
+def _msgspec_coder(coder: Any) -> Any:
+    decoders = ("type", "strict", "dec_hook", "float_hook", "ext_hook")
+    names = (*decoders, "enc_hook", "decimal_format", "uuid_format", "order")
+    kind: Any = type(coder)
+    return functools.partial(kind, **_options(coder, names)), ()
+
+
+def _csv_writer(writer: Any) -> Any:
+    names = ("delimiter", "doublequote", "escapechar", "lineterminator", "quotechar", "quoting", "skipinitialspace")
+    files = [each.__self__ for each in referents(writer) if type(each) is types.BuiltinMethodType]
+    is_a_logs = len(files) == 1 and type(files[0]) is io.TextIOWrapper and _log(files[0])
+    return (functools.partial(csv.writer, **_options(writer.dialect, names)), (files[0],)) if is_a_logs else None
+
+
+def _options(obj: Any, names: Iterable[str]) -> dict[str, Any]:
+    return {name: getattr(obj, name) for name in names if hasattr(obj, name)}
+
+
+def _jax_device(device: Any) -> Any:
+    """A worker may see only one GPU, which is then its first."""
+    index = sys.modules["jax"].devices(device.platform).index(device)
+    return (_find_jax_device, (device.platform, index)) if device.platform == "cpu" or not index else None
+
+
+def _find_jax_device(platform: str, index: int) -> Any:
+    return importlib.import_module("jax").devices(platform)[index]
 
 
 def _descriptor(base: Any, *functions: str) -> Callable[[Any], Any]:
@@ -118,9 +178,15 @@ def _log(file: Any) -> Any:
             if os.path.samestat(os.stat(path), os.fstat(raw.fileno())):
                 file.flush()
                 how = ("ab", 0 if file is raw else -1)
-                text = () if file is buffer else ("a", 1 if file.line_buffering else -1, file.encoding, file.errors)
+                text = () if file is buffer else _text_options(file)
                 return receive, ("reopened", OpenFile, path, "", _open, text or how)
     return None
+
+
+def _text_options(file: Any) -> tuple[Any, ...]:
+    """No attribute tells its `newline`."""
+    newline = next((each for each in referents(file) if type(each) is str and each in ("\r", "\r\n")), None)
+    return "a", 1 if file.line_buffering else -1, file.encoding, file.errors, newline
 
 
 def _open(*arguments: Any) -> Any:
@@ -128,6 +194,15 @@ def _open(*arguments: Any) -> Any:
     return open(*arguments)
 
 
+_CSV_WRITER = type(csv.writer(io.StringIO()))
+_BY_NAME: dict[str, Callable[[Any], Any]] = {
+    "concurrent.futures.thread.ThreadPoolExecutor": _pool,  # It cannot be imported once the main thread has ended.
+    "multiprocessing.synchronize.Lock": _process_lock,
+    "multiprocessing.synchronize.RLock": _process_lock,
+    "_json.Scanner": _json_scanner,
+    "jaxlib._jax.Device": _jax_device,
+    "jaxlib.xla_extension.Device": _jax_device,
+} | {f"msgspec.{form}.{kind}": _msgspec_coder for form in ("json", "msgpack") for kind in ("Decoder", "Encoder")}
 _RECIPES: dict[type, Callable[[Any], Any]] = {
     type(threading.Lock()): lambda _: (threading.Lock, ()),
     type(threading.RLock()): lambda _: (threading.RLock, ()),
@@ -147,6 +222,7 @@ _RECIPES: dict[type, Callable[[Any], Any]] = {
     struct.Struct: lambda each: (struct.Struct, (each.format,)),
     random.SystemRandom: lambda _: (random.SystemRandom, ()),
     np.ufunc: _python_ufunc,
+    _CSV_WRITER: _csv_writer,
 } | dict.fromkeys((io.TextIOWrapper, io.BufferedWriter, io.FileIO), _log)
 _FOR_SUBCLASSES: dict[type, Callable[[Any], Any]] = {
     property: _descriptor(property, "fget", "fset", "fdel"),

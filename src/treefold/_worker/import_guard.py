@@ -34,9 +34,9 @@ _EVENTS = frozenset({"open", *_PATH_EVENTS})
 _guards: weakref.WeakKeyDictionary[threading.Thread, "Guard"] = weakref.WeakKeyDictionary()
 """Of the threads that are importing, and of those that an import has started."""
 started: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
-"""The threads that imports have started."""
+"""The threads that imports have started, but for those below."""
 _serving: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
-"""Those of them that belong to a library's pool or event loop, and so go on to run fn's tasks."""
+"""Those of a library's pool or event loop, and so go on to run fn's tasks."""
 _SERVERS = ("concurrent.futures.thread", "multiprocessing.pool", "asyncio.base_events")
 _passing = threading.local()
 _unwritten: dict[str, tuple[str, str, int]] = {}
@@ -348,12 +348,11 @@ def _install() -> None:
 
     @functools.wraps(start_thread)
     def start_guarded(self: threading.Thread) -> None:
-        if guard := current():
+        if type(self).__module__ != "tqdm._monitor" and (guard := current()):  # That one only redraws bars.
             _guards[self] = guard
-            started.add(self)
             is_a_server = getattr(getattr(self, "_target", None), "__module__", None) in _SERVERS
-            if is_a_server and (threading.current_thread() in _serving or _is_a_librarys_call()):
-                _serving.add(self)
+            is_a_librarys = threading.current_thread() in _serving or _is_a_librarys_call()
+            (_serving if is_a_server and is_a_librarys else started).add(self)
         start_thread(self)
 
     threading.Thread.start = start_guarded  # type: ignore[method-assign]

@@ -1,0 +1,39 @@
+"""The defaults of a module's pydantic model, which a worker's import compiles into validators."""
+
+import importlib
+from typing import Any
+
+from treefold._pack.packages import is_importable, is_user_module
+from treefold._python.objects import ATOMS, walk
+
+
+def plain_defaults(kind: type) -> dict[str, Any]:
+    fields = vars(kind).get("__pydantic_fields__", {})
+    return {name: field.default for name, field in fields.items() if type(field.default) in ATOMS}
+
+
+def set_defaults(kind: type, callers: dict[str, Any]) -> None:
+    if repr(plain_defaults(kind)) == repr(callers):
+        return
+    for name, default in callers.items():
+        vars(kind)["__pydantic_fields__"][name].default = default
+    held = {each: classes_in_schema(each) for each in walk([object], type.__subclasses__, ends=())}
+    holders = [each for each in held if kind in held[each] and each is not kind and is_importable(each)]
+    # A model copies the schemas of those that it holds, so they come first.
+    for each in (kind, *sorted(holders, key=lambda each: len(held[each]))):
+        if hasattr(each, "model_rebuild"):
+            each.model_rebuild(force=True)
+        else:
+            importlib.import_module("pydantic.dataclasses").rebuild_dataclass(each, force=True)
+
+
+def classes_in_schema(kind: type) -> list[type]:
+    """Those of the user's modules. A model makes their objects, though no code names them."""
+    if type(schema := vars(kind).get("__pydantic_core_schema__")) is not dict:
+        return []
+    classes = (each for each in walk([schema], _parts_of, ends=()) if issubclass(type(each), type))
+    return [each for each in classes if is_user_module(each.__module__) and is_importable(each)]
+
+
+def _parts_of(part: Any) -> Any:
+    return part.values() if type(part) is dict else part if type(part) in (list, tuple) else ()
