@@ -129,7 +129,7 @@ def _descriptor(base: Any, *functions: str) -> Callable[[Any], Any]:
 
 
 def _new_descriptor(base: Any, kind: type, functions: list[Any]) -> Any:
-    base.__init__(new := base.__new__(kind), *functions)
+    base.__init__(new := base.__new__(kind, *functions), *functions)
     return new
 
 
