@@ -11,6 +11,9 @@ from typing import Any
 from treefold._libraries.c_libraries import open_library_of
 from treefold._libraries.row import InstancesOf
 
+PACKAGE, API, BACKEND = "cffi", "cffi.api", "_cffi_backend"
+"""The names of its modules."""
+
 
 def redeclare(ffi: Any, _: InstancesOf) -> Any:
     is_packed = any(getattr(kind, "packed", 0) for kind, _ in ffi._parser._declarations.values())

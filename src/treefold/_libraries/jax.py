@@ -47,3 +47,17 @@ def _new_jax_function(kind: Any, state: dict[str, Any]) -> Any:
 
 def recipe_of_jax_function(obj: Any) -> Recipe | None:
     return (_new_jax_function, (type(obj), obj.__getstate__())) if type(obj).__name__ == "PjitFunction" else None
+
+
+def _jax_device(device: Any) -> Any:
+    """A worker may see only one GPU, which is then its first."""
+    index = sys.modules["jax"].devices(device.platform).index(device)
+    return (_find_jax_device, (device.platform, index)) if device.platform == "cpu" or not index else None
+
+
+def _find_jax_device(platform: str, index: int) -> Any:
+    return importlib.import_module("jax").devices(platform)[index]
+
+
+STATELESS = dict.fromkeys(("jaxlib._jax.Device", "jaxlib.xla_extension.Device"), _jax_device)
+"""By the name of a class: how a job makes a module's object again."""

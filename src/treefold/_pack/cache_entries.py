@@ -10,11 +10,21 @@ from collections.abc import Callable, Collection
 from pathlib import Path, PurePath
 from typing import Any, NamedTuple
 
+from treefold._libraries import cffi
 from treefold._pack.packages import is_users_extension
 from treefold._python.mentions import effects_of
 from treefold._python.objects import is_immutable, reachable, referents
 
-_GIVE_ADDRESSES = {"ctypes", "cffi", "addressof", "address", "data_ptr", "buffer_info", "__array_interface__", "id"}
+_GIVE_ADDRESSES = {
+    "ctypes",
+    cffi.PACKAGE,
+    "addressof",
+    "address",
+    "data_ptr",
+    "buffer_info",
+    "__array_interface__",
+    "id",
+}
 _GIVE_DESCRIPTORS = {"fileno", "mkstemp", "O_RDONLY", "O_WRONLY", "O_RDWR"}
 _GIVE_WORK_PATHS = {"mkdtemp", "mkstemp", "TemporaryDirectory", "NamedTemporaryFile"}
 _MOST_LOOKED_AT = 64

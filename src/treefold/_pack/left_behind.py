@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 from numpy.lib.npyio import NpzFile
 
 from treefold._errors import NotSerializable
+from treefold._libraries import cffi
 from treefold._libraries.open_files import reopen_npz
 from treefold._libraries.row import Reducer
 from treefold._libraries.table import row_of
@@ -73,7 +74,7 @@ def steps_in(value: Any) -> list[tuple[str, Any]]:
     if issubclass(type(value), type):
         own = [] if is_library_module(value.__module__) else vars(value).items()
         return [(f".{name}", part) for name, part in own if name not in ("__dict__", "__weakref__", "_abc_impl")]
-    if type(value).__module__ == "cffi.api":  # It is opened again as a whole.
+    if type(value).__module__ == cffi.API:  # It is opened again as a whole.
         return []
     if type(value) is property:
         return [(".fget", value.fget), (".fset", value.fset)]
@@ -107,7 +108,7 @@ def _compiled_place(value: Any) -> tuple[str, str] | None:
         for name, each in list(globals_of(sys.modules[module]).items()):
             inner = vars(each).items() if type(each).__name__ == "fortran" else ()
             for place, found in ((name, each), *((f"{name}.{key}", part) for key, part in inner)):
-                if found is value and (callable(value) or type(value).__module__ in ("builtins", "_cffi_backend")):
+                if found is value and (callable(value) or type(value).__module__ in ("builtins", cffi.BACKEND)):
                     return module, place
     return None
 

@@ -19,6 +19,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._libraries import jax
 from treefold._libraries.row import OpenFile
 from treefold._pack.pickling import Call, by_name, receive
 from treefold._python.objects import compares_by_identity, referents, walk
@@ -110,16 +111,6 @@ def _options(obj: Any, names: Iterable[str]) -> dict[str, Any]:
     return {name: getattr(obj, name) for name in names if hasattr(obj, name)}
 
 
-def _jax_device(device: Any) -> Any:
-    """A worker may see only one GPU, which is then its first."""
-    index = sys.modules["jax"].devices(device.platform).index(device)
-    return (_find_jax_device, (device.platform, index)) if device.platform == "cpu" or not index else None
-
-
-def _find_jax_device(platform: str, index: int) -> Any:
-    return importlib.import_module("jax").devices(platform)[index]
-
-
 def _descriptor(base: Any, *functions: str) -> Callable[[Any], Any]:
     def reduce(each: Any) -> Any:
         parts = [vars(base)[name].__get__(each) for name in functions]
@@ -200,8 +191,7 @@ _BY_NAME: dict[str, Callable[[Any], Any]] = {
     "multiprocessing.synchronize.Lock": _process_lock,
     "multiprocessing.synchronize.RLock": _process_lock,
     "_json.Scanner": _json_scanner,
-    "jaxlib._jax.Device": _jax_device,
-    "jaxlib.xla_extension.Device": _jax_device,
+    **jax.STATELESS,
 } | {f"msgspec.{form}.{kind}": _msgspec_coder for form in ("json", "msgpack") for kind in ("Decoder", "Encoder")}
 _RECIPES: dict[type, Callable[[Any], Any]] = {
     type(threading.Lock()): lambda _: (threading.Lock, ()),
