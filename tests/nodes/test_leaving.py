@@ -173,6 +173,21 @@ def test_what_is_finished_is_safe_before_a_running_item_ends(site):
     assert site.begun("dense") == Counter([*range(COUNT), 3, 20])
 
 
+def test_a_worker_that_dies_of_sigterm_just_before_its_node_has_it_uses_up_no_retry(site):
+    first = site.start()
+    with treefold.Cluster(first, key=site.key) as cluster:
+        job = site.submit(cluster, "whole", retries=0)
+        wait_until(lambda: {0, 1} <= site.begun("whole").keys())
+        site.start()
+        wait_until(lambda: len(cluster.status()) == 2)
+        (zygote,) = psutil.Process(site.nodes[first].pid).children()
+        zygote.children()[0].terminate()
+        time.sleep(0.1)
+        site.nodes[first].terminate()
+        site.open(range(COUNT))
+        check_result(job, "whole")
+
+
 def test_a_sigterm_to_the_workers_too_uses_up_no_retry(site):
     first = site.start()
     with treefold.Cluster(first, key=site.key) as cluster:

@@ -22,6 +22,8 @@ from .._supervision.tempfolder import new_parent, sweep, sweep_all
 from .footprint import children_of, own_bytes, parent_of
 from .processes import WorkerProcess
 
+OWN_SIGTERM_S = 1.0
+
 
 class Launcher:
     """Starts and kills workers through the zygote, and replaces a dead zygote when the next worker is needed."""
@@ -117,6 +119,8 @@ class Launcher:
             process = self.processes.pop(message.worker)
             process.close(0)
             self._on_refused(process, OSError(message.errno, os.strerror(message.errno)))
+        elif message.code == -signal.SIGTERM:  # If the machine is shutting down, the node's own is about to be heard.
+            self._loop.call_later(OWN_SIGTERM_S, self._exited, message.worker, message.code)
         else:
             self._exited(message.worker, message.code)
 
@@ -128,7 +132,8 @@ class Launcher:
         self._chores.submit(sweep_all, self._folder)
 
     def _exited(self, worker: WorkerId, code: int) -> None:
-        process = self.processes.pop(worker)
+        if not (process := self.processes.pop(worker, None)):  # The zygote has died meanwhile.
+            return
         self._on_exit(process, process.close(code))
         # Not in the zygote, where a busy disk would hold up the killing of a worker that is filling the memory.
         self._chores.submit(sweep, f"{self._folder}/{worker}")
