@@ -188,6 +188,26 @@ def test_a_worker_that_dies_of_sigterm_just_before_its_node_has_it_uses_up_no_re
         check_result(job, "whole")
 
 
+@pytest.mark.parametrize("options", [{}, {"on_error": lambda item, error: 0}], ids=["plain", "on_error"])
+def test_an_item_that_fails_once_its_node_has_sigterm_is_mapped_elsewhere(site, options):
+    def fn(item):
+        if item == 0 and not (folder / "begun").exists():
+            (folder / "begun").touch()
+            wait_until((folder / "signalled").exists)
+            raise RuntimeError("the solver was terminated")
+        return 1
+
+    first, folder = site.start(), site.folder
+    with treefold.Cluster(first, key=site.key) as cluster:
+        job = cluster.submit(fn, operator.add, range(8), timeout=90, **options)
+        wait_until((folder / "begun").exists)
+        site.start()
+        site.nodes[first].terminate()
+        wait_until(lambda: is_leaving(cluster, first))
+        (folder / "signalled").touch()
+        assert job.result() == 8
+
+
 def test_a_sigterm_to_the_workers_too_uses_up_no_retry(site):
     first = site.start()
     with treefold.Cluster(first, key=site.key) as cluster:

@@ -240,6 +240,9 @@ class Tasks:
         process.flush_output()
         process.forget_output()
         result, process.result, process.task = process.result, None, None
+        has_failed, departure = isinstance(message, Raised) or message.stand_ins, self._scheduler.departure
+        if has_failed and task.kind == "map" and departure and departure.explains_a_crash(task, time.monotonic()):
+            self._scheduler.retire(process.id)  # The signal may have ended a program of fn's, so it does not count.
         if isinstance(message, Raised):
             if message.other_files:
                 self._scheduler.job_failed(task.job, Failure("other files", message.other_files))
