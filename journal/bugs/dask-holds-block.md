@@ -6,5 +6,6 @@
 - **Fix:** each worker is asked apart. Holds go to the freest threads, and a machine that is held only in part is given back and asked again after a random
   pause, with twice the patience.
   Giving back every partial hold starved a caller behind a backlog, so it is given back only if another caller is on the machine or another thread is free.
+  Two callers could still each hold one machine until their time ran out, so one now gives way. Answers from a worker whose GIL is held get longer as the wait goes on.
 - **Cost:** on a machine whose threads come free one by one, a hold may take a few tries.
 - **Test:** `tests/launch/test_dask_and_ray.py::test_dask_gives_what_is_free_to_one_caller_at_a_time`

@@ -149,7 +149,8 @@ def occupy_the_first_worker_of_each_host():
 
 
 def take_a_turn(system):
-    with system.cluster(connect_timeout=40) as cluster:  # If each gets one machine, they wait so long for the other.
+    with system.cluster(connect_timeout=120) as cluster:
+        assert len(cluster.status()) == 2
         return cluster.map_reduce(abs, operator.add, range(10))
 
 

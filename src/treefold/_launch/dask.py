@@ -37,6 +37,7 @@ class _Machine:
     def __init__(self, client: Client, prefix: str, workers: dict[str, tuple[int, int]], request: NodeRequest) -> None:
         self.name, self.workers = next(iter(workers)), workers
         self._client, self._keys = client, (f"{prefix}-{number}" for number in itertools.count())
+        self._caller = prefix.rpartition("-")[0]
         limits = [limit for _, limit in workers.values()]
         host = LOOPBACK if self.name.startswith("inproc:") else get_address_host(self.name)
         self._node = request.on(host, sum(count for count, _ in workers.values()), sum(limits) if all(limits) else 0)
@@ -63,9 +64,13 @@ class _Machine:
 
     def _should_start_over(self, tasks_on: dict[str, Any]) -> bool:
         """If another thread is free, or another caller is there. Otherwise queued tasks would only take its own."""
-        keys = {str(key) for address in self.workers for key in tasks_on.get(address, ())}
-        has_a_rival = any(key.startswith(_PREFIX) for key in keys - {task.key for task in self._tasks})
-        return has_a_rival or any(len(tasks_on.get(each, ())) < count for each, (count, _) in self.workers.items())
+        has_room = any(len(tasks_on.get(each, ())) < count for each, (count, _) in self.workers.items())
+        return has_room or bool(self.rivals(tasks_on))
+
+    def rivals(self, tasks_on: dict[str, Any]) -> set[str]:
+        """The other callers that hold its threads, or wait for them."""
+        keys = (str(key) for address in self.workers for key in tasks_on.get(address, ()))
+        return {key.rsplit("-", 2)[0] for key in keys if key.startswith(_PREFIX) and not key.startswith(self._caller)}
 
     def _ask_for_threads(self, tasks_on: dict[str, Any]) -> None:
         by_freedom = sorted(
@@ -93,8 +98,14 @@ def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterat
             for machine in machines:
                 if machine.outcome is STILL_BUSY:
                     machine.advance(holding, busy)
-            if not any(machine.outcome is STILL_BUSY for machine in machines):
+            if not (awaited := [machine for machine in machines if machine.outcome is STILL_BUSY]):
                 break
+            # Of two callers that each have a machine that the other waits for, one gives way.
+            seniors = {rival for machine in awaited for rival in machine.rivals(busy()) if rival < prefix}
+            for machine in machines:
+                if machine.outcome.address and seniors & machine.rivals(busy()):
+                    machine.release()
+                    machine.outcome = STILL_BUSY
         for machine in machines:
             if not machine.outcome.address:
                 machine.release()
@@ -119,7 +130,8 @@ def _polls(client: Client, workers: list[str], prefix: str, timeout_s: float) ->
     """The tasks that hold a thread, until the time is up."""
     began, answers = time.monotonic(), dict[str, Any]()
     while True:
-        answers |= _ask_each(client, workers, QUESTION_S, _held, prefix)
+        patience_s = max(QUESTION_S, (time.monotonic() - began) / 2)  # Another task may hold a worker's GIL for long.
+        answers |= _ask_each(client, workers, patience_s, _held, prefix)
         yield {key: outcome and Outcome(*outcome) for answer in answers.values() for key, outcome in answer.items()}
         if (waited_s := time.monotonic() - began) > timeout_s:
             return
