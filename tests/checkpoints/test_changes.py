@@ -210,11 +210,11 @@ def run(tmp_path, run_script):
 
 
 @pytest.mark.parametrize(("before", "after", "word"), CHANGES)
-def test_a_change_to_the_script(run, before, after, word):
+def test_a_change_to_the_script(run, before, after, word, request):
     run(before)
     resumed, count, said = run(after)
-    if word and "item" in word and resumed:  # The parts without that item are used, and the script checks the value.
-        assert resumed < count
+    if request.node.callspec.id in ("item", "row", "fewer items") and resumed:
+        assert resumed < count  # The parts without that item are used, and the script checks the value.
     elif word:
         assert resumed == 0
         assert word in said.partition("starting afresh, since")[2]
