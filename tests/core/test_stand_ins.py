@@ -9,7 +9,6 @@ from simulator.values import reference
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
 from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.standing import Cause
 from treefold._core.stand_ins import StandIns, StandInTable, in_a_row
 
 
@@ -135,7 +134,7 @@ def test_a_node_that_an_earlier_stage_set_aside_is_asked_before_a_stand_in(monke
 
     def set_aside_host1(coordinator, node, address, *arguments, **options):
         if address == "host1":
-            coordinator._history.set_aside[node] = Cause.SICK, "a mount was away"
+            coordinator._history.set_aside[node] = float("inf"), "a mount was away"
         connected(coordinator, node, address, *arguments, **options)
 
     monkeypatch.setattr(Workers, "_compute", lack_a_file)
