@@ -1,6 +1,7 @@
 """However a call or its process ends, nothing is lost, nothing is left behind, and no thread reads the inputs."""
 
 import dataclasses
+import gc
 import json
 import logging
 import mmap
@@ -13,11 +14,13 @@ import textwrap
 import threading
 import time
 import warnings
+import weakref
 
 import numpy as np
 import pytest
 
 import treefold
+from treefold._python.main_frame import MainFrame
 
 START = """
 import multiprocessing, operator, os, pathlib, sys, threading, time
@@ -221,6 +224,17 @@ def test_run_saves_the_reports_of_refused_calls_and_of_forked_children(tmp_path)
     output_of(tmp_path, text, "-m", "treefold", "run", "--report", "job.json")
     first, second = (json.loads((tmp_path / name).read_text()) for name in ("job.json", "job-2.json"))
     assert (first["items"], first["error"]) == (7, "") and "OutOfMemory" in second["error"]
+
+
+def test_noting_the_main_frame_keeps_no_callers_locals():
+    def call(model):
+        return MainFrame(), weakref.ref(model)
+
+    gc.disable()
+    try:
+        assert call(np.ones(1))[1]() is None
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])

@@ -3,15 +3,16 @@
 import dis
 import sys
 import threading
-import traceback
 
 
 class MainFrame:
     """The main thread's outermost, as of now."""
 
     def __init__(self) -> None:
-        innermost = sys._current_frames().get(threading.main_thread().ident or 0)
-        self._frame = [frame for frame, _ in traceback.walk_stack(innermost)][-1] if innermost else None
+        frame = sys._current_frames().get(threading.main_thread().ident or 0)
+        while frame and frame.f_back:  # No local may be left with this very frame, or a cycle keeps its callers' too.
+            frame = frame.f_back
+        self._frame = frame
 
     def has_returned(self) -> bool:
         frame = self._frame
