@@ -5,7 +5,7 @@ import functools
 import re
 import threading
 import types
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -123,8 +123,8 @@ class LazyFields:
         had = self._had[id(obj)][1] if id(obj) in self._had else fields
 
         def is_lazy(name: Any, value: Any) -> bool:
-            if type(name) is not str:
-                return False
+            if type(name) is not str or (name.endswith("__data") and issubclass(kind, Mapping)):
+                return False  # A mapping's entries count, though its class's name is part of their field's.
             if is_a_librarys:
                 is_new = not _is_set(value) or name not in had
                 return (is_new and (name.startswith("_") or name in properties)) or bool(_NAME_OF_A_CACHE.search(name))

@@ -1,0 +1,27 @@
+"""A library's mapping is watched as a dict is, whatever its class is called."""
+
+import operator
+
+import pytest
+
+import treefold
+
+cachetools = pytest.importorskip("cachetools")
+
+
+def test_a_write_to_it_is_refused(cluster):
+    seen = cachetools.LRUCache(100)
+
+    def is_new(shot):
+        new, seen[shot % 7] = shot % 7 not in seen, True
+        return int(new)
+
+    with pytest.raises(treefold.ImpureFunction, match="seen"):
+        cluster.map_reduce(is_new, operator.add, range(40))
+
+
+def test_reading_it_and_a_function_that_it_memoizes_are_no_writes(cluster):
+    gains = cachetools.LRUCache(100)
+    gains.update({0: 1, 1: 2})
+    square = cachetools.cached(cachetools.LRUCache(100))(lambda shot: shot * shot)
+    assert cluster.map_reduce(lambda shot: gains[shot % 2] * square(shot), operator.add, range(4)) == 24
