@@ -397,7 +397,18 @@ def _fill_weak(container: Any, entries: list[Any]) -> None:
     container._arrived_with = entries
 
 
+def _reduce_getset(descriptor: Any) -> Any:
+    """In Python 3.15, classes share a `__dict__` and a `__weakref__`, which claim to be `object`'s."""
+    is_shared = descriptor.__objclass__ is object and descriptor.__name__ in ("__dict__", "__weakref__")
+    return (_shared_getset, (descriptor.__name__,)) if is_shared else NotImplemented
+
+
+def _shared_getset(name: str) -> Any:
+    return vars(type("Plain", (), {}))[name]
+
+
 _REDUCERS: dict[type, Callable[[Any], Any]] = {
+    types.GetSetDescriptorType: _reduce_getset,
     types.CellType: _reduce_cell,
     types.CodeType: lambda code: (marshal.loads, (_marshalled(code, code.co_filename),)),
     memoryview: lambda view: (memoryview, (np.asarray(view),)),
