@@ -114,6 +114,10 @@ class Client:
             while self._dialled:
                 self._dialled.pop().close()
 
+    def drop_storage(self) -> None:
+        """Once it has no job. It is in cycles, and its files must not wait for the garbage collector."""
+        vars(self).pop("storage", None)
+
     def _connect(self, peer: Peer, timeout_s: float) -> Channel:
         channel = self._await_channel(timeout_s)
         if peer.via_driver:

@@ -268,6 +268,7 @@ class Runtime:
             case do.ForgetDriver(driver):
                 if client := self.clients.pop(driver, None):
                     client.close()
+                    client.drop_storage()
             case do.Exit():
                 self._on_left()
 
