@@ -4,6 +4,7 @@ import contextvars
 import dataclasses
 import functools
 import importlib
+import multiprocessing
 import operator
 import os
 import secrets
@@ -13,6 +14,7 @@ import sysconfig
 import tempfile
 import threading
 import time
+import uuid
 from pathlib import Path
 
 import numpy as np
@@ -117,9 +119,20 @@ def test_each_process_has_its_own_cached_work_folder(one_worker, tmp_path):
         functools.cache(lambda: Path(tempfile.mkdtemp(dir=tmp_path))),
         functools.cache(lambda: {"input": tempfile.mkdtemp(dir=tmp_path) + "/solver.in"}),
         functools.cache(lambda: f"work-{os.getpid()}"),
+        functools.cache(lambda: f"work-{multiprocessing.current_process().pid}"),
+        functools.cache(lambda: Path(tempfile.mkdtemp(dir=tmp_path), "run", "solver.in")),
+        functools.cache(lambda: tempfile.mktemp(dir=tmp_path)),
+        functools.cache(lambda: Path(f"work-{uuid.uuid4()}")),
+        functools.cache(lambda: f"{tmp_path}/{secrets.token_hex(4)}"),
     ]
     here = [each() for each in folders]
-    assert one_worker.map_reduce(lambda i: [folders[i]() == here[i]], operator.add, range(3)) == [False] * 3
+    assert one_worker.map_reduce(lambda i: [folders[i]() == here[i]], operator.add, range(8)) == [False] * 8
+
+
+def test_a_cached_unique_name_that_is_no_path_travels(one_worker):
+    run = functools.cache(lambda: {"id": uuid.uuid4().hex, "data": "/usr/share", "gain": 1})
+    run()["gain"] = 2
+    assert one_worker.map_reduce(lambda _: run(), max, range(1)) == run()
 
 
 def test_a_cached_function_keeps_its_attributes(one_worker):

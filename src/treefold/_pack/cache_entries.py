@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import os
+import re
 import types
 from collections.abc import Callable, Collection
 from pathlib import Path, PurePath
@@ -26,7 +27,11 @@ _GIVE_ADDRESSES = {
     "id",
 }
 _GIVE_DESCRIPTORS = {"fileno", "mkstemp", "O_RDONLY", "O_WRONLY", "O_RDWR"}
-_GIVE_WORK_PATHS = {"mkdtemp", "mkstemp", "TemporaryDirectory", "NamedTemporaryFile"}
+_GIVE_WORK_PATHS = {"mkdtemp", "mkstemp", "mktemp", "TemporaryDirectory", "NamedTemporaryFile"}
+_GIVE_PIDS = {"getpid", "current_process"}
+_GIVE_UNIQUE_NAMES = {"uuid1", "uuid4", "token_hex"}
+_UNIQUE_NAME = re.compile("[0-9a-f]{8}")
+_LONGEST_PATH = 4096
 _MOST_LOOKED_AT = 64
 _SET_BY_FUNCTOOLS = {*functools.WRAPPER_ASSIGNMENTS, "__wrapped__", "cache_parameters"}
 _given: dict[int, Any] = {}
@@ -78,14 +83,12 @@ def worth_sending(entries: list[Entry], function: Any, names: Collection[str]) -
     """
     has_effects, signs = effects_of(function)
     is_compiled = any(map(is_users_extension, names))  # What it has set up in such a module does not travel.
-    has_work_paths, pid = not _GIVE_WORK_PATHS.isdisjoint(names), str(os.getpid()) if "getpid" in names else ""
     least_address = 2**32 if _GIVE_ADDRESSES.isdisjoint(names) else 2**16
     has_descriptors, bounds = not _GIVE_DESCRIPTORS.isdisjoint(names), functools.cache(_mapped_bounds)
 
     def is_local(part: Any) -> bool:
         if type(part) is str or issubclass(type(part), PurePath):
-            is_work_path = has_work_paths and any(map(os.path.exists, (part, os.path.dirname(part))))
-            return is_work_path or bool(pid and pid in str(part))
+            return _is_work_path(part, names)
         if type(part) is int and part >= least_address:
             return bisect.bisect(bounds(), part) % 2 == 1
         return type(part) is int and has_descriptors and os.path.exists(f"/proc/self/fd/{part}")
@@ -100,6 +103,19 @@ def worth_sending(entries: list[Entry], function: Any, names: Collection[str]) -
         return any(is_local(each) for part in near for each in referents(part)[:_MOST_LOOKED_AT])
 
     return [entry for entry in entries if not stays_here(entry.value)]
+
+
+def _is_work_path(path: str | PurePath, names: Collection[str]) -> bool:
+    """Whether a function that reaches `names` may have chosen it so that no other process uses it."""
+    if len(text := str(path)) > _LONGEST_PATH:
+        return False
+    if any(each in names for each in _GIVE_PIDS) and str(os.getpid()) in text:
+        return True
+    is_unique = any(each in names for each in _GIVE_UNIQUE_NAMES) and _UNIQUE_NAME.search(text)
+    if not is_unique and not any(each in names for each in _GIVE_WORK_PATHS):
+        return False
+    places = text, os.path.dirname(text), *map(str, PurePath(text).parents[:-1])
+    return bool(is_unique and type(path) is not str) or any(map(os.path.exists, places))
 
 
 def _mapped_bounds() -> list[int]:
