@@ -175,6 +175,15 @@ def test_values_take_the_python_integers_of_initial(anywhere, value):
     assert [*found] == [300 * int(np.max(value))] * 2
 
 
+@pytest.mark.parametrize("kinds", [("Series", "array"), ("array", "Series"), ("DataFrame", "array")], ids=str)
+def test_python_integers_of_initial_reach_across_numpy_and_pandas(kinds):
+    pd = pytest.importorskip("pandas")
+    makers = {"array": np.array, "Series": pd.Series, "DataFrame": lambda row: pd.DataFrame([row])}
+    value, initial = makers[kinds[0]](np.full(2, 10**17)), makers[kinds[1]](np.zeros(2, object))
+    found = treefold.serial_map_reduce(lambda _: value, operator.add, range(300), initial=initial)
+    assert [*np.ravel(found)] == [300 * 10**17] * 2
+
+
 @pytest.mark.parametrize("starts_from_a_frame", [False, True])
 def test_frames_with_two_columns_of_one_name(anywhere, starts_from_a_frame):
     pd = pytest.importorskip("pandas")

@@ -57,8 +57,9 @@ def promote(initial: Any, value: Any, *, op: Any, leafwise: bool) -> Any:
         value = np.asarray(value)  # A plain array takes no notice of the mask.
     if hasattr(value, "tocsr") and np.isscalar(initial) and op not in PRODUCTS:  # `0 + matrix` is the matrix.
         return value
-    if type(initial) is np.ndarray and initial.dtype == object and isinstance(value, np.ndarray | np.generic):
-        return value if number_type(value) is None else value.astype(object)
+    is_an_array = isinstance(value, np.ndarray | np.generic) or _is_a_column(value)
+    if is_an_array and _holds_objects(initial) and number_type(value) is not None:
+        return value.astype(object)
     if _repeats_a_column(value):
         return _promote_by_position(initial, value, op)
     if columns := _columns_of(value):
@@ -74,6 +75,11 @@ def promote(initial: Any, value: Any, *, op: Any, leafwise: bool) -> Any:
     if type(value) is Window:
         return cast(value, wide)
     return value.astype(wide) if hasattr(value, "astype") else value.cast(wide)
+
+
+def _holds_objects(value: Any) -> bool:
+    is_an_array = type(value) is np.ndarray or _is_a_column(value)
+    return is_an_array and isinstance(value.dtype, np.dtype) and value.dtype == object
 
 
 def _columns_of(value: Any) -> dict[Any, Any]:
