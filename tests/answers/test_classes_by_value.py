@@ -95,6 +95,28 @@ CLASSES = {
             factor = 3
         fn = lambda i: FILTERS[0].factor * i * len(FILTERS)
     """,
+    "a NewType in a module's class": """
+        # file: units.py
+        import typing
+        Km = typing.NewType("Km", float)
+        @dataclasses.dataclass
+        class Line:
+            length: Km
+        # main
+        import units
+        fn = lambda i: [dataclasses.fields(units.Line)[0].type is units.Km]
+    """,
+    "a pydantic default that was changed and not rebuilt": """
+        # needs: pydantic
+        # file: settings.py
+        import pydantic
+        class Config(pydantic.BaseModel):
+            gain: float = 2.0
+        # main
+        import settings
+        settings.Config.model_fields["gain"].default = 5.0
+        fn = lambda i: settings.Config().gain
+    """,
     "weak containers": """
         import weakref
         @dataclasses.dataclass(frozen=True)
@@ -104,6 +126,12 @@ CLASSES = {
         by_name = weakref.WeakValueDictionary(enumerate(stations))
         gains, live = weakref.WeakKeyDictionary(dict.fromkeys(stations, 10)), weakref.WeakSet(stations)
         fn = lambda i: [i in by_name, gains.get(Station(i)), Station(i) in live]
+    """,
+    "a frame that fills its caches when it is read": """
+        # needs: pandas
+        import pandas as pd
+        picks = pd.DataFrame({"time": np.arange(240.0)}, index=np.arange(240) % 24)
+        fn = lambda i: float(picks.loc[i, "time"].sum())
     """,
     "keys that are attributes": """
         class Header(dict):

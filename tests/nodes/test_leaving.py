@@ -208,6 +208,17 @@ def test_an_item_that_fails_once_its_node_has_sigterm_is_mapped_elsewhere(site, 
         assert job.result() == 8
 
 
+def test_a_worker_that_alone_gets_sigterm_is_named_if_busy_and_replaced_if_idle(site):
+    with treefold.Cluster(site.start(), key=site.key) as cluster:
+        idle = psutil.Process(cluster.map_reduce(lambda _: os.getpid(), max, range(1)))
+        idle.terminate()
+        idle.wait(60)
+        time.sleep(0.3)  # for the zygote to tell the node
+        assert cluster.map_reduce(abs, operator.add, range(4), retries=0) == 6
+        with pytest.raises(treefold.WorkerCrashed, match="signal 15"):
+            cluster.map_reduce(lambda _: signal.raise_signal(signal.SIGTERM), max, range(1), retries=0)
+
+
 def test_a_sigterm_to_the_workers_too_uses_up_no_retry(site):
     first = site.start()
     with treefold.Cluster(first, key=site.key) as cluster:

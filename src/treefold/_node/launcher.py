@@ -20,9 +20,9 @@ from .._supervision.orphans import end_all_children, worker_of
 from .._supervision.protocol import Exited, Fork, Forked, Kill, NotForked
 from .._supervision.tempfolder import new_parent, sweep, sweep_all
 from .footprint import children_of, own_bytes, parent_of
-from .processes import WorkerProcess
+from .processes import EXIT_S, WorkerProcess
 
-OWN_SIGTERM_S = 1.0
+OWN_SIGTERM_S = EXIT_S / 2
 
 
 class Launcher:
@@ -119,7 +119,8 @@ class Launcher:
             process = self.processes.pop(message.worker)
             process.close(0)
             self._on_refused(process, OSError(message.errno, os.strerror(message.errno)))
-        elif message.code == -signal.SIGTERM:  # If the machine is shutting down, the node's own is about to be heard.
+        elif message.code == -signal.SIGTERM and self.processes[message.worker].task:
+            # If the machine is shutting down, the node's own is about to be heard.
             self._loop.call_later(OWN_SIGTERM_S, self._exited, message.worker, message.code)
         else:
             self._exited(message.worker, message.code)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from treefold._errors import NotSerializable
-from treefold._pack.packages import is_library_module
+from treefold._pack.packages import is_importable, is_library_module
 from treefold._python.objects import SENTINEL
 
 _STARS = {typing.TypeVarTuple: "*", typing.ParamSpec: "**"}
@@ -109,8 +109,7 @@ def _sentinel(name: str, text: str, module: str) -> Any:
 
 def _reduce_new_type(hint: Any) -> Any:
     """Its own pickle is only a name."""
-    is_a_librarys = is_library_module(hint.__module__) and hasattr(sys.modules[hint.__module__], hint.__name__)
-    return NotImplemented if is_a_librarys else (typing.NewType, (hint.__name__, None), dict(vars(hint)))
+    return NotImplemented if is_importable(hint) else (typing.NewType, (hint.__name__, None), dict(vars(hint)))
 
 
 def _reduce_type_variable(variable: Any) -> Any:

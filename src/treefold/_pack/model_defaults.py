@@ -8,8 +8,21 @@ from treefold._python.objects import ATOMS, walk
 
 
 def plain_defaults(kind: type) -> dict[str, Any]:
+    """Those in force. A change to a field counts only once the model has been rebuilt."""
     fields = vars(kind).get("__pydantic_fields__", {})
-    return {name: field.default for name, field in fields.items() if type(field.default) in ATOMS}
+    defaults = {name: field.default for name, field in fields.items()} | _compiled_defaults(kind)
+    return {name: default for name, default in defaults.items() if name in fields and type(default) in ATOMS}
+
+
+def _compiled_defaults(kind: type) -> dict[str, Any]:
+    for part in walk([vars(kind).get("__pydantic_core_schema__")], _parts_of, ends=()):
+        if (
+            type(part) is dict
+            and part.get("cls") is kind
+            and type(fields := part.get("schema", {}).get("fields")) is dict
+        ):
+            return {name: each["schema"]["default"] for name, each in fields.items() if "default" in each["schema"]}
+    return {}
 
 
 def set_defaults(kind: type, callers: dict[str, Any]) -> None:
