@@ -61,7 +61,8 @@ class GlobalsAtSubmit:
             own_classes[space] = [each for each in values if issubclass(type(each), type) and each.__module__ == space]
             self._bound |= {kind: dict(vars(kind)) for kind in own_classes[space]}
         imports_unseen_code = not (reach.names.isdisjoint(_IMPORT_BY_NAME) and all(map(_is_known, reach.modules)))
-        may_meet_any = imports_unseen_code or any(map(_LOADS_OBJECTS.search, {*reach.names, *reach.modules}))
+        used = (each for each in reach.modules if not each.startswith("cloudpickle"))  # Our own pickles name that.
+        may_meet_any = imports_unseen_code or any(map(_LOADS_OBJECTS.search, {*reach.names, *used}))
         met = [space for space in spaces if may_meet_any or space in reach.spaces]
         code = {space: _names_of(space, self._bound[space], own_classes[space]) for space in met}
         named = reach.names.union(*code.values())
