@@ -1,5 +1,6 @@
 """A node that is busy is not lost."""
 
+import contextlib
 import ctypes
 import os
 import time
@@ -52,7 +53,8 @@ def test_saturated_cores_and_links(new_stage):
     for host in stage.hosts:
         for pid in stage.bed.pids(host):
             for thread in os.listdir(f"/proc/{pid}/task"):
-                os.sched_setaffinity(int(thread), core)
+                with contextlib.suppress(ProcessLookupError):  # It has ended since the listing.
+                    os.sched_setaffinity(int(thread), core)
     trace, drivers = stage.trace, [stage.cluster.start_driver() for _ in range(2)]
 
     def spin(*_):
