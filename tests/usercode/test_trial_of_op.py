@@ -4,6 +4,7 @@ import collections
 import contextlib
 import copy
 import dataclasses
+import fractions
 import functools
 import math
 import operator
@@ -69,6 +70,17 @@ WRONG = {
     "a product of int64 from a float": (lambda i: np.int64(i + 1), lambda a, b: a * b, {"initial": 1.0}),
     "huge float32 from a double": (lambda i: np.float32(1e37), lambda a, b: a + b + 0, {"initial": np.float64(0)}),
     "tiny float32 products": (lambda i: np.float32(0.05), lambda a, b: a * b, {"initial": np.float64(1)}),
+    "int64 from Python's integers": (
+        lambda i: np.full(2, 10**17),
+        lambda a, b: a + b + 0,
+        {"initial": np.zeros(2, object)},
+    ),
+    "int64 from a fraction": (lambda i: np.int64(10**17), lambda a, b: a + b + 0, {"initial": fractions.Fraction()}),
+    "a product modulo a large prime": (
+        lambda i: (i, np.full(2, 2 if i < 32 else 1)),
+        lambda a, b: (a[0] + b[0], a[1] * b[1] % (2**61 - 1)),
+        {"initial": (0, np.ones(2, object))},
+    ),
     "narrow sums from a wide initial": (lambda i: np.ones(3, "u1"), lambda a, b: a + b + 0, {"initial": np.zeros(3)}),
 }
 
@@ -109,6 +121,16 @@ SOUND = {
         {"initial": (math.inf, -math.inf)},
     ),
     "int64 counts from a float": (lambda i: np.full(3, i), lambda a, b: a + b + 0, {"initial": np.zeros(3)}),
+    "int64 counts from Python's integers": (
+        lambda i: np.full(3, i),
+        lambda a, b: a + b + 0,
+        {"initial": np.zeros(3, object)},
+    ),
+    "a product modulo a small prime": (
+        lambda i: np.full(2, 10**8 + i),
+        lambda a, b: a * b % (10**9 + 7),
+        {"initial": np.ones(2, object)},
+    ),
     "float32 images from doubles": (lambda i: np.float32(noise(i)), lambda a, b: a + b + 0, {"initial": np.zeros(100)}),
     "float32 rotations from doubles": (
         lambda i: np.float32(np.linalg.qr(noise(i)[:9].reshape(3, 3))[0]),
@@ -142,6 +164,9 @@ def test_an_associative_op_gives_the_loops_value(anywhere, name):
     found = anywhere(fn, op, range(40), **options)
     expected = functools.reduce(op, map(fn, range(40)), *copy.deepcopy(options).values())
     arrange = np.sort if "unordered" in name else np.asarray
+    if np.asarray(expected).dtype == object:
+        assert [*found] == [*expected]
+        return
     np.testing.assert_allclose(arrange(found), arrange(expected), rtol=1e-5, atol=1e-6)
 
 
@@ -173,6 +198,21 @@ def test_a_librarys_values_take_the_type_that_initial_gives_them(kind):
 def test_values_take_the_python_integers_of_initial(anywhere, value):
     found = anywhere(lambda _: value, operator.add, range(300), initial=np.zeros(2, object))
     assert [*found] == [300 * int(np.max(value))] * 2
+
+
+def test_a_ufunc_does_not_narrow_python_integers_beside_those_of_initial(anywhere):
+    assert [*anywhere(lambda _: 10**17, np.add, range(300), initial=np.zeros(2, object))] == [300 * 10**17] * 2
+
+
+@pytest.mark.parametrize("size", [5000, 125_000])
+def test_the_trial_of_large_values_sends_no_further_partials(size):
+    def fn(shot):
+        return noise(shot, size), [shot]
+
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        _, shots = cluster.map_reduce(fn, lambda a, b: (a[0] + b[0], a[1] + b[1]), range(8), rebalance=False)
+        sent = [node.partial_bytes_sent / (8 * size) for node in cluster.last_report.nodes]
+    assert shots == [*range(8)] and 1.8 < sum(sent) < 2.5, sent
 
 
 @pytest.mark.parametrize("kinds", [("Series", "array"), ("array", "Series"), ("DataFrame", "array")], ids=str)

@@ -30,7 +30,7 @@ from treefold._ops import joins
 from treefold._ops.gathering import only_gathers
 from treefold._ops.initial import NO_INITIAL
 from treefold._ops.plan import OpPlan
-from treefold._ops.trial import TRIAL_ITEMS, WithTrials, trial_stop
+from treefold._ops.trial import FirstValue, WithTrials, trial_stop
 from treefold._options import CallOptions
 from treefold._pack.packet import copy_memory, payload_for, to_message
 from treefold._partials.encoding import encode
@@ -75,7 +75,7 @@ class CheckpointedJob(PackedJob):
         self._digests: dict[Span, bytes] = {}
         self._stage = Stage("", (0, self.count))
         self._operands: dict[Span, Any] = {}
-        self._first_values: dict[int, Any] = {}
+        self._first_values: dict[int, FirstValue] = {}
         """Those of stages that are shorter than a trial of `op`, until a worker has merged its whole run."""
         self._earlier_bad_items: dict[int, str] = {}
 
@@ -153,14 +153,14 @@ class CheckpointedJob(PackedJob):
         stored = copy_memory(root) if root.readonly else root
         load = functools.partial(joins.load, [stored], span, self._originals(), self._frozen_op())
         value = self._as_at_the_call(load, applies_op=False)
-        for index in self._awaiting_a_trial(span):
-            if span[0] + TRIAL_ITEMS <= trial_stop(index) <= span[1]:
+        for index, each in self._awaiting_a_trial(span).items():
+            if each.is_tried_within(span):
                 del self._first_values[index]
         if type(value) is WithTrials:
             self._first_values |= value.first_values
         return value.value if type(value) is WithTrials else value
 
-    def _awaiting_a_trial(self, span: Span) -> dict[int, Any]:
+    def _awaiting_a_trial(self, span: Span) -> dict[int, FirstValue]:
         return {index: each for index, each in self._first_values.copy().items() if span[0] <= index < span[1]}
 
     def merge_here(self, nodes_processor: str, operands: dict[Span, Any], span: Span) -> list[Any]:

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
@@ -30,6 +31,7 @@ from treefold._ops.trial import (
     LARGEST_TRIAL_BYTES,
     REMEDY,
     TRIAL_ITEMS,
+    FirstValue,
     Operand,
     Trial,
     is_all_zeros,
@@ -79,7 +81,7 @@ class Folder:
         self.op = op
         self.plan = OpPlan(op)
         self.ownership = Ownership(op)
-        self.first_values: dict[int, Any] = {}
+        self.first_values: dict[int, FirstValue] = {}
         """Copies for the trial of `op`, by index."""
         self._callers_errors = errors_that_raise()
         self._initial, self._check_op = initial, check_op
@@ -266,12 +268,17 @@ class Folder:
             root = stack.pop()
         return densify(with_lists(root))
 
-    def try_op(self) -> None:
-        """Call when the items of a trial have all been mapped. It does nothing a second time."""
-        values, self.first_values = self.first_values, {}
-        trial = Trial(self.op, self._initial)
-        trial.on_values([trial.operand(values[index]) for index in sorted(values)])
-        reset_float_state()
+    def try_op(self, start: int = 0, stop: int = sys.maxsize) -> None:
+        """Call when all the items in that range have met. It does nothing a second time."""
+        runs: dict[Span, list[Any]] = {}
+        for index in sorted(self.first_values):
+            if self.first_values[index].is_tried_within((start, stop)):
+                value, run = self.first_values.pop(index)
+                runs.setdefault(run, []).append(value)
+        for run, values in runs.items():
+            trial = Trial(self.op, self._initial)
+            trial.on_a_run([*map(trial.operand, values)], run)
+            reset_float_state()
 
     def awaits_its_trial(self, value: Any, span: tuple[int, int]) -> bool:
         """Whether this is one of the two large values that `op` is tried on, which only a worker can do."""
@@ -302,12 +309,11 @@ class Folder:
 
     def _keep_for_the_trial(self, index: int, value: Any) -> None:
         if self._needs_a_trial(value) and not is_larger(value, LARGEST_TRIAL_BYTES):
-            self.first_values[index] = self.ownership.copy(value)
+            self.first_values[index] = FirstValue.of(self.ownership.copy(value), index)
 
     def _try_op_if_due(self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None) -> None:
         start, _, stop = bounds
-        if start + TRIAL_ITEMS == stop == trial_stop(start):
-            self.try_op()
+        self.try_op(start, stop)
         is_unknown = not (self.plan.listed or self.plan.gathering) and (not start or stop <= trial_stop(start))
         if is_unknown and _differ_in_parts(*stack[-2:]) and not all(map(self._needs_a_trial, stack[-2:])):
             self._try_pair(stack[-2:], again, are_unlike=True)  # A proof holds only for two values that are alike.

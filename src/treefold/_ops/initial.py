@@ -49,6 +49,8 @@ def promote(initial: Any, value: Any, *, op: Any, leafwise: bool) -> Any:
         ]
         return value if all(a is b for a, b in zip(parts, wider, strict=True)) else build(type(value), keys, wider)
     if type(value) in PYTHON_NUMBERS:  # A ufunc gives it one of numpy's types, which may be narrow.
+        if isinstance(op, np.ufunc) and _holds_objects(initial):
+            return np.full(initial.shape, value, object)
         is_numpys = isinstance(op, np.ufunc) and (start := number_type(initial)) is not None
         return np.result_type(start, value).type(value) if is_numpys and np.asarray(value).dtype != object else value
     if isinstance(initial, np.ndarray) and type(value) in (list, tuple):
@@ -177,13 +179,18 @@ def number_type(value: Any) -> Any:
     return dtype if isinstance(dtype, np.dtype) and dtype.kind in "biufc" else None
 
 
-def numeric_parts(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
-    """The numbers and arrays of numbers in a value, each with the way to write its place."""
-    if number_type(value) is not None:
+def leaves_of(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
+    """What its containers hold, each with the way to write its place."""
+    if number_type(value) is not None or not (kind := container_kind(value.__class__)):
         yield path, value
-    elif kind := container_kind(value.__class__):
-        for key, part in itertools.islice(children_of(value), _PARTS_COMPARED):
-            yield from numeric_parts(part, f"{path}.{key}" if kind == "dataclass" else f"{path}[{key!r}]")
+        return
+    for key, part in itertools.islice(children_of(value), _PARTS_COMPARED):
+        yield from leaves_of(part, f"{path}.{key}" if kind == "dataclass" else f"{path}[{key!r}]")
+
+
+def numeric_parts(value: Any) -> Iterator[tuple[str, Any]]:
+    """The leaves that are numbers or arrays of numbers."""
+    return ((path, leaf) for path, leaf in leaves_of(value) if number_type(leaf) is not None)
 
 
 def numeric_leaves(value: Any) -> Iterator[tuple[str, Any]]:

@@ -8,18 +8,21 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._core.tree import children, floor_power_of_two
+from treefold._core.tree import Span, children, floor_power_of_two, length
 from treefold._errors import NotAssociative
 from treefold._libraries.torch import is_tensor
 from treefold._ops.file_writes import refusing_writes
-from treefold._ops.initial import NO_INITIAL, number_type, numeric_leaves, numeric_parts
-from treefold._ops.variants import at_their_limit, counting, in_doubles, is_narrow, nudged
+from treefold._ops.initial import NO_INITIAL, leaves_of, number_type, numeric_leaves, numeric_parts
+from treefold._ops.variants import at_their_limit, counting, is_narrow, nudged, widened
+from treefold._python.objects import is_larger
 from treefold._values.compare import clear_differences, differences, distances, last_place, summarize
 from treefold._values.ownership import Ownership
 
 TRIAL_ITEMS = 8
 LARGEST_TRIAL_BYTES = 1 << 20
 """Larger values are not kept until the trial. Two of them are tried where they meet."""
+_LARGEST_CARRIED_BYTES = 16 << 10
+_FEWEST_VALUES = 4  # With fewer and no `initial`, the tree is the left fold.
 _SURELY_ROUNDING, _NOISE_TIMES, _NUDGES = 64, 16, 3
 _DOUBLINGS, _OVERFLOW_GAP = 20, 0.01
 _MOST_PLACED = 1 << 20  # A larger array is never sorted.
@@ -28,11 +31,27 @@ Operand = Callable[[], Any]
 """It gives a new copy of one value."""
 
 
+class FirstValue(NamedTuple):
+    """A copy of one item's value, and the items with whose values it is tried."""
+
+    value: Any
+    run: Span
+
+    @classmethod
+    def of(cls, value: Any, index: int) -> "FirstValue":
+        """Large ones are tried as soon as there are enough, so that they seldom cross the network."""
+        count = _FEWEST_VALUES if is_larger(value, _LARGEST_CARRIED_BYTES) else TRIAL_ITEMS
+        return cls(value, (start := index - index % count, start + count))
+
+    def is_tried_within(self, span: Span) -> bool:
+        return span[0] <= self.run[0] and self.run[1] <= span[1]
+
+
 class WithTrials(NamedTuple):
     """A partial carries what a trial needs up the tree, to the merge in which all the trial's items meet."""
 
     value: Any
-    first_values: dict[int, Any]
+    first_values: dict[int, FirstValue]
 
 
 def trial_stop(index: int) -> int:
@@ -63,21 +82,26 @@ class Trial:
         return functools.partial(self._ownership.copy, value)
 
     def on_values(self, values: list[Operand]) -> None:
-        fewest = 2 if self._initial else 4  # With fewer, the tree is the left fold.
-        if len(values) < fewest:
+        if len(values) < (2 if self._initial else _FEWEST_VALUES):
             return
         with _only_a_difference_counts(), refusing_writes(self._op, values[0]()):
             serial, narrow = _Described(self._loop(values)), dict[str, Any]()
             self._compare(serial, lambda: self._loop(values), lambda: self._grouped(values, narrow), values)
             for path, wide in serial.types.items():
-                if not (_has_less_range(own := narrow.get(path), wide) and serial.shape == _shape(values[0]())):
+                if not (_has_less_range(own := narrow.get(path), wide) and self._keeps_the_shape(values)):
                     continue
                 if (
                     self._may_overflow(values[0])
                     if is_narrow(own)
-                    else len(values) > 2 and self._outgrows(values, path)
+                    else len(values) > 2 and self._outgrows(values, path, wide)
                 ):
                     raise _error(f"A loop would accumulate `result{path}` in {wide}, and the tree in {narrow[path]}")
+
+    def on_a_run(self, values: list[Operand], run: Span) -> None:
+        """A short one has few sums that a loop carries on from, so its halves are also tried the other way round."""
+        self.on_values(values)
+        if length(run) == len(values) == _FEWEST_VALUES:
+            self.on_values(values[2:] + values[:2])
 
     def on_a_pair(self, left: Operand, right: Operand, *, are_unlike: bool = False) -> None:
         """For values that are too large to keep. Without `initial`, a third operand has to be one of them again."""
@@ -147,6 +171,9 @@ class Trial:
         plain, *others = (_Described(result).summary for result in results)
         return any(not clear_differences(plain, other, []) for other in others)
 
+    def _keeps_the_shape(self, values: list[Operand]) -> bool:
+        return bool(_shape(self._tree(values)) == _shape(values[0]()))
+
     def _may_overflow(self, value: Operand) -> bool:
         """A maximum cannot, so its narrow type does no harm."""
         if any(
@@ -166,13 +193,13 @@ class Trial:
                 return True
         return False
 
-    def _outgrows(self, values: list[Operand], path: str) -> bool:
+    def _outgrows(self, values: list[Operand], path: str, loops_type: Any) -> bool:
         """Whether some millions of such values would overflow an int64 or a float32. A product's would."""
         narrow = self._tree(values)
-        wide = self._tree([self.operand(in_doubles(each())) for each in values])
+        wide = self._tree([self.operand(widened(each(), is_exact=loops_type.kind == "O")) for each in values])
         with np.errstate(all="ignore"):
             for _ in range(_DOUBLINGS):
-                own, right = (dict(numeric_parts(each))[path] for each in (narrow, wide))
+                own, right = (_as_floats(dict(leaves_of(each))[path]) for each in (narrow, wide))
                 if _has_left_its_range(own, right):
                     return True
                 if not np.isfinite(right).all() or np.shape(own) != np.shape(dict(numeric_parts(values[0]()))[path]):
@@ -222,7 +249,8 @@ class _Described:
     """What is needed of a value, which may be too large to keep."""
 
     def __init__(self, value: Any) -> None:
-        self.text, self.types, self.shape = reprlib.repr(value), dict(numeric_leaves(value)), _shape(value)
+        self.text, self.shape = reprlib.repr(value), _shape(value)
+        self.types = {path: np.dtype(object) for path, _ in leaves_of(value)} | dict(numeric_leaves(value))
         self.is_array = isinstance(value, np.ndarray)
         self.summary = summarize(value, in_order=False)  # The order of a heap or of `list(set(a + b))` is no promise.
         arrays = {path: part for path, part in numeric_parts(value) if type(part) is np.ndarray}
@@ -237,6 +265,11 @@ def _shape(value: Any) -> Any:
     return len(value) if isinstance(value, list | tuple) else getattr(value, "shape", None)
 
 
+def _as_floats(numbers: Any) -> Any:
+    """If they are Python's own, for which numpy has few functions."""
+    return np.asarray(numbers, complex) if np.asarray(numbers).dtype == object else numbers
+
+
 def _has_left_its_range(own: Any, right: Any) -> bool:
     """A float's rounding also doubles with each squaring, so only infinity and zero count for one."""
     if np.asarray(own).dtype.kind in "fc":
@@ -247,7 +280,7 @@ def _has_left_its_range(own: Any, right: Any) -> bool:
 def _has_less_range(narrow: Any, wide: Any) -> bool:
     if not (isinstance(narrow, np.dtype) and isinstance(wide, np.dtype)):
         return False
-    return wide.itemsize > narrow.itemsize or (narrow.kind in "iu" and wide.kind in "fc")
+    return wide.itemsize > narrow.itemsize or (narrow.kind in "iu" and wide.kind in "fcO")
 
 
 def _error(evidence: str) -> NotAssociative:

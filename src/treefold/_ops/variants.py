@@ -42,14 +42,15 @@ def at_their_limit(value: Any, *, is_upper: bool) -> Any:
     return _with_numbers(value, fill)
 
 
-def in_doubles(value: Any) -> Any:
-    """Its numpy numbers have the widest of the usual types."""
-    return _with_numbers(
-        value,
-        lambda part: (
-            part.astype(np.promote_types(part.dtype, float)) if isinstance(part, np.ndarray | np.generic) else part
-        ),
-    )
+def widened(value: Any, *, is_exact: bool) -> Any:
+    """Its numpy numbers have the widest of the usual types. If it `is_exact`, its integers are Python's."""
+
+    def widen(part: Any) -> Any:
+        if not isinstance(part, np.ndarray | np.generic):
+            return part
+        return part.astype(object if is_exact and part.dtype.kind in "iu" else np.promote_types(part.dtype, float))
+
+    return _with_numbers(value, widen)
 
 
 def counting(value: Any, reversed_axis: int | None = None) -> Any:

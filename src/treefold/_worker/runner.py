@@ -19,7 +19,7 @@ from treefold._libraries import gpu_arrays
 from treefold._libraries import table as libraries
 from treefold._ops import joins
 from treefold._ops.gathering import joinable
-from treefold._ops.trial import TRIAL_ITEMS, WithTrials, trial_stop
+from treefold._ops.trial import WithTrials
 from treefold._pack.exceptions import capture, rebuild
 from treefold._pack.identity import Originals
 from treefold._pack.manifest import Manifest
@@ -153,14 +153,13 @@ class Runner:
 
     def _try_a_last_run(self, span: Span, job: LoadedJob) -> None:
         """The end of the items may cut a trial's run short."""
-        if span[1] == self._manifest.item_count and span[0] + TRIAL_ITEMS <= trial_stop(span[1] - 1):
-            job.folder.try_op()
+        if span[1] == self._manifest.item_count:
+            job.folder.try_op(span[0])
 
     def _encode(self, value: Any, span: Span, job: LoadedJob, operand_bytes: int = 0) -> Encoded:
         folder = job.folder
         self._try_a_last_run(span, job)
         first_values = {index: each for index, each in folder.first_values.items() if span[0] <= index < span[1]}
-        first_values = first_values if span[1] <= trial_stop(span[0]) else {}
         if first_values:
             return encode(WithTrials(value, first_values), None, job)
         is_awaited = folder.awaits_its_trial(value, span)
