@@ -10,7 +10,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `cached_output_folder_differs_in_workers` | Nothing tells a run's output folder from a worker's scratch folder. | Refuse, and let the user say which. |
 | `writes_to_what_a_cache_holds_are_missed`, `write_under_singledispatch_is_missed` | The watch skips a cache's attributes, closures, lazy fields and registries. | Follow them, and mark a lazy field when it is first seen. |
 | `stale_copy_is_read_unchecked` | A fork cannot ask the caller, and `DirEntry.stat` is not wrapped. | Log a fork's looks, and check them after the task. |
-| `object_initial_overflows` | Only known ops widen their values. | Refuse where the trial shows a narrower type. |
 | `traced_function_sees_a_later_global`, `key_that_keeps_its_hash_is_not_found` | JAX keeps no record of what it froze. Workers have another hash seed. | None known that is cheap. |
 | `modules_thread_count_is_undone` | Letting it stand would change the bits of libraries that load later. | Give it only to child programs. |
 | `k18_unchanged_inputs_never_resume`, `lost_node_with_a_local_copy_voids_the_save`, `hard_linked_input_never_resumes`, `backup_of_the_model_ends_the_job` | A file is known only by its size and times. | Compare a digest when the times differ. |
@@ -20,7 +19,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `ended_jobs_model_exceeds_memory`, `paused_caller_keeps_spilled_memory` | The ledger frees pages of which a worker or a transfer still has a view. | Memory is free when its last view has gone. |
 | `paused_callers_promise_slows_others` | A silent driver's unnamed blocks stay promised. | Its job holds no promise. |
 | `equal_array_is_sent_again` | An array's offset modulo 64 is in its blocks' digests. | Nodes store blocks shifted. |
-| `op_trial_sends_five_partials` | Large values travel up the tree for the trial, so that every layout has one verdict. | Map those items again where the trial runs. |
 | `copyreg_is_forgotten_for_values`, `expression_cannot_see_the_scripts_globals` | `copyreg`'s table, and globals that only a string names, do not travel. | Send them. |
 | `drain_through_a_forwarder_fails`, `cancel_meets_a_dead_callers_job`, `two_names_start_two_nodes` | Only a refusal proves a leave. Dead callers' jobs count. Hosts are merged by name. | Have the node say so, mark such jobs, and resolve names first. |
 

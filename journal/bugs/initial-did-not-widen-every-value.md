@@ -7,4 +7,4 @@
 - **Cost:** a long list in `initial` travels whole.
 - **Test:** `tests/usercode/test_trial_of_op.py::test_an_associative_op_gives_the_loops_value`, `test_a_librarys_values_take_the_type_that_initial_gives_them`
 - **Found later:** a frame with two columns of one name raised `RecursionError` (`frames_with_a_repeated_column_cannot_be_summed`), so its columns are now taken by position. An `initial` of Python integers did not widen int64 values, which overflowed (`object_initial_does_not_widen`); it does now. Tests: `test_frames_with_two_columns_of_one_name`, `test_values_take_the_python_integers_of_initial`.
-- **Found after that:** the overflow remained where one of the two was numpy's and the other pandas'. Test: `test_python_integers_of_initial_reach_across_numpy_and_pandas`. It is not mended for an `op` that is not a known sum or product, nor for Python integers under `np.add`.
+- **Found after that:** the overflow remained where one of the two was numpy's and the other pandas'. Test: `test_python_integers_of_initial_reach_across_numpy_and_pandas`. For other ops, see `int64-overflowed-beside-python-integers.md`.

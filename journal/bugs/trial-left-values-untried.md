@@ -5,5 +5,5 @@
 - **Fix:** every run of tried items takes values up to 1 MiB, and a pair of larger ones. Its values travel to the merge that has all eight. A proved `op` is tried where unlike values meet among the tried items, or if `initial` is unlike them.
   Arrays of their operands' shape are compared in order, unless `op` is seen to ignore its operands' order, as a top-k does.
   An `op` that is wrong only on values that are never tried still passes. The only cure is to refuse every `op` that is not proved, and the result is the tree's value, as the contract says.
-- **Cost:** log2(items) trials of larger values. A partial that ends among tried items carries up to 7 MiB more.
+- **Cost:** log2(items) trials of larger values. For what a partial carries, see `trial-sent-five-partials.md`.
 - **Test:** `tests/usercode/test_trial_of_op.py::test_an_op_whose_tree_is_not_its_loop_is_refused`
