@@ -122,6 +122,54 @@ def test_a_write_is_refused_with_its_remedy(once, program, words, offers_scratch
     assert offers_scratch in (None, "scratch=" in str(refusal.value))
 
 
+OWN_LAZY = """
+class lazy_property:
+    def __init__(self, compute):
+        self.compute = compute
+    def __get__(self, owner, kind=None):
+        return self if owner is None else vars(owner).setdefault(self.compute.__name__, self.compute(owner))
+class Survey:
+    @lazy_property
+    def seen(self):
+        return set()
+survey = Survey()
+"""
+LATE = "# file: late.py\n{}\n# main\ndef seen():\n    import late\n    return late.{}"
+OWNER = """
+class Owner:
+    def __init__(self):
+        self.seen = set()
+    def get(self, _):
+        return self.seen
+"""
+HOLDERS = {
+    "attribute of a cache": "held = functools.cache(lambda: 1)\nheld.seen = set()\nseen = lambda: held.seen",
+    "the same in a list": "held = [functools.cache(abs)]\nheld[0].seen = set()\nseen = lambda: held[0].seen",
+    "cached closure": "make = functools.cache(lambda: lambda held=set(): held)\nseen = lambda: make()()",
+    "tuple of closures": "make = functools.cache(lambda: (lambda held=set(): held,))\nseen = lambda: make()[0]()",
+    "cached class": "make = functools.cache(lambda: type('Made', (), {'seen': set()}))\nseen = lambda: make().seen",
+    "own lazy property": OWN_LAZY + "seen = lambda: survey.seen",
+    "cache of a late module": LATE.format("seen = functools.cache(lambda: set())", "seen()"),
+    "class of a late module": LATE.format("class Held:\n    seen = set()", "Held.seen"),
+    "registered method": OWNER
+    + "pick = functools.singledispatch(abs)\npick.register(int, Owner().get)\nseen = lambda: pick(1)",
+    "decorated method": OWNER + "picks = [functools.lru_cache(0)(Owner().get)]\nseen = lambda: picks[0](1)",
+    "attribute of a dispatcher": "pick = functools.singledispatch(abs)\npick.seen = set()\nseen = lambda: pick.seen",
+}
+
+
+@table(HOLDERS)
+def test_a_write_is_seen_however_its_target_is_held(once, program):
+    """Only a worker's first item changes it."""
+    once.refused(Program(program.text + "\nfn = lambda i: [not seen(), seen().add(1)][0]"), treefold.ImpureFunction)
+    once.same(Program(program.text + "\nfn = lambda i: len(seen()) + i"))
+
+
+def test_a_write_to_a_value_of_a_cache_that_a_worker_made(once):
+    text = "make = functools.cache(lambda: functools.cache(lambda: []))\nfn = lambda i: make()().append(i) or i"
+    once.refused(Program(text), treefold.ImpureFunction)
+
+
 def test_the_refusal_comes_before_the_other_items_run(clusters, tmp_path):
     seen = []
 
@@ -179,6 +227,11 @@ NO_WRITES = {
     "cached property of a cached value": LAZY + "make = functools.cache(lambda: Shot())\nfn = lambda i: make().samples",
     "cached property of shared items": LAZY + "items = [Shot() for _ in range(501)] * 2\nfn = lambda it: it.samples",
     "cached property that is listed": LAZY + "fn, options = lambda i: shot.samples.fill(i) or i, dict(scratch=[shot])",
+    "own lazy property that is listed": OWN_LAZY
+    + "fn, options = lambda i: survey.seen.add(i) or i, dict(scratch=[survey])",
+    "late module's lazy parts": LATE.format(OWN_LAZY + "import enum\nMode = enum.Flag('Mode', 'A B C')", "survey.seen")
+    + " or {late.Mode(3).value}\nfn = lambda i: sum(seen())",
+    "cached factory": "make = functools.cache(lambda n: lambda x, w=[n]: x * w[0])\nfn = lambda i: make(i % 3)(i)",
     "some items seed": "fn, items = lambda i: i % 3 and (random.seed(i) or random.randrange(9)), range(1000)",
     "state that is set": "one = random.Random(1).getstate()\nfn = lambda i: [random.setstate(one), random.random()]",
     "seeded and put back": """

@@ -148,6 +148,13 @@ def test_what_a_worker_has_cached_lasts_one_job(one_worker, tmp_path):
         assert one_worker.map_reduce(lambda _: load(), max, range(2)) == text
 
 
+def test_so_does_what_it_has_cached_in_a_module_that_only_fn_imports(one_worker, write_module, tmp_path):
+    write_module("loader.py", "import functools\n@functools.lru_cache(8)\ndef load(path): return path.read_text()")
+    for text in "12":
+        (path := tmp_path / "model").write_text(text)
+        assert one_worker.map_reduce(lambda path: importlib.import_module("loader").load(path), max, [path]) == text
+
+
 def test_a_cached_set_up_runs_for_each_job(one_worker):
     once = functools.cache(lambda: np.set_printoptions(precision=1))
     assert [one_worker.map_reduce(lambda _: once() or str(np.ones(1) / 3), max, range(1)) for _ in "12"] == [

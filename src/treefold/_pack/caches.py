@@ -17,6 +17,8 @@ fill_listeners: list[Callable[[Any, Any], None]] = []
 """Each is called with a worker's cache and a value that it is about to keep."""
 
 CACHE: Any = type(functools.cache(len))
+_lru_cache = functools.lru_cache  # A worker replaces it.
+_listened_to: weakref.WeakSet[Any] = weakref.WeakSet()
 _tokens: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
 
@@ -33,6 +35,15 @@ def token_of(cache: Any) -> str:
     return _tokens.setdefault(cache, secrets.token_hex(8))
 
 
+def listened_to(cache: Any) -> Any:
+    """An empty one like it, which tells the `fill_listeners`."""
+    return _new_cache(cache.__wrapped__, cache.cache_parameters())
+
+
+def is_listened_to(cache: Any) -> bool:
+    return cache in _listened_to
+
+
 def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:
     def fill(*arguments: Any, **keywords: Any) -> Any:
         value = function(*arguments, **keywords)
@@ -40,6 +51,7 @@ def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:
             listener(own(), value)
         return value
 
-    cache = functools.update_wrapper(functools.lru_cache(**parameters)(fill), function)
+    cache = functools.update_wrapper(_lru_cache(**parameters)(fill), function)
     own = weakref.ref(cache)  # A cycle would keep its values until a collection.
+    _listened_to.add(cache)
     return cache

@@ -3,17 +3,19 @@
 import contextlib
 import functools
 import re
+import sys
 import threading
 import types
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 
 from treefold._libraries.row import WhatCounts
 from treefold._libraries.table import lazy_fields_of, lazy_for
+from treefold._pack.cache_entries import attributes_of
 from treefold._pack.caches import CACHE
-from treefold._pack.packages import is_library_module
+from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.snapshot import Snapshot
 from treefold._python.containers import attributes
 from treefold._python.objects import CONSTANTS, referents, shows_all_its_state
@@ -54,14 +56,36 @@ def _chooses_its_state(kind: type) -> bool:
     return any(hook in vars(base) for base in own for hook in PICKLING_HOOKS)
 
 
-def _is_a_librarys_decorator(value: Any) -> bool:
-    """What it keeps for itself, such as a cache, is not the user's state."""
+def is_a_librarys_decorator(value: Any) -> bool:
+    if type(value) is CACHE:
+        return True
     is_a_closure = type(value) is types.FunctionType and value.__closure__
     return bool(is_a_closure) and is_library_module(value.__globals__.get("__name__"))
 
 
-def _functions_in(cells: Iterable[types.CellType]) -> list[Any]:
-    return [each for each in referents(*cells) if type(each) is types.FunctionType]
+def held_for_the_user(decorator: Any) -> list[tuple[str, Any]]:
+    """What it calls, and the attributes that the program gave it. What it keeps for itself is not the user's state."""
+    held, own = [(".__wrapped__", vars(decorator).get("__wrapped__"))], attributes_of(decorator)
+    if type(decorator) is not CACHE:
+        cells = zip(decorator.__code__.co_freevars, map(referents, decorator.__closure__), strict=True)
+        held += [(name, each) for name, cell in cells for each in cell if _may_be_the_users(each)]
+        if top_of(decorator.__globals__["__name__"]) not in sys.stdlib_module_names:
+            return held
+        own = {name: each for name, each in own.items() if not callable(each)}
+        if type(own.get("registry")) is types.MappingProxyType:  # `singledispatch`
+            own["registry"] = [each for each in own["registry"].values() if not _is_a_librarys_code(each)]
+    return held + [(f".{name}", each) for name, each in own.items()]
+
+
+def _may_be_the_users(value: Any) -> bool:
+    called = value.func if type(value) is functools.partial else value
+    is_code = type(called) in (types.FunctionType, types.MethodType, CACHE)
+    return type(value) is types.FunctionType or (is_code and not is_library_module(called.__module__))
+
+
+def _is_a_librarys_code(value: Any) -> bool:
+    """A library may register more as its modules are imported."""
+    return type(value) is types.FunctionType and is_library_module(value.__module__)
 
 
 class LazyFields:
@@ -71,12 +95,14 @@ class LazyFields:
     and what it calls a cache never counts.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, tells_of_fills: Callable[[Any], bool] = lambda kind: kind is functools.cached_property) -> None:
+        """`tells_of_fills` says whether what a class of descriptors computes is put into `filled`."""
         self._thread = threading.local()
+        self._tells_of_fills: Callable[[Any], bool] = functools.cache(tells_of_fills)
         self.caches: dict[int, Any] = {}
         """The cached functions that it has met, by id."""
         self.filled: dict[tuple[int, str], Any] = {}
-        """What `functools.cached_property` has computed, by its object's id and its name."""
+        """What cached properties have computed, by its object's id and its name."""
         self._had: dict[int, tuple[Any, frozenset[str]]] = {}
         self._readers: dict[int, tuple[Any, WhatCounts | None]] = {}
 
@@ -93,9 +119,12 @@ class LazyFields:
     def _is_learning(self) -> bool:
         return getattr(self._thread, "is_first", False)
 
-    def knows(self, obj: Any) -> bool:
+    def unfilled(self, obj: Any) -> list[str]:
+        """The cached properties that a user's object lacked when it was first marked."""
         kind: Any = type(obj)
-        return id(obj) in self._had and not _is_a_librarys(kind)
+        if id(obj) not in self._had or _is_a_librarys(kind):
+            return []
+        return [name for name in cached_properties(kind) if name not in self._had[id(obj)][1]]
 
     def meet(self, obj: Any) -> None:
         if type(obj) is CACHE and self._is_learning:
@@ -120,6 +149,7 @@ class LazyFields:
             return fields
         if self._is_learning and id(obj) not in self._had:
             self._had[id(obj)] = obj, frozenset(name for name, each in fields.items() if _is_set(each))
+        told = () if is_a_librarys else {name for name, each in properties.items() if self._tells_of_fills(type(each))}
         had = self._had[id(obj)][1] if id(obj) in self._had else fields
 
         def is_lazy(name: Any, value: Any) -> bool:
@@ -130,8 +160,7 @@ class LazyFields:
                 return (is_new and (name.startswith("_") or name in properties)) or bool(_NAME_OF_A_CACHE.search(name))
             if name in had or name not in properties:
                 return False
-            is_told = type(properties[name]) is functools.cached_property
-            return not is_told or self.filled.get((id(obj), name), self) is value
+            return name not in told or self.filled.get((id(obj), name), self) is value
 
         return {name: each for name, each in fields.items() if not is_lazy(name, each)}
 
@@ -147,8 +176,8 @@ class WithoutLazyFields(Snapshot):
         self._lazy.meet(obj)
         if what_counts := self._lazy.what_counts(obj):
             return *self._itself(obj), [what_counts()]
-        if _is_a_librarys_decorator(obj):
-            return *self._itself(obj), [vars(obj).get("__wrapped__"), *_functions_in(obj.__closure__ or ())]
+        if is_a_librarys_decorator(obj):
+            return *self._itself(obj), [each for _, each in held_for_the_user(obj)]
         reduction = super().reducer_override(obj)
         if type(reduction) is not tuple or issubclass(type(obj), CONSTANTS):
             return reduction

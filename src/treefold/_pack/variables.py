@@ -4,6 +4,7 @@ import collections
 import contextlib
 import functools
 import itertools
+import operator
 import random
 import threading
 import types
@@ -15,7 +16,13 @@ import numpy as np
 from treefold._libraries.torch import is_torch_generator
 from treefold._pack.bundles import arrays_in
 from treefold._pack.caches import recipe_of
-from treefold._pack.lazy_fields import PICKLING_HOOKS, LazyFields, WithoutLazyFields
+from treefold._pack.lazy_fields import (
+    PICKLING_HOOKS,
+    LazyFields,
+    WithoutLazyFields,
+    held_for_the_user,
+    is_a_librarys_decorator,
+)
 from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot, digest_of
 from treefold._python.containers import attributes
@@ -29,6 +36,23 @@ _DEEPEST = 4
 _MOST_PARTS = 64
 _CONTAINERS = (np.ndarray, list, dict, set, bytearray, collections.deque)
 _GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
+
+
+class Telling:
+    """A worker puts it in the place of a lazy property's `__get__`. It counts as the function that it stands for."""
+
+    def __init__(self, get: Any, read: Callable[[Any, Callable[[], Any]], Any]) -> None:
+        """`read` is given the property's object, and what computes its value."""
+        self.__wrapped__, self._read = get, read
+
+    def __get__(self, descriptor: Any, kind: Any = None) -> Any:
+        return self if descriptor is None else functools.partial(self, descriptor)
+
+    def __call__(self, descriptor: Any, owner: Any, *rest: Any, **keywords: Any) -> Any:
+        return self._read(owner, functools.partial(self.__wrapped__, descriptor, owner, *rest, **keywords))
+
+    def __reduce__(self) -> Any:
+        return operator.getitem, ([self.__wrapped__], 0)
 
 
 def named_parts(value: Any, lazy: LazyFields | None = None) -> list[tuple[str, Any]] | None:
@@ -84,21 +108,20 @@ def _held_by_function(function: types.FunctionType) -> list[tuple[str, Any]]:
 def leaves(
     name: str, value: Any, exempt: Collection[int], lazy: LazyFields | None = None, above: tuple[int, ...] = ()
 ) -> Iterator[tuple[str, Any]]:
+    if type(value) is Telling:
+        value = value.__wrapped__
     if id(value) in exempt or id(value) in above:
         return
     parts = None if type(value) in ATOMS else named_parts(value, lazy)
+    if is_a_librarys_decorator(value):
+        parts = held_for_the_user(value)
+    elif type(value) is types.FunctionType and is_library_module(value.__globals__.get("__name__")):
+        parts = [(step, part) for step, part in parts or () if step == ".__wrapped__"]
     if parts is None or len(parts) > _MOST_PARTS or len(above) > _DEEPEST:
         yield name, value
         return
-    # What a library's decorator keeps for itself, such as a cache, is not the user's state.
-    is_decorator = type(value) is types.FunctionType and is_library_module(value.__globals__.get("__name__"))
     for step, part in parts:
-        if (
-            not is_decorator
-            or step == ".__wrapped__"
-            or (type(part) is types.FunctionType and not step.startswith("."))
-        ):
-            yield from leaves(extend_name(name, step), part, exempt, lazy, (*above, id(value)))
+        yield from leaves(extend_name(name, step), part, exempt, lazy, (*above, id(value)))
 
 
 def nearest_objects(values: list[Any], most: int) -> Iterator[Any]:

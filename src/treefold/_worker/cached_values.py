@@ -1,12 +1,18 @@
 """Notices changes to what cached functions and cached properties hold. Each value is marked as it is made."""
 
 import functools
+import types
 from collections.abc import Callable
 from typing import Any, ClassVar, NamedTuple
 
 from treefold._pack import caches
 from treefold._pack.lazy_fields import LazyFields
-from treefold._python.objects import is_immutable
+from treefold._pack.packages import is_library_module
+from treefold._pack.variables import Telling
+from treefold._python.containers import attributes
+from treefold._python.objects import ATOMS
+from treefold._worker import import_guard
+from treefold._worker.namespaces import Namespaces
 
 
 class _Entry(NamedTuple):
@@ -32,33 +38,50 @@ class CachedValues:
         while new := [cache for key, cache in list(self._lazy.caches.items()) if key not in self._of_functions]:
             for cache in new:
                 self._of_functions[id(cache)] = {}
-                for value in caches.results_in(cache):
-                    self._add(cache, value)
+                self._add_all(cache)
 
     def function_filled(self, cache: Any, value: Any) -> None:
-        if (entries := self._of_functions.get(id(cache))) is None:
-            return
-        if 4 * len(entries) > 5 * cache.cache_info().currsize:  # What it has dropped must not stay in memory.
-            for key in entries.keys() - map(id, caches.results_in(cache)):
-                self._check(entries.pop(key, None))
-        self._add(cache, value)
-        self.add_new_caches()
-
-    def property_filled(self, owner: Any, name: str, value: Any) -> None:
-        if self._lazy.knows(owner):
-            self._lazy.filled[id(owner), name] = value
-            entry = _Entry(f"what `{type(owner).__name__}.{name}` has cached", value, self._mark(value, True))
-            self._of_properties[id(owner), name] = entry
+        if id(cache) in self._of_functions:
+            self._forget_dropped(cache)
+            self._add(cache, value)
             self.add_new_caches()
+
+    def read_property(self, owner: Any, get: Callable[[], Any]) -> Any:
+        if not (names := self._lazy.unfilled(owner)):
+            return get()
+        before, result, now = dict(attributes(owner)), get(), attributes(owner)
+        for name in names:
+            value, key = now.get(name, self), (id(owner), name)
+            if value is not before.get(name, self) and value is not self._lazy.filled.get(key, self):
+                self._check(self._of_properties.get(key))
+                self._lazy.filled[key] = value
+                entry = _Entry(f"what `{type(owner).__name__}.{name}` has cached", value, self._mark(value, True))
+                self._of_properties[key] = entry
+                self.add_new_caches()
+        return result
 
     def changes(self) -> set[str]:
         for entries in [self._of_properties.values(), *map(dict.values, list(self._of_functions.values()))]:
             for entry in list(entries):
                 self._check(entry)
+        for cache in list(self._lazy.caches.values()):  # One that `setup` or a cached value has made tells nobody.
+            if id(cache) in self._of_functions and not caches.is_listened_to(cache):
+                self._forget_dropped(cache)
+                self._add_all(cache)
         return self._changed
 
+    def _forget_dropped(self, cache: Any) -> None:
+        """They must not stay in memory."""
+        if 4 * len(entries := self._of_functions[id(cache)]) > 5 * cache.cache_info().currsize:
+            for key in entries.keys() - map(id, caches.results_in(cache)):
+                self._check(entries.pop(key, None))
+
+    def _add_all(self, cache: Any) -> None:
+        for value in caches.results_in(cache):
+            self._add(cache, value)
+
     def _add(self, cache: Any, value: Any) -> None:
-        if not (is_immutable(value) or id(value) in self._of_functions[id(cache)]):
+        if not (_is_plain(value) or id(value) in self._of_functions[id(cache)]):
             name = f"what `{getattr(cache, '__name__', 'a function')}` has cached"
             self._of_functions[id(cache)][id(value)] = _Entry(name, value, self._mark(value, True))
 
@@ -67,19 +90,42 @@ class CachedValues:
             self._changed.add(entry.name)
 
 
+def _is_plain(value: Any) -> bool:
+    return all(map(_is_plain, value)) if type(value) in (tuple, frozenset) else type(value) in ATOMS
+
+
+def tell_of_fills(descriptor: type) -> bool:
+    """Make a class of lazy properties tell `CachedValues` what it gives. One that is compiled cannot."""
+    home = next(base for base in descriptor.__mro__ if "__get__" in vars(base))
+    if type(get := vars(home)["__get__"]) is types.FunctionType:
+        type.__setattr__(home, "__get__", Telling(get, _read_property))
+    return type(vars(home)["__get__"]) is Telling
+
+
+def _read_property(owner: Any, get: Callable[[], Any]) -> Any:
+    return CachedValues.current.read_property(owner, get) if CachedValues.current else get()
+
+
+def _function_filled(cache: Any, value: Any) -> None:
+    if CachedValues.current:
+        CachedValues.current.function_filled(cache, value)
+    if (job := Namespaces.current) and job.is_in_a_workers_own_module(f"{cache.__module__}."):
+        job.keep_workers_own_modules()  # The entry lasts one job.
+
+
 def install() -> None:
-    compute = functools.cached_property.__get__
+    plain = functools.lru_cache
 
-    def get(self: Any, owner: Any, kind: Any = None) -> Any:
-        """Python calls it only while the owner lacks the value."""
-        value = compute(self, owner, kind)
-        if CachedValues.current:
-            CachedValues.current.property_filled(owner, self.attrname, value)
-        return value
+    def listen(cache: Any) -> Any:
+        return cache if is_library_module(cache.__module__) else caches.listened_to(cache)
 
-    def function_filled(cache: Any, value: Any) -> None:
-        if CachedValues.current:
-            CachedValues.current.function_filled(cache, value)
+    @functools.wraps(plain)
+    def lru_cache(*arguments: Any, **keywords: Any) -> Any:
+        """No job brings the caches of a module that only workers import."""
+        made = plain(*arguments, **keywords)
+        if not import_guard.is_protected():
+            return made
+        return listen(made) if type(made) is caches.CACHE else lambda function: listen(made(function))
 
-    functools.cached_property.__get__ = get  # type: ignore[assignment, method-assign]
-    caches.fill_listeners.append(function_filled)
+    functools.lru_cache = lru_cache
+    caches.fill_listeners.append(_function_filled)

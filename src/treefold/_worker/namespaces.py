@@ -11,7 +11,7 @@ import itertools
 import sys
 import threading
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, ClassVar
 
 import numpy as np
@@ -163,19 +163,9 @@ def _empty(name: str) -> None:
 def note_workers_own(module: types.ModuleType, imports: set[str]) -> None:
     _workers_own[module.__name__] = module
     if Namespaces.current:
-        Namespaces.current.on_new_variables(list(_variables_of(module.__name__, module)))
+        Namespaces.current.on_new_variables([*_variables_of(module.__name__, module), *_members_in([module])])
         if not imports.isdisjoint(_emptied):  # It may have read or changed this job's values.
             Namespaces.current.keep_workers_own_modules()
-
-
-def forget_workers_own_modules() -> None:
-    """The next job imports them again."""
-    for name, module in _workers_own.items():
-        parent, _, last = name.rpartition(".")
-        if parent in sys.modules and globals_of(sys.modules[parent]).get(last) is module:
-            del globals_of(sys.modules[parent])[last]
-        sys.modules.pop(name, None)
-    _workers_own.clear()
 
 
 class Namespaces:
@@ -305,6 +295,9 @@ class Namespaces:
         modules: dict[Any, Any] = {name: module for name, (module, _) in _emptied.items() if type(module) is _Module}
         for space, module in (modules | _workers_own | self._own_modules | self._unnamed).items():
             yield from _variables_of(space, module)
+        yield from _members_in(
+            each for each in (_workers_own | self._own_modules).values() if type(each) is types.ModuleType
+        )
         yield from class_variables(owner for owner, _ in self._members.values() if isinstance(owner, type))
 
     def _swap_members(self) -> None:
@@ -317,6 +310,14 @@ class Namespaces:
 def _variables_of(space: Space, module: types.ModuleType) -> Variables:
     held = list(globals_of(module).items())
     return ((label(space, name), value) for name, value in held if not name.startswith("__"))
+
+
+def _members_in(modules: Iterable[types.ModuleType]) -> Variables:
+    """Of their classes, under the module's name."""
+    for module in modules:
+        classes = [each for each in globals_of(module).values() if issubclass(type(each), type)]
+        for name, value in class_variables(each for each in classes if each.__module__ == module.__name__):
+            yield label(module.__name__, name), value
 
 
 def _set_member(kind: Any, name: str, value: Any) -> None:

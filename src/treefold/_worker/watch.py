@@ -12,11 +12,13 @@ from treefold._pack.arrays import extent_of
 from treefold._pack.bundles import arrays_in
 from treefold._pack.contents import Contents, all_containers, hide_nothing
 from treefold._pack.lazy_fields import LazyFields
+from treefold._pack.packages import is_library_module
+from treefold._pack.reach import class_variables
 from treefold._pack.snapshot import Snapshot
 from treefold._pack.variables import Mark, Variables, changes, is_a_generator, leaves, quoted, take_marks
 from treefold._python.objects import walk
 from treefold._values.arrays import Array
-from treefold._worker.cached_values import CachedValues
+from treefold._worker.cached_values import CachedValues, tell_of_fills
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 
 _MOST_SEARCHED = 1000
@@ -48,7 +50,7 @@ class Watch:
             is_long = type(value) in (list, tuple, dict) and len(value) >= _LONG and not arrays_in(value)
             if is_long and (containers := all_containers(value, hide_nothing, exempt)):
                 self._plain.append(Contents(containers, self._digests))
-        self._lazy, self._marks = LazyFields(), dict[str, Mark]()
+        self._lazy, self._marks = LazyFields(tell_of_fills), dict[str, Mark]()
         own = weakref.proxy(self)  # A cycle would keep a cache's files open after the job.
         self.cached = CachedValues(self._lazy, lambda value, is_first: own._mark_of(value, is_first))
         self._bindings: dict[str, int] = {}
@@ -73,9 +75,9 @@ class Watch:
             return {}
         job.inputs.scan()
         now = self._take(job.variables(), self._exempt(), is_first=False)
-        names = [*changes(self._marks, now), *sorted(self.cached.changes())]
+        names = [*changes(self._marks, now), *sorted(cached := self.cached.changes())]
         self.look_s = time.thread_time() - used_s
-        if any(map(job.namespaces.is_in_a_workers_own_module, names)):
+        if cached or any(map(job.namespaces.is_in_a_workers_own_module, names)):
             job.namespaces.keep_workers_own_modules()
         if self._wrote_to_a_file():
             raise ImpureFunction(
@@ -128,7 +130,9 @@ class Watch:
             self.cached.add_new_caches()
 
     def _mark_of(self, value: Any, is_first: bool) -> object:
-        return self._take([("", value)], self._scratch + [each.containers[0] for each in self._plain], is_first)
+        is_a_class = issubclass(type(value), type) and not is_library_module(value.__module__)
+        variables = class_variables([value]) if is_a_class else [("", value)]
+        return self._take(variables, self._scratch + [each.containers[0] for each in self._plain], is_first)
 
     def _exempt(self) -> list[Any]:
         # One that has changed is marked as anything else is. The others keep their places in the list.
