@@ -8,7 +8,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `commit_in_sqlites_log_resumes_stale` | A reader opens the missing `-wal` with `O_CREAT`, so `_worker/recorder` takes it for an output. | Always record a database's `-wal` as read. |
 | `input_behind_two_own_links_resumes_stale` | The recorder resolves only one link of the job's own. | Resolve until none is left. |
 | `cached_output_folder_differs_in_workers` | Nothing tells a run's output folder from a worker's scratch folder. | Refuse, and let the user say which. |
-| `writes_to_what_a_cache_holds_are_missed`, `write_under_singledispatch_is_missed` | The watch skips a cache's attributes, closures, lazy fields and registries. | Follow them, and mark a lazy field when it is first seen. |
 | `stale_copy_is_read_unchecked` | A fork cannot ask the caller, and `DirEntry.stat` is not wrapped. | Log a fork's looks, and check them after the task. |
 | `traced_function_sees_a_later_global`, `key_that_keeps_its_hash_is_not_found` | JAX keeps no record of what it froze. Workers have another hash seed. | None known that is cheap. |
 | `modules_thread_count_is_undone` | Letting it stand would change the bits of libraries that load later. | Give it only to child programs. |
