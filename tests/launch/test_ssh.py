@@ -39,6 +39,15 @@ def test_run_uses_the_hosts_that_answer_and_keeps_the_key_private(bed, tmp_path)
     wait_until(lambda: not treefold_runs_on(bed, [1, 2]))
 
 
+def test_a_machine_with_several_names_gets_one_node(bed, tmp_path):
+    with (tmp_path / "ssh_config").open("a") as config:
+        config.write("Host alias\nHostName host2\n")
+    hosts = f"localhost\n{bed.address(0)}\nhost1\nroot@{bed.address(1)}\nalias:1\nhost2:2"
+    launcher = bed.popen(0, [*over_ssh("run", tmp_path, hosts), write_script(tmp_path)], **PIPES)
+    assert [node["workers"] for node in first_report(launcher)["nodes"]] == [2, 2, 3]
+    assert "did not start" not in finish(launcher, tmp_path)
+
+
 def test_run_survives_the_first_host(bed, tmp_path):
     launcher = bed.popen(0, [*over_ssh("run", tmp_path, "host1:1\nhost2:1"), write_script(tmp_path)], **PIPES)
     first_report(launcher)

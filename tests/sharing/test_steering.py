@@ -3,6 +3,7 @@
 import operator
 import os
 import secrets
+import signal
 import subprocess
 import sys
 import time
@@ -27,15 +28,15 @@ def wait_until(condition):
 class Shared:
     def __init__(self, address, key):
         self._address, self._key, self.clusters = address, key, []
+        self.environment = os.environ | {"TREEFOLD_KEY": key, "TREEFOLD_CLUSTER": address}
 
     def connect(self):
         self.clusters.append(treefold.Cluster(self._address, key=self._key))
         return self.clusters[-1]
 
     def command(self, *words):
-        environment = os.environ | {"TREEFOLD_KEY": self._key, "TREEFOLD_CLUSTER": self._address}
         command = [sys.executable, "-m", "treefold", *words]
-        return subprocess.run(command, env=environment, capture_output=True, text=True)
+        return subprocess.run(command, env=self.environment, capture_output=True, text=True)
 
 
 @pytest.fixture
@@ -101,6 +102,24 @@ def test_a_job_is_cancelled_from_another_process_and_others_go_on(shared, tmp_pa
             job.result()
     gates.open_all()
     assert twins[1].result() == 28
+
+
+def test_a_name_means_the_job_whose_caller_is_there(shared, tmp_path):
+    script = "import time, treefold; treefold.map_reduce(time.sleep, max, [600], name='line 7')"
+    cluster = shared.connect()
+    with subprocess.Popen([sys.executable, "-c", script], env=shared.environment) as first:
+        try:
+            wait_until(lambda: cluster.status()[0]["jobs"])
+            first.send_signal(signal.SIGSTOP)
+            wait_until(lambda: cluster.status()[0]["jobs"][0].get("caller_silent"))
+            assert "its caller is silent" in shared.command("status").stdout
+            second = submit(cluster, Gates(tmp_path), name="line 7")
+            wait_until(lambda: state_of(cluster, second))
+            assert second.id in shared.command("cancel", "line 7").stdout
+            with pytest.raises(treefold.JobCancelled):
+                second.result()
+        finally:
+            first.kill()
 
 
 @pytest.mark.parametrize(

@@ -26,7 +26,7 @@ from .._wire.control import Control
 from .._wire.handshake import Connection, Credentials, OtherVersion
 from .._wire.lag import Lag
 from .._wire.pool import in_background
-from .._wire.protocol import AskMembers, Busy, Members, NodeSays, Welcome
+from .._wire.protocol import AskMembers, Busy, Members, NodeSays, Stopping, Welcome
 from .dialling import dial_as_driver
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
@@ -56,6 +56,20 @@ class Link:
 
     def processor_for(self, libraries: Container[str]) -> str:
         return for_a_job(self.facts.processor, self.facts.dispatch, libraries)
+
+    def is_reached_by_chance(self, other: Welcome) -> bool:
+        """Whether `other`, which answers where this node did, shows that to be an address for many nodes."""
+        return other.node != self.facts.node and self.facts.address not in (other.address, self.dialled, self.reached)
+
+    def dial(self, dial: Callable[[str], tuple[Connection, Welcome]]) -> tuple[Connection, Welcome]:
+        """A further connection, from any thread."""
+        connection, facts = dial(address := self.reached)
+        if self.is_reached_by_chance(facts):
+            self.reached = self.facts.address
+        if facts.node != self.facts.node and self.reached != address:
+            connection.socket.close()
+            return dial(self.reached)
+        return connection, facts
 
     def send(self, message: Message) -> None:
         if self.control:
@@ -201,6 +215,9 @@ class Links:
             self._answered_at = self._loop.time()
             self._slowest_dial_s = max(self._slowest_dial_s, self._answered_at - dialled_at)
             self.errors.pop(address, None)
+            if link and link.dialled == address and link.is_reached_by_chance(facts):
+                link.dialled = link.reached = link.facts.address
+                self._start_dialling(link.dialled)
             self._forget_nodes_at(address, but=facts.node)
             link = self.by_node.setdefault(facts.node, Link(address, facts))
             self._left_out.pop(facts.node, None)
@@ -281,6 +298,9 @@ class Links:
             link.is_leaving |= isinstance(message, Status) and message.is_leaving
             if isinstance(message, Members):
                 self._learn(message)
+            elif isinstance(message, Stopping):
+                self._forget_nodes_at(link.dialled, but=None)
+                link.wants_redial.set()
             else:
                 self._listener.heard(link, message)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import queue
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
@@ -81,7 +82,7 @@ class Session:
         self.printing = Printing()
         self.flush_output, self.is_closed = self.printing.flush, False
         self.news = NodeNews(self.warn)
-        self._dials: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+        self._dials: queue.SimpleQueue[Link | None] = queue.SimpleQueue()
         in_background(self._start_serving)
         self._timer = self._loop.call_later(PING_S, self._ping)
 
@@ -243,7 +244,7 @@ class Session:
             case Warned():
                 self.save_now()
             case Dial():
-                self._dials.put(link.reached)
+                self._dials.put(link)
             case Output() | Logged():
                 self._take_output(link, message)
             case Stamp(path, stamp):
@@ -305,21 +306,23 @@ class Session:
 
     def _start_serving(self) -> None:
         """Starting a thread waits for the GIL, and hundreds of those waits would keep the loop from deciding."""
-        while address := self._dials.get():
+        while link := self._dials.get():
             try:
-                in_background_for(self._fail_all, self._serve, address)
+                in_background_for(self._fail_all, self._serve, link)
             except Exception as error:
                 self._fail_all(error)
 
     def _connect(self, peer: Peer, timeout_s: float) -> Channel:
         """The address that works for the driver need not be the one that the node gives its peers."""
         link = self.links.by_node.get(peer.id)
-        return channel_to(peer, *dial_as_driver(link.reached if link else peer.address, self._keys, "pull", timeout_s))
+        dial = functools.partial(dial_as_driver, keys=self._keys, role="pull", timeout_s=timeout_s)
+        return channel_to(peer, *(link.dial(dial) if link else dial(peer.address)))
 
-    def _serve(self, address: str) -> None:
+    def _serve(self, link: Link) -> None:
         for _ in range(MOST_REDIALS):
             try:
-                channel = Channel(dial_as_driver(address, self._keys, "serve", HANDSHAKE_S, self.links.driver)[0])
+                dialled = link.dial(lambda at: dial_as_driver(at, self._keys, "serve", HANDSHAKE_S, self.links.driver))
+                channel = Channel(dialled[0])
             except OSError:
                 continue
             with contextlib.suppress(OSError), contextlib.closing(channel), self._scope.using(channel):

@@ -14,10 +14,12 @@ POLL_S = 0.05
 
 async def cancel(session: Session, id_or_name: str) -> dict[str, Any]:
     """Gives the job as `Cluster.status` did."""
-    jobs = {job["id"]: job for node in await session.overview() for job in node.get("jobs", ())}
+    shares = [job for node in await session.overview() for job in node.get("jobs", ())]
+    jobs = {job["id"]: job for job in sorted(shares, key=lambda job: not job["caller_silent"])}
     found = [jobs[id_or_name]] if id_or_name in jobs else [job for job in jobs.values() if job["name"] == id_or_name]
     if not (found and id_or_name):
         raise ValueError(f"no job has the id or the name {id_or_name!r}; `treefold status` lists them")
+    found = [job for job in found if not job["caller_silent"]] or found  # A killed script's job stays for a while.
     if len(found) > 1:
         raise ValueError(f"{len(found)} jobs are named {id_or_name!r}; give the id that `treefold status` shows")
     job: dict[str, Any] = found[0]

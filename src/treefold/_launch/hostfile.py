@@ -30,7 +30,6 @@ Hosts = Mapping[Host, int | None]
 
 
 def read_host_file(path: Path) -> Hosts:
-    """A host on several lines has a slot for each, as in MPI."""
     hosts: dict[Host, int | None] = {}
     data = path.read_bytes()
     # PowerShell saves UTF-16. The standard library's way to tell the UTFs apart is in `json`.
@@ -38,13 +37,18 @@ def read_host_file(path: Path) -> Hosts:
         if text := line.partition("#")[0].strip():
             try:
                 first, *words = re.sub(r"\s*=\s*", "=", text).split()
-                for host, slots in (_parse_host(each, words) for each in expand_hosts(first)):
-                    hosts[host] = (hosts[host] or 1) + (slots or 1) if host in hosts else slots
+                for each in expand_hosts(first):
+                    add_slots(hosts, *_parse_host(each, words))
             except ValueError as error:
                 raise ValueError(f"{path}, line {number}: {error}") from None
     if not hosts:
         raise ValueError(f"{path} names no host")
     return hosts
+
+
+def add_slots(hosts: dict[Host, int | None], host: Host, slots: int | None) -> None:
+    """A host on several lines has a slot for each, as in MPI."""
+    hosts[host] = (hosts[host] or 1) + (slots or 1) if host in hosts else slots
 
 
 def _parse_host(first: str, words: list[str]) -> tuple[Host, int | None]:

@@ -1,15 +1,16 @@
 """One node on each of a list of hosts, each by a command of its own, so that no lost host takes another with it."""
 
+import contextlib
 import os
 import shlex
 import shutil
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from treefold._launch.hostfile import Host, Hosts
+from treefold._launch.hostfile import Host, Hosts, add_slots
 from treefold._launch.launch import Launch
-from treefold._launch.ssh import look_up, ssh_launch
+from treefold._launch.ssh import Route, look_up, ssh_launch
 from treefold._launch.supervised import LOOPBACK, SINGLE_THREADED, NodeOptions, shielded
 from treefold._wire.addresses import is_loopback, own_address_towards
 
@@ -30,16 +31,17 @@ def host_launches(hosts: Hosts, launcher: str, program: Sequence[str], node: Nod
     others = [host for host in hosts if host.name not in own_names or host.user or host.port]
     if others and shutil.which(program[0]) is None:
         raise FileNotFoundError(f"there is no {program[0]} to start nodes on other hosts: choose another --launcher")
-    routes = {host: (host.name, "") for host in hosts}
+    routes = {host: Route(host.name) for host in hosts}
     if launcher == "ssh":
         with ThreadPoolExecutor() as pool:
             routes |= zip(others, pool.map(lambda host: look_up(program, host), others), strict=True)
     elif any(host.user or host.port for host in hosts):
         raise ValueError(f"a host's user and port are for ssh, and {launcher} cannot use them")
-    outside = [name for name, _ in routes.values() if not is_loopback(name)]
+    outside = [route.name for route in routes.values() if not is_loopback(route.name)]
+    hosts = _by_machine(hosts, routes, others)
 
     def launch(host: Host) -> Launch:
-        name, gateway = routes[host]
+        name, gateway, _ = routes[host]
         name = _own_name(outside) if is_loopback(name) else name
         if host not in others:
             # Over ssh a relative path starts at the home directory, and one path must serve all hosts.
@@ -54,6 +56,26 @@ def host_launches(hosts: Hosts, launcher: str, program: Sequence[str], node: Nod
         return Launch(host.name, ["env", "I_MPI_PIN=off", *program, *arguments])
 
     return [*map(launch, hosts)]
+
+
+def _by_machine(hosts: Hosts, routes: dict[Host, Route], others: list[Host]) -> Hosts:
+    """Each goes by its first name. Two nodes on one machine would each take all its memory."""
+
+    def machine(host: Host) -> Hashable:
+        if host not in others:
+            return Route(LOOPBACK)
+        if not (route := routes[host]).gateway:  # Beyond one, a name can mean anything.
+            with contextlib.suppress(OSError, UnicodeError):
+                address = min(str(each[4][0]) for each in socket.getaddrinfo(route.name, None))
+                return route._replace(name=LOOPBACK if own_address_towards(address) == address else address)
+        return host
+
+    first_names: dict[Hashable, Host] = {}
+    merged: dict[Host, int | None] = {}
+    with ThreadPoolExecutor() as pool:
+        for host, key in zip(hosts, pool.map(machine, hosts), strict=True):
+            add_slots(merged, first_names.setdefault(key, host), hosts[host])
+    return merged
 
 
 def _own_name(others: list[str]) -> str:

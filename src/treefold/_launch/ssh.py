@@ -5,6 +5,7 @@ import random
 import re
 import shlex
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from treefold._launch.hostfile import Host
 from treefold._launch.launch import LOGGED_IN, Launch
@@ -53,15 +54,22 @@ class _Login(Launch):
         return [dataclasses.replace(self, delay_s=delay_s, pauses_s=self.pauses_s[1:])]
 
 
-def look_up(ssh: Sequence[str], host: Host) -> tuple[str, str]:
-    """The host's real name, since only ssh can resolve an alias, and its first jump host or proxy, if it has one."""
+class Route(NamedTuple):
+    name: str
+    gateway: str = ""
+    """The first jump host or proxy."""
+    port: str = "22"
+
+
+def look_up(ssh: Sequence[str], host: Host) -> Route:
+    """Only ssh can resolve an alias."""
     try:
         text = tool_output([*_command(ssh, host), "-G", "--", host.name])
     except OSError:  # The login will fail likewise, and only that host is then left out.
         text = ""
     settings = dict(re.findall(r"^(\w+) (.+)$", text, re.MULTILINE))
     gateway = settings.get("proxyjump", "").partition(",")[0] or settings.get("proxycommand", "")
-    return settings.get("hostname", host.name), gateway
+    return Route(settings.get("hostname", host.name), gateway, settings.get("port", str(host.port or 22)))
 
 
 def ssh_launch(ssh: Sequence[str], host: Host, gateway: str, node: Sequence[str]) -> Launch:

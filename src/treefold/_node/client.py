@@ -44,9 +44,10 @@ class Client:
         self._dial_changed = threading.Condition()
         self._waiting = self._asked = 0
         self._closed = False
-        self.outbox = Outbox(
-            self._send_output, lambda: not self.control or self._loop.time() > self.heard_at + PATIENCE_S
-        )
+        self.outbox = Outbox(self._send_output, self.is_silent)
+
+    def is_silent(self) -> bool:
+        return not self.control or self._loop.time() > self.heard_at + PATIENCE_S
 
     @functools.cached_property
     def storage(self) -> Storage:

@@ -56,6 +56,7 @@ from .._wire.protocol import (
     Request,
     Stamp,
     States,
+    Stopping,
     Versions,
     Warned,
     Welcome,
@@ -187,6 +188,7 @@ class _Node:
         self._listener.close()
         for client in self._runtime.clients.values():
             client.send(self._membership.everyone(0))  # It may know no other node.
+            client.send(Stopping())
             client.close()
         self._membership.close()
         self._peers.close()

@@ -97,6 +97,7 @@ class Runtime:
                 "name": job.admit.name,
                 "priority": job.admit.priority,
                 "owner": self.clients[job.driver].owner,
+                "caller_silent": self.clients[job.driver].is_silent(),
                 "items": job.admit.stage.count if job.admit.stage else job.admit.count,
                 "items_before": job.admit.stage.items_before if job.admit.stage else 0,
                 "items_done": job.folding.work.items,

@@ -55,6 +55,8 @@ def _jobs(nodes: Sequence[_Node]) -> str:
 
 
 def _where(shares: list[dict[str, Any]]) -> str:
+    if all(share.get("caller_silent") for share in shares):
+        return "its caller is silent"
     by_node = {share["address"]: share for share in sorted(shares, key=lambda share: share["running"])}
     states = Counter(_state(share) for share in by_node.values())
     return ", ".join(f"{state} on {count(number, 'node')}" for state, number in states.most_common())

@@ -146,6 +146,10 @@ class Warned(Message):
     """A batch system has warned the node of its time limit."""
 
 
+class Stopping(Message):
+    """A node's last word. A caller behind a forwarder would never be refused, and take it for silent."""
+
+
 class Undeliverable(Message):
     """A message could not be encoded, sent or decoded, and would fare no better on another connection."""
 
@@ -155,9 +159,8 @@ class Undeliverable(Message):
 
 
 DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskStates | AskVersions | Drain | Cancel | Received
-NodeSays = (
-    Status | Members | Overview | Stamp | States | Versions | Dial | Busy | Output | Logged | Warned | Undeliverable
-)
+_Answer = Members | Overview | Stamp | States | Versions
+NodeSays = Status | _Answer | Dial | Busy | Output | Logged | Warned | Stopping | Undeliverable
 
 
 # Bulk connections
