@@ -17,7 +17,7 @@ from benchmarks.systems import fresh_site, on_dask, on_ray
 from testbed.driver import kept
 from tests.nodes.test_connections import free_address
 from treefold._launch.group import NodeGroup
-from treefold._launch.hosted import checked_request
+from treefold._launch.hosted import NodeRequest, checked_request
 from treefold._launch.launch import Launch
 from treefold._launch.supervised import LOOPBACK, NodeOptions
 
@@ -183,6 +183,24 @@ def test_dask_holds_are_not_lost_to_a_backlog():
         (caller := site.driver()).run(system.join)
         caller.run(queue_long_tasks)
         assert caller.run(open_cluster, system) == [4, 4]
+
+
+def start_nodes_slowly(seconds):
+    def slow_down():
+        start = NodeRequest.start
+        NodeRequest.start = lambda request: time.sleep(seconds) or start(request)
+
+    kept()["client"].run(slow_down)
+
+
+def test_a_dask_worker_that_has_free_threads_is_not_left_out_for_being_slow():
+    """As it is when another of its tasks holds the GIL for seconds at a time."""
+    pytest.importorskip("distributed")
+    with fresh_site(3) as site:
+        (system := Dask()).start(site)
+        (caller := site.driver()).run(system.join)
+        caller.run(start_nodes_slowly, 13)
+        assert caller.run(open_cluster, system, connect_timeout=10) == [4, 4]
 
 
 def test_a_machine_that_is_lost_after_its_node_has_started_costs_only_itself():

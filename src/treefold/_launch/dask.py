@@ -17,7 +17,7 @@ from typing import Any
 from distributed import Client, Status, get_worker
 from distributed.comm import get_address_host
 
-from treefold._core.timings import QUESTION_S, STOP_S
+from treefold._core.timings import LAUNCH_S, QUESTION_S, STOP_S
 from treefold._cores import own_cores
 from treefold._launch.hosted import STILL_BUSY, NodeRequest, Outcome, started_addresses
 from treefold._launch.supervised import LOOPBACK
@@ -93,7 +93,7 @@ def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterat
     sizes = _ask_each(client, everyone, max(timeout_s, STOP_S), _describe)
     machines = [_Machine(client, f"{prefix}-{at}", each, request) for at, each in enumerate(_by_machine(sizes))]
     try:
-        for holding in _polls(client, [*sizes], prefix, timeout_s):
+        for holding in _polls(client, [*sizes], prefix, timeout_s, LAUNCH_S):
             busy = functools.cache(client.processing)
             for machine in machines:
                 if machine.outcome is STILL_BUSY:
@@ -126,17 +126,21 @@ def _by_machine(sizes: dict[str, Any]) -> list[dict[str, tuple[int, int]]]:
     return [*machines.values()]
 
 
-def _polls(client: Client, workers: list[str], prefix: str, timeout_s: float) -> Iterator[dict[str, Outcome | None]]:
-    """The tasks that hold a thread, until the time is up."""
+def _polls(
+    client: Client, workers: list[str], prefix: str, timeout_s: float, start_s: float = 0.0
+) -> Iterator[dict[str, Outcome | None]]:
+    """The tasks that hold a thread, until the time is up. A node that is starting by then gets `start_s` more."""
     began, answers = time.monotonic(), dict[str, Any]()
     while True:
         patience_s = max(QUESTION_S, (time.monotonic() - began) / 2)  # Another task may hold a worker's GIL for long.
         answers |= _ask_each(client, workers, patience_s, _held, prefix)
-        yield {key: outcome and Outcome(*outcome) for answer in answers.values() for key, outcome in answer.items()}
-        if (waited_s := time.monotonic() - began) > timeout_s:
+        holding = {key: each and Outcome(*each) for answer in answers.values() for key, each in answer.items()}
+        yield holding
+        limit_s = timeout_s + (start_s if None in holding.values() else 0)
+        if (waited_s := time.monotonic() - began) > limit_s:
             return
         # Each question is a line in a worker's log.
-        time.sleep(min(_POLL_S + waited_s / 4, _FIRST_TRY_S, timeout_s - waited_s))
+        time.sleep(min(_POLL_S + waited_s / 4, _FIRST_TRY_S, limit_s - waited_s))
 
 
 def _ask_each(client: Client, workers: list[str], timeout_s: float, *call: Any) -> dict[str, Any]:
