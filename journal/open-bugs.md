@@ -19,7 +19,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `paused_callers_promise_slows_others` | A silent driver's unnamed blocks stay promised. | Its job holds no promise. |
 | `equal_array_is_sent_again` | An array's offset modulo 64 is in its blocks' digests. | Nodes store blocks shifted. |
 | `copyreg_is_forgotten_for_values`, `expression_cannot_see_the_scripts_globals` | `copyreg`'s table, and globals that only a string names, do not travel. | Send them. |
-| `drain_through_a_forwarder_fails`, `cancel_meets_a_dead_callers_job`, `two_names_start_two_nodes` | Only a refusal proves a leave. Dead callers' jobs count. Hosts are merged by name. | Have the node say so, mark such jobs, and resolve names first. |
 
 Two tests in `tests/memory/test_node_memory.py`, of the peak with even items, each failed once in a full run: 2,132 MB for 2,058, and 2,263 for 1,926. Their bounds are unchanged, and they are
 marked as expected to fail. The likely cause is partials that wait for a starved worker: with two items stalled, b040fc4 reaches 2,200 MB too. That is not proved.
