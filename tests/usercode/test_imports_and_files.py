@@ -21,7 +21,14 @@ import treefold
 from treefold._environment import VARIABLES_AT_START
 from treefold._worker import landlock
 
-PRELUDE = "import bz2, io, logging.handlers, os, pathlib, shutil, sqlite3, subprocess, threading\nimport numpy as np\n"
+PRELUDE = """
+import bz2, ctypes, io, logging.handlers, os, pathlib, shutil, sqlite3, subprocess, threading
+import numpy as np
+def c(name, *arguments):
+    function = getattr(ctypes.CDLL(None), name)
+    function.restype = ctypes.c_long
+    return function(*(ctypes.c_long(each) if type(each) is int else each for each in arguments))
+"""
 
 
 @pytest.fixture
@@ -51,6 +58,12 @@ SKIPPED = {
     "open for updating": "with open('a', 'r+') as file: file.read()",
     "remove a tree": "shutil.rmtree('tree'); os.mkdir('tree')",
     "own file": "name = f'{os.getpid()}'; np.savetxt(name, [1]); np.savetxt(name, [2]); os.remove(name)",
+    "compiled code's own file": "name = b'%d' % os.getpid()\n"
+    "for _ in 'ab': c('write', c('creat', name, 0o600), b'x', 1)\n"
+    "assert not c('rename', name, name + b'0') and not c('unlink', name + b'0')",
+    "compiled code reads": "file = c('open', b'a', os.O_RDWR)\n"
+    "assert c('read', file, bytes(9), 9) == 9; c('close', file)",
+    "a program writes in place": "os.system('exec 2>/dev/null; printf x 1<>a')",
     "read a child": "assert subprocess.check_output(['echo', 'x']) == b'x\\n' and not os.system('true >/dev/null')",
 }
 REFUSED = {
@@ -64,6 +77,17 @@ REFUSED = {
     "caught": "try: np.savetxt('a', [])\nexcept Exception: pass",
     "in a thread": "def empty():\n    try: np.savetxt('a', [])\n    except Exception: pass\n"
     "(thread := threading.Thread(target=empty)).start(); thread.join()",
+    "creat in C": "c('close', c('creat', b'a', 0o644))",
+    "unlink in C": "c('unlink', b'a')",
+    "rename in C": "c('close', c('creat', name := b'%d' % os.getpid(), 0o644))\n"
+    "c('rename', name, b'a'); c('unlink', name)",
+    "write in C": "c('fputs', b'0', file := c('fopen', b'a', b'r+')); c('fclose', file)",
+    "cut a log in C": "c('ftruncate', file := c('open', b'a', os.O_WRONLY | os.O_APPEND), 1); c('close', file)",
+    "map in C": "c('mmap', 0, 4, 3, 1, file := c('open', b'a', os.O_RDWR), 0); c('close', file)",
+    "in a thread of C's": "thread = ctypes.c_long()\n"
+    "c('pthread_create', ctypes.byref(thread), 0, ctypes.CDLL(None).unlink, b'a')\n"
+    "c('pthread_join', thread, 0); del thread",
+    "after a library's import": "import numpy.polynomial; c('unlink', b'a')",
     "h5py": "import h5py; h5py.File('a', 'w').close()",
     "netCDF4": "import netCDF4; netCDF4.Dataset('a', 'w').close()",
     "netCDF4's subclass": "import netCDF4\nclass Survey(netCDF4.Dataset): ...\nSurvey(filename='a', mode='w').close()",
@@ -99,6 +123,25 @@ def test_any_other_damage_is_refused_by_the_files_name(cluster, module, tmp_path
     with pytest.raises(treefold.JobError, match=f"{tmp_path}/a"):
         cluster.map_reduce(loaded.shoot, operator.add, range(8))
     assert contents() == before
+
+
+def test_compiled_code_is_guarded_in_a_worker_that_is_watched(cluster, module, tmp_path):
+    loaded, _ = import_and_save(module, REFUSED["write in C"])
+    with pytest.raises(treefold.JobError, match=f"{tmp_path}/a"):
+        cluster.map_reduce(loaded.shoot, operator.add, range(8), checkpoint="saved")
+    assert Path("a").read_text() == "results in a"
+
+
+def test_compiled_code_may_add_to_a_log_and_the_import_leaves_no_thread_traced(one_worker, module):
+    def fn(shot):
+        loaded.c("close", loaded.c("creat", b"result", 0o644))
+        return Path("/proc/thread-self/status").read_text().split("TracerPid:")[1].split()[0]
+
+    Path("log").write_text("old ")
+    loaded = module("c('fseek', file := c('fopen', b'log', b'r+'), 0, 2); c('fputs', b'new ', file); c('fclose', file)")
+    Path("result").write_text("the last run's")
+    assert one_worker.map_reduce(fn, max, [0]) == "0"
+    assert (Path("log").read_text(), Path("result").read_text()) == ("old new new ", "")
 
 
 @pytest.mark.parametrize("start", ["os.system({!r})", "subprocess.run({!r}, shell=True)"])
@@ -303,6 +346,13 @@ def test_a_process_that_the_import_has_forked_drops_no_write(one_worker, module)
     (result := Path("result")).write_text("old")
     with pytest.raises(treefold.JobError, match="result"):
         one_worker.map_reduce(lambda _: importlib.import_module(name).POOL.apply(result.write_text, ["new"]), max, [0])
+
+
+def test_a_pool_of_new_pythons_that_the_import_has_started_may_write_for_fn(one_worker, module):
+    name = module("import multiprocessing\nPOOL = multiprocessing.get_context('spawn').Pool(1)", is_imported=False)
+    (result := Path("result")).write_text("old")
+    one_worker.map_reduce(lambda _: importlib.import_module(name).POOL.apply(result.write_text, ["new"]), max, [0])
+    assert result.read_text() == "new"
 
 
 def shown_to_a_program(name):

@@ -76,6 +76,7 @@ def guard_sqlite(sqlite3: Any, guard: FileGuard) -> None:
         connection = original(*arguments, **options)
         if guard.is_importing():
             path = connection.execute("PRAGMA database_list").fetchone()[2]
+            guard.spare(*(path + suffix for suffix in ("", "-wal", "-journal") if path))
             if path and os.path.exists(path) and os.path.getsize(path) and guard.must_only_read(path):
                 connection.execute("PRAGMA query_only = ON")
                 guard.after_the_import(functools.partial(let_write, connection))

@@ -28,6 +28,8 @@ class FileGuard(NamedTuple):
     """These two take a path. The second is for a file that is to be opened for updating."""
     is_importing: Callable[[], bool]
     after_the_import: Callable[[Callable[[], None]], object]
+    spare: Callable[..., None]
+    """It takes the paths of files that a library may have to write in order to read them."""
 
 
 class GlobalGenerator(NamedTuple):

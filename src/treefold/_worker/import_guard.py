@@ -1,6 +1,7 @@
 """A worker's import of a user's module leaves the files that exist as they are.
 
 Wrappers skip what the caller's import has done already. Python's audit hook sees whatever gets past those, and refuses.
+So does a tracer, for compiled code and other programs. Where the kernel forbids one, some libraries are still asked.
 """
 
 import contextlib
@@ -9,7 +10,6 @@ import filecmp
 import functools
 import mmap
 import os
-import stat
 import subprocess
 import sys
 import tempfile
@@ -23,8 +23,10 @@ from treefold._file_stamps import times_at
 from treefold._libc import memfd_create
 from treefold._libraries.row import FileGuard
 from treefold._pack.packages import is_library_module, top_of
+from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
-from treefold._worker import landlock
+from treefold._worker import landlock, tracing
+from treefold._worker.damage import is_precious
 
 _REMEDY = 'Each worker imports it again, so do that in a function, or under `if __name__ == "__main__":`.'
 _PATH_EVENTS = {"os.remove": ((0, 1),), "os.rename": ((0, 2), (1, 3)), "os.truncate": ((0, None),)}
@@ -38,7 +40,7 @@ started: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 _serving: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 """Those of a library's pool or event loop, and so go on to run fn's tasks."""
 _SERVERS = ("concurrent.futures.thread", "multiprocessing.pool", "asyncio.base_events")
-_passing = threading.local()
+_passing, _traced = threading.local(), threading.local()
 _unwritten: dict[str, tuple[str, str, int]] = {}
 """Files that a module which only workers import has meant to write anew: its name, their times, and what it wrote."""
 
@@ -88,20 +90,30 @@ class Guard:
         caches = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
         folders = ("/proc", "/sys", caches, tempfile.gettempdir())
         self.free_folders = [*map(os.path.realpath, folders)]
-        self._free_starts = [f"{each}/" for each in self.free_folders]
-        self._free_starts.append(f"{os.path.realpath(nodes_temp_folder)}/devito-")
+        self._free_starts = (
+            *(f"{each}/" for each in self.free_folders),
+            f"{os.path.realpath(nodes_temp_folder)}/devito-",
+        )
         self._made: set[str] = set()
+        self._key = os.urandom(8)
 
     def is_precious(self, path: str) -> bool:
-        is_free = path in self._made or path.startswith(tuple(self._free_starts)) or "/__pycache__/" in path
-        try:
-            return not is_free and stat.S_IFMT(os.lstat(path).st_mode) in (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK)
-        except (OSError, ValueError):
-            return False
+        return path not in self._made and is_precious(path, self._free_starts)
 
     def note_made(self, path: str) -> None:
         if not os.path.lexists(path):
             self._made.add(path)
+            tracing.tell_if_traced("spare", path)  # Another worker may make it first.
+
+    def trace_this_thread(self, is_on: bool) -> None:
+        with contextlib.suppress(OSError):
+            tracing.ask("guard", self._key, self._free_starts if is_on else None)
+
+    def stop_tracing(self) -> None:
+        staying = [thread.native_id for thread, guard in [*_guards.items()] if guard is self]
+        with contextlib.suppress(OSError, JobError):
+            for path, is_grave in tracing.ask("end_import", self._key, staying):
+                self.refuse(path) if is_grave else self.held.append(path)
 
     def refuse(self, path: str) -> None:
         error = JobError(f"a worker's import of `{self.module}` would change {path}. {_REMEDY}")
@@ -175,16 +187,46 @@ def _full_path(path: Any, dir_fd: int | None = None) -> str:
     return os.path.normpath(os.path.join(os.path.realpath(folder), name))
 
 
+@around_users_code
+def in_a_librarys_import() -> Iterator[None]:
+    """It manages its own files, and makes many calls."""
+    guard, was_on = _guards.get(threading.current_thread()), is_traced()
+    if guard and was_on:
+        guard.trace_this_thread(False)
+        _traced.is_on = False
+    try:
+        yield
+    finally:
+        if guard and was_on:
+            _traced.is_on = True
+            guard.trace_this_thread(True)
+
+
+def is_traced() -> bool:
+    return bool(_guards) and threading.current_thread() in _guards and getattr(_traced, "is_on", True)
+
+
 @contextlib.contextmanager
 def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *, is_callers: bool) -> Iterator[None]:
     _install()
     thread = threading.current_thread()
-    outer = _guards.get(thread)
+    outer, was_traced = _guards.get(thread), is_traced()
     guard = _guards[thread] = outer if outer and outer.is_importing else Guard(nodes_temp_folder)
     before, guard.module, guard.is_callers = (guard.module, guard.is_callers), module, is_callers
     try:
         with contextlib.nullcontext() if guard is outer else _with_private_maps():
-            yield
+            _traced.is_on = True
+            guard.trace_this_thread(True)
+            try:
+                yield
+            finally:
+                if guard is outer:
+                    guard.module, guard.is_callers = before
+                else:
+                    _end(guard, outer, flush)
+                _traced.is_on = was_traced or not outer
+                if outer:
+                    outer.trace_this_thread(was_traced)
     except Exception as error:
         if guard.refusal or not guard.held or guard is outer:
             raise guard.refusal or error from error.__cause__
@@ -192,20 +234,20 @@ def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *,
         raise JobError(
             f"a worker's import of `{module}` failed with {error!r}. It may not change {held}. {_REMEDY}"
         ) from error
-    finally:
-        if guard is outer:
-            guard.module, guard.is_callers = before
-        else:
-            guard.is_importing = False
-            _guards.update({thread: outer}) if outer else _guards.pop(thread)
-            # A pool of a module that only workers have goes on to run fn's tasks.
-            for each in list(_serving if is_callers else _guards):
-                if _guards.get(each) is guard:
-                    del _guards[each]
-            flush()
-            guard.afterwards.close()
     if guard.refusal:  # The module has caught it.
         raise guard.refusal
+
+
+def _end(guard: Guard, outer: Guard | None, flush: Callable[[], None]) -> None:
+    guard.is_importing, thread = False, threading.current_thread()
+    _guards.update({thread: outer}) if outer else _guards.pop(thread)
+    # A pool of a module that only workers have goes on to run fn's tasks.
+    for each in list(_serving if guard.is_callers else _guards):
+        if _guards.get(each) is guard:
+            del _guards[each]
+    flush()
+    guard.stop_tracing()
+    guard.afterwards.close()
 
 
 def _audit(event: str, arguments: tuple[Any, ...]) -> None:
@@ -258,6 +300,7 @@ FOR_LIBRARIES = FileGuard(
     _must_only_read,
     lambda: under_way() is not None,
     lambda action: _guards[threading.current_thread()].afterwards.callback(action),
+    lambda *paths: tracing.tell_if_traced("spare", *map(os.path.realpath, paths)),
 )
 
 

@@ -17,7 +17,7 @@ from treefold._errors import NotSerializable
 from treefold._libraries.row import Library, WorkerFacts
 from treefold._libraries.table import TABLE
 from treefold._pack.modules import ModuleFile
-from treefold._pack.packages import is_user_spec
+from treefold._pack.packages import is_user_spec, top_of
 from treefold._pack.settings import LIBRARIES, Settings, apply_settings
 from treefold._python.import_hooks import call_after_import, find_elsewhere
 from treefold._python.mentions import mentions
@@ -75,6 +75,12 @@ def _contained(module: types.ModuleType, is_callers: bool) -> Iterator[None]:
             yield
 
 
+@contextlib.contextmanager
+def _setting_up() -> Iterator[None]:
+    with generators.not_counted(), import_guard.in_a_librarys_import():
+        yield
+
+
 class _Finder(importlib.abc.MetaPathFinder):
     def __init__(self) -> None:
         self.settings: Settings = {}
@@ -110,12 +116,16 @@ class _Finder(importlib.abc.MetaPathFinder):
         parent = name.rpartition(".")[0]
         if name in sys.stdlib_module_names and name not in self._files and name not in _SET_UP:
             return None
-        if name not in self._files and (not parent or parent in self._files or name in LIBRARIES):
+        may_be_the_users = not parent or parent in self._files or name in LIBRARIES
+        if name not in self._files and (may_be_the_users or import_guard.is_traced()):
             spec = find_elsewhere(name, path, self)
             if spec and not is_user_spec(spec):
-                set_up = functools.partial(self._set_up, name)
-                return call_after_import(spec, set_up, generators.not_counted) if name in _SET_UP else spec
-            self.fetch(name)
+                if name in _SET_UP and may_be_the_users:
+                    return call_after_import(spec, functools.partial(self._set_up, name), _setting_up)
+                is_traced = import_guard.is_traced() and top_of(name) not in sys.stdlib_module_names
+                return call_after_import(spec, lambda: None, import_guard.in_a_librarys_import) if is_traced else spec
+            if may_be_the_users:
+                self.fetch(name)
         return self._spec(name, self._files[name], path) if name in self._files else None
 
     def _spec(self, name: str, file: ModuleFile, path: Any) -> ModuleSpec:

@@ -1,87 +1,36 @@
-"""Shows a process the system calls with which a worker and its descendants name files.
+"""The process that stops a worker and its descendants at their system calls. A worker has at most one.
 
-A seccomp filter picks the calls, and ptrace stops at them. A seccomp listener would be simpler, but a signal can then
-make `stat` fail, and so change an answer.
+It *guards* a thread for the length of an import, and then stops it at every call. It *watches* a whole worker for good,
+and then a seccomp filter picks the calls. A seccomp listener would be simpler, but a signal can then make `stat` fail,
+and so change an answer. A worker may be waiting for it to start, so it imports little.
 """
 
 import contextlib
 import ctypes
 import errno
-import mmap
+import fcntl
 import os
-import platform
+import pickle
 import signal
-import struct
-from collections.abc import Callable, Sequence
-from typing import NamedTuple, NoReturn, Protocol
+from collections.abc import Callable, Collection, Sequence
+from typing import Any, NoReturn, Protocol
 
+from treefold._worker.damage import Damage
 from treefold._worker.short_writes import ShortWrites
+from treefold._worker.system_calls import MACHINES, names_of_calls, put_bytes
+from treefold._worker.system_calls import bytes_at as bytes_at
+from treefold._worker.system_calls import text_at as text_at
 
+REQUEST, ANSWERED, MESSAGE_BYTES = 0x7F01D, b"!", 1 << 16
+"""A traced thread asks by a `faccessat` with this descriptor, a buffer and a length. The answer replaces the pickle."""
 
-class _Machine(NamedTuple):
-    column: int
-    """In `_CALLS`."""
-    audit_code: int
-    seccomp: int
-    register_count: int
-    registers: tuple[int, ...]
-    """Those of the call's number, and of its arguments."""
-
-
-_MACHINES = {
-    "x86_64": _Machine(0, 0xC000003E, 317, 27, (15, 14, 13, 12, 7, 9)),
-    "aarch64": _Machine(1, 0xC00000B7, 277, 34, (8, 0, 1, 2, 3, 4)),
-}
-_CALLS: dict[str, tuple[int | None, int | None]] = {
-    "open": (2, None),
-    "creat": (85, None),
-    "openat": (257, 56),
-    "openat2": (437, 437),
-    "stat": (4, None),
-    "lstat": (6, None),
-    "access": (21, None),
-    "readlink": (89, None),
-    "chdir": (80, 49),
-    "newfstatat": (262, 79),
-    "statx": (332, 291),
-    "faccessat": (269, 48),
-    "faccessat2": (439, 439),
-    "readlinkat": (267, 78),
-    "execve": (59, 221),
-    "execveat": (322, 281),
-    "link": (86, None),
-    "linkat": (265, 37),
-    "symlink": (88, None),
-    "symlinkat": (266, 36),
-    "getdents": (78, None),
-    "getdents64": (217, 61),
-    "mmap": (9, 222),
-    "truncate": (76, 45),
-    "unlink": (87, None),
-    "rmdir": (84, None),
-    "unlinkat": (263, 35),
-    "mkdir": (83, None),
-    "mkdirat": (258, 34),
-    "rename": (82, None),
-    "renameat": (264, 38),
-    "renameat2": (316, 276),
-    "io_uring_setup": (425, 425),
-    "chroot": (161, 51),
-    "pivot_root": (155, 41),
-    "setns": (308, 268),
-}
-_AT_EMPTY_PATH = 0x1000
-_NAMES_NO_FILE = {"newfstatat": (3, _AT_EMPTY_PATH), "statx": (2, _AT_EMPTY_PATH), "mmap": (3, 0x20)}
-"""An argument, and the flag in it with which the call is `fstat`, or maps plain memory."""
-
-_CONTINUE, _TO_THE_CALL, _GET_REGISTERS, _SET_REGISTERS, _SEIZE, _LISTEN = 7, 24, 0x4204, 0x4205, 0x4206, 0x4208
+_CONTINUE, _DETACH, _TO_THE_CALL, _GET_MESSAGE = 7, 17, 24, 0x4201
+_GET_REGISTERS, _SET_REGISTERS, _SEIZE, _INTERRUPT, _LISTEN = 0x4204, 0x4205, 0x4206, 0x4207, 0x4208
 _MARK_CALLS, _AT_A_CALL = 1, signal.SIGTRAP | 0x80
 _FOLLOW_ALL, _STOP_FOR_SECCOMP, _KILL_AT_EXIT = 0x1E, 0x80, 1 << 20
-_EXECUTED, _FILTERED, _STOPPED, _ANY_CHILD = 4, 7, 128, 0x40000000
+_BIRTHS, _EXECUTED, _FILTERED, _STOPPED, _ANY_CHILD = (1, 2, 3), 4, 7, 128, 0x40000000
 _STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
-_PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
-_SET_FILTER, _KEEP_SPECULATING = 1, 4  # Before Linux 5.16, a filter would otherwise slow all arithmetic.
-_LONGEST_PATH = 4096
+_IDLE_S = 0.5  # Another import often follows.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _long = ctypes.c_long
@@ -96,121 +45,218 @@ class Observer(Protocol):
     def lose_sight(self, why: str) -> None: ...
 
 
-def trace_this_process(make_observer: Callable[[], Observer], kept_descriptor: int) -> None:
-    """For good. The observer is made in the tracer. It raises `OSError` if the system refuses."""
-    if not (machine := _MACHINES.get(platform.machine())):
-        raise OSError(errno.ENOSYS, f"treefold does not know the system calls of {platform.machine()}")
-    worker, (from_tracer, to_worker), (from_worker, to_tracer) = os.getpid(), os.pipe(), os.pipe()
-    with open(from_tracer, "rb", 0) as replies, open(to_tracer, "wb", 0) as requests:
-        try:
-            if not (child := os.fork()):
-                _become_the_tracer(worker, machine, make_observer, (from_worker, to_worker, kept_descriptor))
-        finally:
-            os.close(to_worker)
-            os.close(from_worker)
-        os.waitpid(child, 0)
-        _libc.prctl(_PR_SET_PTRACER, _long(int(replies.readline() or 0)), _long(0), _long(0), _long(0))
-        requests.write(b"!")
-        if code := int(replies.readline() or errno.ECHILD):
-            raise OSError(code, f"ptrace: {os.strerror(code)}")
-    _install_filter(machine)
-
-
-def text_at(thread: int, address: int) -> bytes:
-    return bytes_at(thread, address, _LONGEST_PATH).partition(b"\0")[0]
-
-
-def bytes_at(thread: int, address: int, nbytes: int) -> bytes:
-    """Fewer where the next page is not mapped, and none at a bad address."""
-    buffer, first = ctypes.create_string_buffer(nbytes), min(-address % mmap.PAGESIZE or nbytes, nbytes)
-    local = struct.pack("QQ", ctypes.addressof(buffer), nbytes)
-    remote = struct.pack("QQQQ", address, first, (address + first) % (1 << 64), nbytes - first)
-    count = _libc.process_vm_readv(thread, local, _long(1), remote, _long(2), _long(0))
-    if count < 0 and (code := ctypes.get_errno()) not in (errno.EFAULT, errno.ESRCH):
-        raise OSError(code, f"process_vm_readv: {os.strerror(code)}")
-    return buffer.raw[: max(count, 0)]
-
-
-def _numbers(machine: _Machine) -> dict[int, str]:
-    return {number: name for name, numbers in _CALLS.items() if (number := numbers[machine.column]) is not None}
-
-
-def _install_filter(machine: _Machine) -> None:
-    load, equals, has_bits, give, allow, trace = 0x20, 0x15, 0x45, 0x06, 0x7FFF0000, 0x7FF00000
-    steps = [(load, 0, 0, 4), (equals, 1, 0, machine.audit_code), (give, 0, 0, allow), (load, 0, 0, 0)]
-    for number, name in _numbers(machine).items():
-        then = [(give, 0, 0, trace)]
-        if name in _NAMES_NO_FILE:
-            argument, flag = _NAMES_NO_FILE[name]
-            then = [(load, 0, 0, 16 + 8 * argument), (has_bits, 0, 1, flag), (give, 0, 0, allow), *then]
-        steps += [(equals, 0, len(then), number), *then]
-    steps.append((give, 0, 0, allow))
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
-    program = struct.pack("HP", len(steps), ctypes.addressof(code))
-    _libc.prctl(_PR_SET_NO_NEW_PRIVS, _long(1), _long(0), _long(0), _long(0))
-    if _libc.syscall(_long(machine.seccomp), _long(_SET_FILTER), _long(_KEEP_SPECULATING), program):
-        raise OSError(ctypes.get_errno(), f"seccomp: {os.strerror(ctypes.get_errno())}")
-
-
-def _become_the_tracer(
-    worker: int, machine: _Machine, make_observer: Callable[[], Observer], descriptors: tuple[int, int, int]
+def become_the_tracer(
+    arrivals: int, replies: int, kept: Collection[int] = (), make_observer: Callable[[], Observer] | None = None
 ) -> NoReturn:
     """It is no child of the worker's, whose code may wait for all of those. It ends with the last that it traces."""
     try:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         if os.fork():
             os._exit(0)
-        for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, *descriptors}:
+        for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, arrivals, replies, *kept}:
             with contextlib.suppress(OSError):
                 os.close(descriptor)
-        observer = make_observer()
-        os.write(descriptors[1], b"%d\n" % os.getpid())
-        os.read(descriptors[0], 1)
-        # Without a tracer the filtered calls would fail, and `fn` might take that for an answer.
-        is_refused = _ptrace(_SEIZE, worker, _FOLLOW_ALL | _MARK_CALLS | _STOP_FOR_SECCOMP | _KILL_AT_EXIT)
-        os.write(descriptors[1], b"%d\n" % (ctypes.get_errno() if is_refused else 0))
-        _serve(machine, observer)
+        tracer = Tracer([make_observer()] if make_observer else [])
+        fcntl.fcntl(arrivals, fcntl.F_SETOWN, os.getpid())
+        fcntl.fcntl(arrivals, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
+        os.write(replies, b"%d" % os.getpid())
+        tracer.serve(arrivals, replies)
     finally:
         os._exit(0)
+
+
+class Tracer:
+    def __init__(self, observers: list[Observer]) -> None:
+        self._machine, self._observers, self._is_watching = MACHINES[os.uname().machine], observers, False
+        self._names, self._writes = names_of_calls(self._machine), ShortWrites()
+        self._registers = (ctypes.c_uint64 * self._machine.register_count)()
+        self._threads: dict[int, Damage | None] = {}
+        """Each with its guard."""
+        self._imports: dict[object, Damage] = {}
+        self._arriving: set[int] = set()
+        """Those that are about to ask for something."""
+        self._newborn: dict[int, int] = {}
+        """The statuses of those that have stopped before their parents, whose guards they inherit."""
+        self._refused: dict[int, list[int]] = {}
+        """The registers of those that are in a call which is to fail."""
+
+    def serve(self, arrivals: int, replies: int) -> None:
+        is_idle = False
+        while True:
+            has_threads = self._serve_stops()
+            try:
+                if text := os.read(arrivals, 64):
+                    os.write(replies, b"%d" % self._admit(int(text)))
+                elif not has_threads:
+                    return
+            except BlockingIOError:
+                if is_idle and not (has_threads or self._imports):
+                    return
+            is_idle = not signal.sigtimedwait({signal.SIGCHLD, signal.SIGIO}, _IDLE_S)
+            for thread in [*self._newborn] if is_idle else ():  # Its parent may have been killed.
+                self._born(thread, next(filter(None, self._threads.values()), None))
+
+    # What a thread may ask for
+
+    def guard(self, thread: int, key: object, free_starts: tuple[str, ...] | None) -> None:
+        """`key` stands for an import. With no `free_starts` the thread is let go."""
+        self._threads[thread] = self._imports.setdefault(key, Damage(thread, free_starts)) if free_starts else None
+
+    def spare(self, thread: int, *paths: str) -> None:
+        if damage := self._threads.get(thread):
+            damage.spare(*paths)
+
+    def end_import(self, thread: int, key: object, staying: Collection[int]) -> list[tuple[str, bool]]:
+        """Gives the first refusals. Those threads stay guarded, and so do the processes that it has started."""
+        if not (damage := self._imports.pop(key, None)):
+            return []
+        threads = {*map(int, os.listdir(f"/proc/{thread}/task"))}
+        for each, guard in self._threads.items():
+            if guard is damage and (each not in staying if each in threads else _is_of_a_pool(each)):
+                self._threads[each] = None
+                if each != thread and not self._is_watching:
+                    _ptrace(_INTERRUPT, each, 0)
+        return sorted(damage.refusals.items(), key=lambda each: not each[1])[:8]
+
+    def watch(self, thread: int) -> bool:
+        """The worker may install the filter if this succeeds."""
+        self._is_watching, tried = True, set[int]()
+        while others := {*map(int, os.listdir(f"/proc/{thread}/task"))} - self._threads.keys() - tried:
+            tried |= others
+            if any(self._seize(each) and _has_another_tracer(each) for each in others):
+                return False
+        return True
+
+    def _admit(self, thread: int) -> int:
+        if not (code := self._seize(thread)):
+            self._arriving.add(thread)
+            _ptrace(_INTERRUPT, thread, 0)
+        return code
+
+    def _seize(self, thread: int) -> int:
+        # Without a tracer the filtered calls would fail, and `fn` might take that for an answer.
+        if _ptrace(_SEIZE, thread, _FOLLOW_ALL | _MARK_CALLS | _STOP_FOR_SECCOMP | _KILL_AT_EXIT):
+            return ctypes.get_errno()
+        self._threads[thread] = None
+        return 0
+
+    def _serve_stops(self) -> bool:
+        """Gives whether any thread is left."""
+        with contextlib.suppress(ChildProcessError):
+            while True:
+                thread, status = os.waitpid(-1, _ANY_CHILD | os.WNOHANG)
+                if not thread:
+                    return True
+                if not os.WIFSTOPPED(status):
+                    self._forget(thread)
+                elif thread in self._threads:
+                    self._stopped(thread, status)
+                else:
+                    self._newborn[thread] = status
+        return False
+
+    def _born(self, thread: int, damage: Damage | None) -> None:
+        self._threads[thread] = damage
+        if status := self._newborn.pop(thread, 0):
+            self._stopped(thread, status)
+
+    def _forget(self, thread: int) -> Damage | None:
+        self._writes.forget(thread)
+        self._arriving.discard(thread)
+        self._refused.pop(thread, None)
+        self._newborn.pop(thread, None)
+        return self._threads.pop(thread, None)
+
+    def _stopped(self, thread: int, status: int) -> None:
+        event, number = status >> 16, os.WSTOPSIG(status)
+        if event in _BIRTHS and (child := _message_of(thread)):
+            self._born(child, self._threads[thread])
+        elif event == _EXECUTED:  # It has taken the id of its process.
+            damage = self._forget(_message_of(thread))
+            self._forget(thread)
+            self._threads[thread] = damage
+        registers = self._registers
+        vector = (ctypes.c_size_t * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
+        if event not in _BIRTHS and not _ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1):
+            before = bytes(registers)
+            try:
+                if vector[1] != len(before):
+                    raise OSError("fn ran a 32-bit program")
+                self._inspect(thread, event, number)
+            except Exception as error:
+                for observer in self._observers:
+                    observer.lose_sight(str(error))
+            if before != bytes(registers):
+                _ptrace(_SET_REGISTERS, thread, ctypes.addressof(vector), 1)
+        passed_on = 0 if event or number == _AT_A_CALL else number
+        if event == _STOPPED and number in _STOP_SIGNALS:
+            _ptrace(_LISTEN, thread, 0)
+        elif self._threads[thread] or any(
+            thread in each for each in (self._arriving, self._refused, self._writes.interrupted)
+        ):
+            _ptrace(_TO_THE_CALL, thread, passed_on)
+        elif self._is_watching:
+            _ptrace(_CONTINUE, thread, passed_on)
+        else:
+            _ptrace(_DETACH, thread, passed_on)
+            self._forget(thread)
+
+    def _inspect(self, thread: int, event: int, number: int) -> None:
+        registers, machine = self._registers, self._machine
+        code, *arguments = (registers[each] for each in machine.registers)
+        call = self._names.get(code, "")
+        is_entering = number == _AT_A_CALL and registers[machine.at_entry[0]] == machine.at_entry[1]
+        if event == _EXECUTED:
+            for observer in self._observers:
+                observer.executed(thread)
+        elif (is_entering or event == _FILTERED) and call == "faccessat" and arguments[0] == REQUEST:
+            self._answer(thread, *arguments[1:3])
+        elif event == _FILTERED:
+            for observer in self._observers if thread not in self._refused else ():
+                observer.called(thread, call, arguments)
+        elif number == _AT_A_CALL and thread in self._refused:
+            before = self._refused.pop(thread)
+            for each in machine.registers[1:3]:
+                registers[each] = before[each]
+            registers[machine.result] = -errno.EACCES
+        elif not event and machine is MACHINES["x86_64"] and number != _AT_A_CALL:
+            self._writes.signalled(thread, number, registers)
+        elif number == _AT_A_CALL and thread in self._writes.interrupted:
+            self._writes.at_the_call(thread, registers)
+        elif is_entering and call and (damage := self._threads[thread]) and damage.refuses(thread, call, arguments):
+            # No such descriptor or address exists. A container's filter might kill it for a call that does not.
+            self._refused[thread] = [*registers]
+            for each in machine.registers[1:3]:
+                registers[each] = -1
+
+    def _answer(self, thread: int, address: int, nbytes: int) -> None:
+        self._arriving.discard(thread)
+        if not (request := bytes_at(thread, address, nbytes)).startswith(ANSWERED):  # It may stop twice in one call.
+            method, *arguments = pickle.loads(request)
+            answer: Any = getattr(self, method)(thread, *arguments)
+            put_bytes(thread, address, (ANSWERED + pickle.dumps(answer))[:MESSAGE_BYTES])
 
 
 def _ptrace(request: int, thread: int, data: int, address: int = 0) -> int:
     return int(_libc.ptrace(_long(request), _long(thread), _long(address), _long(data)))
 
 
-def _serve(machine: _Machine, observer: Observer) -> NoReturn:
-    names, registers = _numbers(machine), (ctypes.c_uint64 * machine.register_count)()
-    vector = (ctypes.c_size_t * 2)(ctypes.addressof(registers), 0)
-    writes = ShortWrites()
-    while True:
-        thread, status = os.waitpid(-1, _ANY_CHILD)
-        if not os.WIFSTOPPED(status) or status >> 16 == _EXECUTED:
-            writes.forget(thread)
-        if not os.WIFSTOPPED(status):
-            continue
-        event, number, vector[1] = status >> 16, os.WSTOPSIG(status), ctypes.sizeof(registers)
-        if event in (_FILTERED, _EXECUTED) and not _ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1):
-            try:
-                if vector[1] != ctypes.sizeof(registers):
-                    observer.lose_sight("fn ran a 32-bit program")
-                elif event == _EXECUTED:
-                    observer.executed(thread)
-                else:
-                    call, *arguments = (registers[each] for each in machine.registers)
-                    observer.called(thread, names[call], arguments)
-            except Exception as error:
-                observer.lose_sight(str(error))
-        has_registers = not event and not _ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1)
-        if has_registers and machine is _MACHINES["x86_64"] and vector[1] == ctypes.sizeof(registers):
-            before = [*registers]
-            if number == _AT_A_CALL:
-                writes.at_the_call(thread, registers)
-            else:
-                writes.signalled(thread, number, registers)
-            if before != [*registers]:
-                _ptrace(_SET_REGISTERS, thread, ctypes.addressof(vector), 1)
-        if event == _STOPPED and number in _STOP_SIGNALS:
-            _ptrace(_LISTEN, thread, 0)
-        else:
-            request = _TO_THE_CALL if thread in writes.interrupted else _CONTINUE
-            _ptrace(request, thread, 0 if event or number == _AT_A_CALL else number)
+def _message_of(thread: int) -> int:
+    _ptrace(_GET_MESSAGE, thread, ctypes.addressof(message := ctypes.c_ulong()))
+    return message.value
+
+
+def _is_of_a_pool(thread: int) -> bool:
+    """It goes on to run fn's tasks."""
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/cmdline", "rb") as file:
+        command = file.read()
+        return b"\0from multiprocessing." in command or b"loky.backend." in command
+    return False
+
+
+def _has_another_tracer(thread: int) -> bool:
+    """Otherwise it has ended, or is the child of one of ours."""
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/status") as status:
+        return not any(line.split() in (["TracerPid:", "0"], ["TracerPid:", str(os.getpid())]) for line in status)
+    return False

@@ -23,7 +23,7 @@ from treefold._worker.environ import reads
 from treefold._worker.importer import finder
 from treefold._worker.loaded import Ask
 from treefold._worker.recorder import IMPORT_LISTS, SIGNS, TASK_ENDED, VARIABLE, Recorder
-from treefold._worker.tracer import trace_this_process
+from treefold._worker.tracing import watch_from_birth
 
 _IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_frozen_importlib_external", "treefold"}
 _LIST_FOR_OTHERS = re.compile(r"(glob|os|pathlib|importlib\.resources)(\..*)?")
@@ -47,7 +47,7 @@ class Uses:
     def _watch(self, temporary: tuple[str, ...]) -> None:
         try:
             os.lseek(self._log, POSITION_BYTES, os.SEEK_SET)
-            trace_this_process(functools.partial(Recorder, self._log, self._pid, temporary), self._log)
+            watch_from_birth(functools.partial(Recorder, self._log, self._pid, temporary), self._log)
             _sign(TASK_ENDED)
             if os.fstat(self._log).st_size == POSITION_BYTES:
                 raise OSError("the kernel shows the tracer nothing")

@@ -1,0 +1,167 @@
+"""Linux's system calls as a tracer sees them: their numbers, and what their arguments name."""
+
+import ctypes
+import errno
+import mmap
+import os
+import re
+import struct
+import sys
+from collections.abc import Sequence
+from typing import NamedTuple
+
+
+class Machine(NamedTuple):
+    column: int
+    """In the tables of calls."""
+    audit_code: int
+    seccomp: int
+    register_count: int
+    registers: tuple[int, ...]
+    """Those of the call's number, and of its arguments."""
+    result: int
+    at_entry: tuple[int, int]
+    """A register, and its value when a thread has stopped on its way into a call."""
+
+
+MACHINES = {
+    "x86_64": Machine(0, 0xC000003E, 317, 27, (15, 14, 13, 12, 7, 9), 10, (10, -errno.ENOSYS % (1 << 64))),
+    "aarch64": Machine(1, 0xC00000B7, 277, 34, (8, 0, 1, 2, 3, 4), 0, (7, 0)),
+}
+_Table = dict[str, tuple[int | None, int | None]]
+_NAME_FILES: _Table = {
+    "open": (2, None),
+    "creat": (85, None),
+    "openat": (257, 56),
+    "openat2": (437, 437),
+    "stat": (4, None),
+    "lstat": (6, None),
+    "access": (21, None),
+    "readlink": (89, None),
+    "chdir": (80, 49),
+    "newfstatat": (262, 79),
+    "statx": (332, 291),
+    "faccessat": (269, 48),
+    "faccessat2": (439, 439),
+    "readlinkat": (267, 78),
+    "execve": (59, 221),
+    "execveat": (322, 281),
+    "link": (86, None),
+    "linkat": (265, 37),
+    "symlink": (88, None),
+    "symlinkat": (266, 36),
+    "getdents": (78, None),
+    "getdents64": (217, 61),
+    "mmap": (9, 222),
+    "truncate": (76, 45),
+    "unlink": (87, None),
+    "rmdir": (84, None),
+    "unlinkat": (263, 35),
+    "mkdir": (83, None),
+    "mkdirat": (258, 34),
+    "rename": (82, None),
+    "renameat": (264, 38),
+    "renameat2": (316, 276),
+    "io_uring_setup": (425, 425),
+    "chroot": (161, 51),
+    "pivot_root": (155, 41),
+    "setns": (308, 268),
+}
+_WRITE: _Table = {
+    "write": (1, 64),
+    "writev": (20, 66),
+    "pwrite": (18, 68),
+    "pwritev": (296, 70),
+    "pwritev2": (328, 287),
+    "sendfile": (40, 71),
+    "splice": (275, 76),
+    "copy_file_range": (326, 285),
+    "ftruncate": (77, 46),
+    "fallocate": (285, 47),
+}
+_AT_EMPTY_PATH = 0x1000
+_NAMES_NO_FILE = {"newfstatat": (3, _AT_EMPTY_PATH), "statx": (2, _AT_EMPTY_PATH), "mmap": (3, 0x20)}
+"""An argument, and the flag in it with which the call is `fstat`, or maps plain memory."""
+
+_PR_SET_NO_NEW_PRIVS, _SET_FILTER, _ALL_THREADS = 38, 1, 1
+_KEEP_SPECULATING = 4  # Before Linux 5.16, a filter would otherwise slow all arithmetic.
+_LONGEST_PATH, _WORKING_FOLDER = 4096, -100
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_long = ctypes.c_long
+
+
+def names_of_calls(machine: Machine) -> dict[int, str]:
+    return _numbers(machine, _NAME_FILES | _WRITE)
+
+
+def _numbers(machine: Machine, table: _Table) -> dict[int, str]:
+    return {number: name for name, numbers in table.items() if (number := numbers[machine.column]) is not None}
+
+
+def install_filter(machine: Machine) -> None:
+    """Every thread, and all that they start, will stop for its tracer at each call that names a file."""
+    load, equals, has_bits, give, allow, trace = 0x20, 0x15, 0x45, 0x06, 0x7FFF0000, 0x7FF00000
+    steps = [(load, 0, 0, 4), (equals, 1, 0, machine.audit_code), (give, 0, 0, allow), (load, 0, 0, 0)]
+    for number, name in _numbers(machine, _NAME_FILES).items():
+        then = [(give, 0, 0, trace)]
+        if name in _NAMES_NO_FILE:
+            argument, flag = _NAMES_NO_FILE[name]
+            then = [(load, 0, 0, 16 + 8 * argument), (has_bits, 0, 1, flag), (give, 0, 0, allow), *then]
+        steps += [(equals, 0, len(then), number), *then]
+    steps.append((give, 0, 0, allow))
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    program = struct.pack("HP", len(steps), ctypes.addressof(code))
+    _libc.prctl(_PR_SET_NO_NEW_PRIVS, _long(1), _long(0), _long(0), _long(0))
+    if _libc.syscall(_long(machine.seccomp), _long(_SET_FILTER), _long(_ALL_THREADS | _KEEP_SPECULATING), program):
+        raise OSError(ctypes.get_errno(), f"seccomp: {os.strerror(ctypes.get_errno())}")
+
+
+def text_at(thread: int, address: int) -> bytes:
+    return bytes_at(thread, address, _LONGEST_PATH).partition(b"\0")[0]
+
+
+def bytes_at(thread: int, address: int, nbytes: int) -> bytes:
+    """Fewer where the next page is not mapped, and none at a bad address."""
+    buffer, first = ctypes.create_string_buffer(nbytes), min(-address % mmap.PAGESIZE or nbytes, nbytes)
+    local = struct.pack("QQ", ctypes.addressof(buffer), nbytes)
+    remote = struct.pack("QQQQ", address, first, (address + first) % (1 << 64), nbytes - first)
+    count = _libc.process_vm_readv(thread, local, _long(1), remote, _long(2), _long(0))
+    if count < 0 and (code := ctypes.get_errno()) not in (errno.EFAULT, errno.ESRCH):
+        raise OSError(code, f"process_vm_readv: {os.strerror(code)}")
+    return buffer.raw[: max(count, 0)]
+
+
+def put_bytes(thread: int, address: int, data: bytes) -> None:
+    buffer = ctypes.create_string_buffer(data)
+    local, remote = (struct.pack("QQ", each, len(data)) for each in (ctypes.addressof(buffer), address))
+    _libc.process_vm_writev(thread, local, _long(1), remote, _long(1), _long(0))
+
+
+def width_of_a_path(call: str) -> int:
+    """How many arguments it takes: an address, after a folder's descriptor if the call has one."""
+    return 1 + (call.endswith(("at", "at2", "statx")) and call not in ("stat", "lstat", "creat"))
+
+
+def path_in(thread: int, arguments: Sequence[int]) -> str:
+    """Links and ".." stay in it."""
+    name = os.fsdecode(text_at(thread, arguments[-1]))
+    if name.startswith("/") or not name:
+        return re.sub(r"^/(proc/(thread-)?self|dev(?=/fd))/", f"/proc/{thread}/", name)
+    folder = path_of(thread, arguments[0] if len(arguments) > 1 else _WORKING_FOLDER)
+    return folder and f"{folder.rstrip('/')}/{name.removeprefix('./')}"
+
+
+def path_of(thread: int, descriptor: int) -> str:
+    descriptor = ctypes.c_int(descriptor).value
+    try:
+        return os.readlink(f"/proc/{thread}/" + ("cwd" if descriptor == _WORKING_FOLDER else f"fd/{descriptor}"))
+    except (FileNotFoundError, ProcessLookupError):  # The call will fail too.
+        return ""
+
+
+def flags_of_an_open(thread: int, call: str, arguments: Sequence[int]) -> int:
+    if call == "creat":
+        return os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+    flags = arguments[width_of_a_path(call)]
+    return int.from_bytes(bytes_at(thread, flags, 8), sys.byteorder) if call == "openat2" else flags
