@@ -74,7 +74,7 @@ def held_for_the_user(decorator: Any) -> list[tuple[str, Any]]:
         own = {name: each for name, each in own.items() if not callable(each)}
         if type(own.get("registry")) is types.MappingProxyType:  # `singledispatch`
             own["registry"] = [each for each in own["registry"].values() if not _is_a_librarys_code(each)]
-    return held + [(f".{name}", each) for name, each in own.items()]
+    return held + [(f".{name}", each) for name, each in own.items() if not name.startswith("__")]
 
 
 def _may_be_the_users(value: Any) -> bool:
