@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from blake3 import blake3
 
+from treefold._errors import NotSerializable
 from treefold._libraries import table as libraries
 from treefold._libraries.c_libraries import OpenLibrary
 from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
@@ -23,8 +24,9 @@ from treefold._pack import cache_entries, caches
 from treefold._pack.arrays import MOST_KEPT_BYTES, ArrayLayout, SentMemory, array_at, extent_of
 from treefold._pack.buffers import memory_of
 from treefold._pack.bundles import LEAST_ARRAYS, Bundles
-from treefold._pack.hooks import has_hooks, in_order
+from treefold._pack.hooks import has_hooks, in_order, reducers_in_reach
 from treefold._pack.identity import globals_of, module_space
+from treefold._pack.kept_hashes import hash_fields
 from treefold._pack.kernels import why_stale
 from treefold._pack.left_behind import Culprit, culprits, refusal, reopener_for, stand_in
 from treefold._pack.members import base_of, has_a_reloaded_base
@@ -228,7 +230,7 @@ class InputPickler(Pickler):
             return self.reduce_cache(obj, recipe)
         elif _is_a_decorator(obj) or _would_not_load(obj) or _goes_by_its_name(obj):
             reduction = object.__new__, (type(obj),), vars(obj), None, None, set_attributes
-        elif not (callable(obj) or has_special_instances(kind)):
+        elif not (callable(obj) or has_special_instances(kind) or hash_fields(kind)):
             self._ordinary[kind] = compares_by_identity(obj)
         if compares_by_identity(obj):
             self.noted[id(obj)] = obj
@@ -308,7 +310,7 @@ class Shipment:
             try:
                 with no_collections():
                     pickler.dump(Call(operator.getitem, (*first, roots), -1) if first else roots)
-                    while batch := pickler.reach.take_pending():
+                    while batch := pickler.reach.take_pending() or self._new_reducers(pickler.reach):
                         settings += batch
                         pickler.dump(batch)
                     captured = _add_captured(pickler, roots) if "captured" in roots else []
@@ -333,6 +335,20 @@ class Shipment:
         self.sent = [*self.sent, SentMemory(layout, self._region_count)] if arrays else self.sent
         self._region_count += len(layout.sizes)
         return Part(frames, layout)
+
+    def _new_reducers(self, reach: Reach) -> list[Setting]:
+        """The job may never need one, so those that cannot travel are left out."""
+        new = [] if self.is_stamp else [each for each in reducers_in_reach(reach) if each[0] not in reach.with_reducers]
+        reach.with_reducers.update(kind for kind, _ in new)
+        return [(None, "", Call(receive, "add_reducer", *each)) for each in new if self._can_send(each)]
+
+    def _can_send(self, value: Any) -> bool:
+        """With all that it reaches."""
+        try:
+            Shipment(self.left_behind.copy(), is_stamp=True).add({"fn": value})
+        except NotSerializable:
+            return False
+        return True
 
     def stamp(self, cache: Any) -> tuple[str, Reach]:
         """A digest that changes with the code and the values that a kernel reaches, and what those are."""

@@ -7,7 +7,7 @@ import types
 from collections.abc import Iterable
 from typing import Any
 
-from treefold._pack.packages import is_library_module
+from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.pickling import Call, receive
 from treefold._pack.reach import Reach, Setting
 from treefold._pack.variables import named_parts
@@ -22,6 +22,18 @@ def has_hooks(kind: type) -> bool:
     names = _HOOKS + _LIST_HOOKS * issubclass(kind, list)
     hooks = [copyreg.dispatch_table.get(kind), *(held.get(name) for held in own for name in names)]
     return any(map(_is_written_by_the_user, hooks))
+
+
+def reducers_in_reach(reach: Reach) -> list[tuple[type, Any]]:
+    """What the user has given to `copyreg.pickle`, for the classes that the job's code can make."""
+
+    def is_in_reach(kind: type) -> bool:
+        top = top_of(str(kind.__module__))
+        is_imported = top in sys.stdlib_module_names or (is_library_module(top) and top in reach.modules)
+        return is_imported or kind in reach.classes
+
+    entries = copyreg.dispatch_table.copy().items()
+    return [(kind, reduce) for kind, reduce in entries if _is_written_by_the_user(reduce) and is_in_reach(kind)]
 
 
 def _is_written_by_the_user(hook: Any) -> bool:

@@ -31,6 +31,7 @@ from treefold._libraries.c_libraries import recipe_of_c_type
 from treefold._pack import hints
 from treefold._pack.arrays import LARGE_BYTES
 from treefold._pack.classes import take_apart
+from treefold._pack.kept_hashes import with_new_hashes
 from treefold._pack.moment import held_by
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
 from treefold._python.collector import no_collections
@@ -111,12 +112,15 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(kind, _VIEWS) and (reduction := _reduce_view(obj)):
             return reduction
         if reduce := reducer_of_subclass(kind):
-            return reduce(obj)
+            return self.for_another_process(obj, reduce(obj))
         if issubclass(type(obj), enum.Enum) and kind.__members__.get(obj.name) is obj:
             return operator.getitem, (kind, obj.name)  # Its value may be a copy, which equals nothing.
         if issubclass(kind, io.TextIOWrapper | ctypes.CDLL):  # These would become a copy of the text, and an address.
             return _reduce_handle(obj)
-        return self.reduce_object(obj)
+        return self.for_another_process(obj, self.reduce_object(obj))
+
+    def for_another_process(self, obj: Any, reduction: Any) -> Any:
+        return with_new_hashes(obj, reduction)
 
     def reduce_array(self, array: Array) -> Any:
         raise NotImplementedError

@@ -53,6 +53,8 @@ class Reach:
         self.classes: dict[type, None] = {}
         self.unnamed_bases: dict[type, tuple[type, int]] = {}
         """Of classes that a worker imports. It finds each by its subclass."""
+        self.with_reducers: set[type] = set()
+        """The classes whose entries in `copyreg` have been looked at."""
         self._ordered: set[type] = set()
         self.sent: dict[tuple[Owner, str], None] = {}
         self.originals: dict[int, Any] = {}

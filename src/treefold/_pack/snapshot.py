@@ -124,6 +124,9 @@ class Snapshot(Pickler):
                 pass
         return self._itself(obj)
 
+    def for_another_process(self, obj: Any, reduction: Any) -> Any:
+        return reduction
+
     def reduce_array(self, array: Array) -> Any:
         self.arrays.append((array, ()))
         return _same, (NEXT_BUFFER, array.shape, array.strides, array.dtype.str)

@@ -52,6 +52,7 @@ from treefold._worker.inputs import FileRange, Inputs
 from treefold._worker.namespaces import Namespaces
 from treefold._worker.page_overlaps import shared_among
 from treefold._worker.page_writes import PageWrites
+from treefold._worker.reducers import Reducers
 from treefold._worker.shared_parts import SharedParts, own_to_watch
 
 Ask = Callable[..., tuple[Any, list[memoryview]]]
@@ -79,6 +80,8 @@ class LoadedJob(Originals):
         self.namespaces = Namespaces(self._fetch_global, lambda variables: self.on_new_variables(variables))
         self.assign, self.function = self.namespaces.assign, self.namespaces.function
         self.keep_only, self.put_module = self.namespaces.keep_only, self.namespaces.put_module
+        self._reducers = Reducers()
+        self.add_reducer = self._reducers.add
         self.cells: list[types.CellType] = []
         self.files: list[Array] = []
         """The memory that is a file's in the caller."""
@@ -147,6 +150,7 @@ class LoadedJob(Originals):
 
     def enter(self, *, with_warnings: bool = True) -> None:
         self.namespaces.enter()
+        self._reducers.enter()
         finder.settings, finder.variables, finder.fetch = self.manifest.settings, self.environment, self._fetch_file
         finder.before_fork = self._before_fork
         reads.fetch, reads.settled, reads.callers = self._fetch_variable, self._settled, self.environment
@@ -182,6 +186,7 @@ class LoadedJob(Originals):
         # Its classes must still have their members.
         kept_caches.give_back(self._state, self.leaves() if self.roots else ())
         self.namespaces.leave()
+        self._reducers.leave()
         self._handles.close()
         for token in self.context_tokens:
             with contextlib.suppress(ValueError):  # It was set in another thread's context.

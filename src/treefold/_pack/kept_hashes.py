@@ -1,0 +1,158 @@
+"""An object may keep its hash in a field. That of a string or a class differs in each process, so it cannot travel.
+
+What was hashed is found by trying the usual expressions over the other fields, and is hashed again where it arrives.
+"""
+
+import contextlib
+import functools
+import itertools
+import numbers
+import operator
+import types
+import weakref
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from treefold._errors import NotSerializable
+from treefold._pack.packages import is_library_module
+from treefold._python.containers import attributes
+from treefold._python.mentions import mentions
+from treefold._python.objects import walk
+from treefold._python.reductions import reduction_of
+
+_LEAST_HASH = 1 << 32  # A smaller number is no hash of a string.
+_MOST_TERMS, _MOST_SHUFFLED, _MOST_WALKED = 12, 3, 1000
+
+_Combine = Callable[[tuple[Any, ...]], int]
+_Recipe = tuple[_Combine, tuple[int, ...]]
+"""How the terms are hashed, and their places."""
+
+_fields = weakref.WeakKeyDictionary[type, frozenset[str]]()
+_last_recipes = weakref.WeakKeyDictionary[type, _Recipe]()
+
+
+def hash_fields(kind: Any) -> frozenset[str]:
+    """Those that a `__hash__` of the user's reads, and that are assigned by code that calls `hash`."""
+    if type(kind.__hash__) is not types.FunctionType:
+        return frozenset()
+    if kind not in _fields:
+        _fields[kind] = frozenset(() if is_library_module(kind.__hash__.__module__) else _find_fields(kind))
+    return _fields[kind]
+
+
+def _find_fields(kind: Any) -> set[str]:
+    members = [(name, member) for base in reversed(kind.__mro__) for name, member in vars(base).items()]
+    methods = [(name, function) for name, member in members if (function := _function_in(member))]
+
+    def with_callees(function: Any) -> set[str]:
+        own = mentions(function.__code__)
+        near = [*(each for name, each in methods if name in own.names), *map(function.__globals__.get, own.globals)]
+        facts = [own, *(mentions(each.__code__) for each in near if type(each) is types.FunctionType)]
+        return {name for each in facts for name in each.names | each.strings}
+
+    assigned = {name for name, member in members if type(member) is functools.cached_property}
+    for _, function in methods:
+        if not with_callees(function).isdisjoint(("hash", "__hash__")):
+            assigned |= mentions(function.__code__).assigned | mentions(function.__code__).strings
+    read = with_callees(kind.__hash__)
+    return assigned & read if any("hash" in with_callees(function) for _, function in methods) else set()
+
+
+def _function_in(member: Any) -> Any:
+    holders = {property: "fget", functools.cached_property: "func", classmethod: "__func__", staticmethod: "__func__"}
+    function = getattr(member, holders[type(member)]) if type(member) in holders else member
+    return function if type(function) is types.FunctionType else None
+
+
+def with_new_hashes(obj: Any, parts: Any) -> Any:
+    """`parts` is the object's reduction, or NotImplemented for pickle's own."""
+    names = hash_fields(type(obj))
+    held = attributes(obj) if names else {}
+    kept = {name: held[name] for name in names if type(held.get(name)) is int and abs(held[name]) >= _LEAST_HASH}
+    if not kept or not isinstance(own := reduction_of(obj) if parts is NotImplemented else parts, tuple):
+        return parts
+    others = [value for name, value in held.items() if name not in kept]
+    others += [base(obj) for base in (dict, tuple, list, frozenset) if isinstance(obj, base)]
+
+    def renewed(state: Any) -> Any:
+        if type(state) is not dict:
+            return state
+        return state | {name: _Hash(obj, kept[name], others) for name in kept if state.get(name) is kept[name]}
+
+    make, arguments, state, items, entries, set_state = (*own, None, None, None, None)[:6]
+    state = tuple(map(renewed, state)) if type(state) is tuple else renewed(state)
+    return make, arguments, state, *(None if each is None else iter(each) for each in (items, entries)), set_state
+
+
+class _Hash:
+    """It loads as the number that the object would have worked out there."""
+
+    def __init__(self, obj: Any, number: int, fields: list[Any]) -> None:
+        self._obj, self._number, self._fields = obj, number, fields
+
+    def __reduce__(self) -> Any:
+        obj, kind = self._obj, type(self._obj)
+        terms = [kind, kind.__name__, *itertools.chain.from_iterable(map(_hashable_forms, self._fields))][:_MOST_TERMS]
+        last = [_last_recipes[kind]] if kind in _last_recipes else []
+        for combine, places in itertools.chain(last, _recipes(len(terms))):
+            if max(places) < len(terms) and combine(used := tuple(terms[place] for place in places)) == self._number:
+                _last_recipes[kind] = combine, places
+                if not any(part is obj for part in walk([used], most=_MOST_WALKED)):  # It could not be loaded first.
+                    return combine, (used,)
+                break
+        for show in (repr, str):
+            with contextlib.suppress(Exception):
+                if hash(text := show(obj)) == self._number:
+                    return hash, (text,)
+        if all(map(_is_numbers, self._fields)) or hasattr(kind, "__setstate__"):
+            return int, (self._number,)
+        return _under_the_same_seed, (self._number, hash(__name__), kind.__qualname__)
+
+
+def _hashable_forms(value: Any) -> Iterator[Any]:
+    makers: list[Callable[[], Any]] = [lambda: value]
+    if isinstance(value, dict):
+        makers = [lambda: frozenset(value.items()), lambda: tuple(sorted(value.items())), lambda: tuple(value.items())]
+    elif isinstance(value, list | set):
+        makers = [lambda: tuple(value), lambda: frozenset(value)]
+    elif isinstance(value, np.ndarray):
+        makers = [value.tobytes]
+    for make in makers:
+        try:
+            hash(form := make())
+        except Exception:
+            continue
+        yield form
+
+
+def _recipes(count: int) -> Iterator[_Recipe]:
+    yield from ((_of_the_first, (place,)) for place in range(count))
+    for size in range(1, count + 1):
+        choose = itertools.permutations if size <= _MOST_SHUFFLED else itertools.combinations
+        yield from itertools.product((hash, _of_each), choose(range(count), size))
+
+
+def _of_the_first(terms: tuple[Any, ...]) -> int:
+    return hash(terms[0])
+
+
+def _of_each(terms: tuple[Any, ...]) -> int:
+    return functools.reduce(operator.xor, map(hash, terms))
+
+
+def _is_numbers(value: Any) -> bool:
+    if isinstance(value, tuple | list | set | frozenset):
+        return all(map(_is_numbers, value))
+    return value is None or isinstance(value, numbers.Number)
+
+
+def _under_the_same_seed(number: int, probe: int, kind: str) -> int:
+    if probe != hash(__name__):
+        raise NotSerializable(
+            f"a {kind} keeps its hash in a field, and strings have other hashes in each process, so it would not be "
+            "found as a key. Work the hash out in __hash__ each time, or give the class a __reduce__ that calls its "
+            "constructor."
+        )
+    return number

@@ -1,0 +1,83 @@
+"""A key that keeps its hash in a field is found in every process, although their strings have other hashes."""
+
+import sys
+
+import pytest
+from program_tables import Program, table
+
+import treefold
+
+CHANNEL = """
+class Channel:
+    {members}
+    def __init__(self, station, gain):
+        self.station, self.gain = station, gain
+        {keep}
+    def __hash__(self):
+        {read}
+    def __eq__(self, other):
+        return (self.station, self.gain) == (other.station, other.gain)
+    def __repr__(self):
+        return f"{{self.station}}*{{self.gain}}"
+"""
+LOOKING_UP = """
+TABLE = {Channel("ANMO", 1): 10}
+items = [Channel("ANMO", shot % 2) for shot in range(COUNT)]
+def program(run):
+    found = run(lambda item: [TABLE.get(Channel("ANMO", 1)), TABLE.get(item), item in {Channel("ANMO", 1)}],
+                operator.add, items)
+    counts = run(lambda item: {Channel("KONO", 2): 1}, lambda a, b: {key: a[key] + b[key] for key in a}, items)
+    return found, counts.get(Channel("KONO", 2))
+"""
+
+
+def channel(keep="", read="return self._hash", members=""):
+    return CHANNEL.format(keep=keep, read=read, members=members)
+
+
+CLASSES = {
+    "of a tuple": channel("self._hash = hash((station, gain))"),
+    "in slots, with its class": channel(
+        "self._hash = hash((gain, type(self), station))", members="__slots__ = 'station', 'gain', '_hash'"
+    ),
+    "of each": channel("self._hash = hash(station) ^ hash(gain)"),
+    "of its text": channel("self._hash = hash(repr(self))"),
+    "on first use": channel(
+        "self._hash = None", "self._hash = self._hash or hash((self.station, self.gain)); return self._hash"
+    ),
+    "in a cached property": channel(members="_hash = functools.cached_property(lambda self: hash(self.station))"),
+    "of numbers": channel("self._hash = hash((gain, 0.5, 7)); self.station = 0"),
+    "that is a long number of its own": channel("self.number = 2**60 + gain", "return hash(self.number)"),
+    "in a frozen dataclass": """
+@dataclasses.dataclass(frozen=True)
+class Channel:
+    station: str
+    gain: int
+    def __post_init__(self):
+        object.__setattr__(self, "_hash", hash((self.station, self.gain)))
+    def __hash__(self):
+        return self._hash
+""",
+    "in a frozen dict": """
+class Channel(dict):
+    def __init__(self, station, gain):
+        super().__init__(station=station, gain=gain)
+        self.__hash = hash(frozenset(self.items()))
+    def __hash__(self):
+        return self.__hash
+""",
+    "that its pickle leaves out": channel(
+        "self._hash = hash(station.lower())", members="__reduce__ = lambda self: (Channel, (self.station, self.gain))"
+    ),
+}
+
+
+@table({name: text + LOOKING_UP for name, text in CLASSES.items()})
+def test_a_key_that_keeps_its_hash_is_found(check, program):
+    check.same(program)
+
+
+@pytest.mark.skipif(not sys.flags.hash_randomization, reason="workers have this process's hash seed")
+def test_one_whose_hash_cannot_be_worked_out_again_is_refused(check):
+    program = Program(channel("self._hash = hash(station.lower())") + LOOKING_UP)
+    check.refused(program, treefold.NotSerializable, "a Channel keeps its hash in a field")
