@@ -172,6 +172,30 @@ def test_a_jax_function_that_reads_a_global_through_its_argument(one_worker, wri
         assert one_worker.map_reduce(lambda x: float(propagate(source, x)), max, [2.0]) == 2 * sources.DT
 
 
+@pytest.mark.parametrize(
+    "held", [float, np.ones(2).__mul__, lambda gain: {"gain": gain}], ids=["float", "array", "dict"]
+)
+def test_a_jax_function_that_the_caller_traced_with_other_values_is_refused(one_worker, held):
+    jax = pytest.importorskip("jax")
+    gain, traces = held(1.0), []
+
+    def scale(x, n):
+        traces.append(n)
+        return jax.nn.relu(jax.lax.fori_loop(0, n, lambda _, y: y * jax.tree.leaves(gain)[0], x)).sum()
+
+    scaled = jax.jit(scale, static_argnames="n")
+    job = functools.partial(
+        one_worker.map_reduce, lambda x: float(scaled(np.full(2, x), n=2)), max, [1.0], scratch=True
+    )
+    assert float(scaled(np.ones(2), n=2)) == job() == 2
+    gain = held(3.0)
+    with pytest.raises(treefold.NotSerializable, match=r"`scale` was traced when.*clear_caches"):
+        job()
+    assert traces == [2]
+    jax.clear_caches()
+    assert job() == 18
+
+
 def test_a_ufunc_does_not_keep_an_earlier_jobs_types(one_worker):
     delay = pytest.importorskip("numba").vectorize(lambda nanoseconds: nanoseconds + 1)
     for start in 1.0, 2**60 + 1:

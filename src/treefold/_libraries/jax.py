@@ -3,11 +3,14 @@
 import functools
 import importlib
 import itertools
+import re
 import sys
 import weakref
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
+from blake3 import blake3
 
 from treefold._libraries.row import Recipe
 
@@ -47,6 +50,33 @@ def _new_jax_function(kind: Any, state: dict[str, Any]) -> Any:
 
 def recipe_of_jax_function(obj: Any) -> Recipe | None:
     return (_new_jax_function, (type(obj), obj.__getstate__())) if type(obj).__name__ == "PjitFunction" else None
+
+
+def traces_of(kernel: Any) -> Iterator[tuple[Any, Callable[[Any], Any]]]:
+    """Those that a call here would use again, each with what traces another function for the same arguments.
+
+    It gives none for a release whose cache is laid out otherwise.
+    """
+    try:
+        trace = sys.modules["jax._src.interpreters.partial_eval"].trace_to_jaxpr
+        own = kernel._fun, sys.modules["jax._src.config"].trace_context()
+        calls = [key[2:] for key in trace.cache_keys() if (key[0](), key[1]) == own]
+    except (AttributeError, LookupError, TypeError, ValueError):
+        return
+
+    def trace_for(arguments: Any, keywords: Any, function: Any) -> Any:
+        return trace(function, *arguments, **keywords)[0]
+
+    for call in calls:
+        yield (again := functools.partial(trace_for, *call))(kernel._fun), again
+
+
+def digest_of_trace(trace: Any) -> bytes:
+    hasher = blake3(re.sub(" at 0x[0-9a-f]+", "", str(trace)).encode())
+    for each in trace.consts:
+        is_a_key = str(getattr(each, "dtype", "")).startswith("key<")
+        hasher.update(np.asarray(sys.modules["jax"].random.key_data(each) if is_a_key else each).tobytes())
+    return hasher.digest()
 
 
 def _jax_device(device: Any) -> Any:

@@ -92,6 +92,8 @@ class Library(NamedTuple):
     """For each of a kernel's: its function, an object that lasts as long, and the globals that it recorded."""
     fixed_classes: Collection[str] = ()
     """Those whose objects never change in a way that a job could see."""
+    has_users_keys: bool = False
+    """Whether the keys inside its objects are things that the user has made, and that must be found again."""
     array_class: str | None = None
     """Its subclass of `ndarray` whose pickle is only the data and the attributes."""
     gpu_mark: Callable[[Any], Any] | None = None

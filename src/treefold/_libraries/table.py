@@ -162,6 +162,7 @@ def _close_xarrays_files(_: Any) -> None:
 
 TABLE = {
     "scipy": Library(lazy_fields=dict.fromkeys(("_coo_base", "coo_matrix"), ("has_canonical_format",))),
+    "uncertainties": Library(lazy={"LinearCombination": never_written}, has_users_keys=True),
     "decimal": Library(lazy={"Context": decimal_settings}),
     "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),
     "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),

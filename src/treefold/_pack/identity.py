@@ -221,7 +221,8 @@ def _has_only_cached(pickler: Any, known: Any, sent: Reduction) -> bool:
         return False
     new = sent.state.keys() - (own.state if type(own.state) is dict else ())
     cached = {name for name in new if isinstance(getattr(type(known), str(name), None), functools.cached_property)}
-    state = {name: part for name, part in sent.state.items() if name not in cached}
+    order = (own.state if type(own.state) is dict else {}) | sent.state  # A `__getstate__` may go through a set.
+    state = {name: sent.state[name] for name in order if name in sent.state and name not in cached}
     return have_same_parts(own, sent._replace(state=state or None))
 
 

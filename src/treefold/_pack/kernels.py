@@ -1,5 +1,7 @@
 """Finds a kernel that the caller compiled with other globals than a worker would compile it with."""
 
+import contextlib
+import functools
 import types
 import weakref
 from collections.abc import Iterator
@@ -7,17 +9,20 @@ from typing import Any
 
 import numpy as np
 
+from treefold._libraries.jax import digest_of_trace, traces_of
 from treefold._libraries.numba import is_copied_in
 from treefold._libraries.table import row_of
 from treefold._pack.caches import recipe_of
 from treefold._pack.packages import is_library_module
-from treefold._pack.snapshot import Snapshot
+from treefold._pack.snapshot import Snapshot, keep_in_memory
 from treefold._pack.variables import named_parts
 from treefold._python.mentions import mentions
 from treefold._python.objects import ATOMS
 
 _first_seen: weakref.WeakKeyDictionary[Any, dict[str, tuple[Any, bytes]]] = weakref.WeakKeyDictionary()
 """By compiled version. The compiler keeps no record of a module's attributes, nor of what an array held."""
+_first_digests: weakref.WeakKeyDictionary[Any, bytes] = weakref.WeakKeyDictionary()
+"""By trace. It refers to numpy's arrays, of which the compiled code has copies."""
 
 
 def why_stale(kernel: Any) -> str:
@@ -33,7 +38,24 @@ def why_stale(kernel: Any) -> str:
                     f"`{function.__name__}` was compiled when `{name}` had another value, and keeps that one, while a "
                     "worker would compile it with today's. Pass it as an argument, or call the kernel's `recompile()`."
                 )
+    if _traces_otherwise_now(kernel):
+        return (
+            f"`{getattr(kernel, '__name__', 'a JAX function')}` was traced when a global or an attribute that it reads "
+            "had another value, and keeps that one, while a worker would trace it with today's. Pass the value as an "
+            "argument, or call `jax.clear_caches()`."
+        )
     return ""
+
+
+def _traces_otherwise_now(kernel: Any) -> bool:
+    """JAX keeps no record of what it read. A copy is traced, so that its side effects reach nothing of the user's."""
+    for trace, trace_again in traces_of(kernel):
+        with contextlib.suppress(Exception):  # A worker's trace will say why.
+            copy = Snapshot(kernel.__wrapped__, with_globals=True).save(keep_in_memory)()
+            now = trace_again(functools.partial(copy))
+            if _first_digests.setdefault(trace, digest_of_trace(trace)) != digest_of_trace(now):
+                return True
+    return False
 
 
 def _constants(function: types.FunctionType) -> Iterator[tuple[str, Any]]:

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._libraries.table import row_of
 from treefold._pack.packages import is_library_module
 from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, referents, shows_all_its_state, walk
 from treefold._python.references import is_private
@@ -107,7 +108,9 @@ def _keys_in(value: Any) -> Iterator[Any]:
 
 def _is_open(part: Any) -> bool:
     is_a_container = isinstance(part, list | tuple | types.SimpleNamespace)
-    return is_a_container or (shows_all_its_state(part) and not is_library_module(type(part).__module__))
+    module = type(part).__module__
+    is_users = not is_library_module(module) or row_of(module).has_users_keys
+    return is_a_container or (shows_all_its_state(part) and is_users)
 
 
 def _contents(part: Any) -> Any:

@@ -42,7 +42,12 @@ _PARTS_LOOKED_AT = 32
 
 def compares_by_identity(value: Any) -> bool:
     kind: Any = type(value)
-    return kind is SENTINEL or (kind.__eq__ is object.__eq__)
+    return kind is SENTINEL or kind.__eq__ is object.__eq__ or (_is_hashed_by_address(kind) and not is_tensor(value))
+
+
+def _is_hashed_by_address(kind: Any) -> bool:
+    """Whatever its `==` means, a copy is then another key. So it is for a variable of `uncertainties`."""
+    return type(how := kind.__hash__) is types.FunctionType and how.__code__.co_names in (("id",), ("hash", "id"))
 
 
 def needs_a_token(value: Any) -> bool:

@@ -15,10 +15,12 @@ import numpy as np
 from treefold._libraries import table as libraries
 from treefold._python.containers import attributes
 from treefold._python.finalizers import has_users_finalizer, is_users_function, never_finalize
+from treefold._python.mentions import mentions
 from treefold._python.objects import HEAP_TYPE
 
 _ARRAY_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 _PICKLING_HOOKS = (*_ARRAY_HOOKS, "__getstate__", "__getnewargs_ex__")
+_STATE_HOOKS = ("__getstate__", "__setstate__")
 _BUILDING_HOOKS = ("__new__", "__init__", "__setitem__", "append", "extend", "__iter__", "items")
 PLAIN_VALUES: dict[type, Callable[[Any], Any]] = {
     float: float.__float__,
@@ -111,13 +113,65 @@ def _reducer_by_base(kind: Any) -> Callable[[Any], Any] | None:
         base = next(each for each in (*_FILLED, *PLAIN_VALUES) if issubclass(kind, each))
         reduce = _reduce_container if base in _FILLED else _reduce_value
     else:
-        return _reduce_delegate if _delegates(kind) else None
+        return _reducer_of_object(kind)
     has_own_arguments = _overrides(kind, base, ["__getnewargs__"]) and not hasattr(kind, "_fields")
     if has_own_arguments or _overrides(kind, base, _PICKLING_HOOKS):
         return None
     is_named_tuple = kind.__bases__ == (tuple,) and hasattr(kind, "_fields")
     own = (getattr(kind, name) for name in _BUILDING_HOOKS if _overrides(kind, base, [name]))
     return functools.partial(reduce, base) if not is_named_tuple and types.FunctionType in map(type, own) else None
+
+
+def _reducer_of_object(kind: Any) -> Callable[[Any], Any] | None:
+    if _sets_its_dict(kind) and not _overrides(kind, object, _STATE_HOOKS):
+        return _reduce_with_its_dict
+    if _is_a_factory(kind):
+        return _reduce_without_new if _overrides(kind, object, _STATE_HOOKS) else _reduce_delegate
+    return _reduce_delegate if _delegates(kind) else None
+
+
+def _is_made_by_pickle(kind: Any) -> bool:
+    hooks = ("__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__")
+    makers = (vars(base).get("__new__") for base in kind.__mro__[:-1])
+    is_compiled = any(type(each) is types.BuiltinFunctionType for each in makers)
+    is_callable = any("__call__" in vars(base) for base in kind.__mro__)
+    return not (is_compiled or is_callable or _overrides(kind, object, hooks))
+
+
+def _is_a_factory(kind: Any) -> bool:
+    """pickle calls `__new__` with no arguments, for which `scipy.stats.Normal` gives a `StandardNormal`."""
+    if type(new := kind.__new__) is not types.FunctionType or not _is_made_by_pickle(kind):
+        return False
+    code = new.__code__
+    names_a_subclass = any(each.__name__ in code.co_names for each in type.__subclasses__(kind))
+    return names_a_subclass or (is_users_function(new) and code.co_argcount + code.co_kwonlyargcount > 1)
+
+
+def _reduce_without_new(obj: Any) -> Any:
+    return object.__new__, (type(obj),), *obj.__reduce_ex__(4)[2:]
+
+
+@functools.lru_cache(maxsize=1024)
+def _sets_its_dict(kind: Any) -> bool:
+    """Objects may then share one, which pickle would copy for each."""
+    members = (each for base in kind.__mro__ for each in vars(base).values())
+    functions = (each.__func__ if type(each) in (staticmethod, classmethod) else each for each in members)
+    facts = [mentions(each.__code__) for each in functions if is_users_function(each)]
+    is_set = any(
+        "__dict__" in each.assigned or {"__dict__", "__setattr__"} <= each.strings | each.names for each in facts
+    )
+    return is_set and bool(kind.__dictoffset__) and _is_made_by_pickle(kind)
+
+
+def _reduce_with_its_dict(obj: Any) -> Any:
+    held = object.__getattribute__(obj, "__dict__")
+    slots = {name: each for name, each in attributes(obj).items() if name not in held}
+    return object.__new__, (type(obj),), (held, slots), None, None, _set_dict
+
+
+def _set_dict(obj: Any, state: tuple[dict[str, Any], dict[str, Any]]) -> None:
+    object.__setattr__(obj, "__dict__", state[0])
+    set_attributes(obj, state[1])
 
 
 def _delegates(kind: Any) -> bool:

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import logging
+import os
 import sys
 import threading
 import time
@@ -16,7 +17,7 @@ from treefold._report.progress import bars_hidden
 _FOLD_WINDOW_S = 10.0
 _MAX_REMEMBERED_LINES = 1000
 _DISABLED_UP_TO = "logging.disable()"  # carried among the loggers' levels, under a name that no logger has
-_PRINTED_BY = "treefold_printed_by"  # the loggers whose handlers have printed a record in the worker already
+_WRITTEN_TO = "treefold_written_to"  # where handlers have written a record in the worker already, by their loggers
 
 _Emit = Callable[[str, str], None]
 """Shows one message, given its origin and a suffix."""
@@ -88,13 +89,13 @@ def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:
 
 def _handle_record(fields: dict[str, Any], origin: str, suffix: str) -> None:
     record = logging.makeLogRecord({**fields, "msg": f"[{origin}] {fields['msg']}{suffix}", "node": origin})
-    logger, printed_by = logging.getLogger(record.name), vars(record).pop(_PRINTED_BY, None)
+    logger, written_to = logging.getLogger(record.name), vars(record).pop(_WRITTEN_TO, None)
     with bars_hidden():
-        if not printed_by:
+        if not written_to:
             logger.handle(record)
         elif logger.filter(record):
             for name, handler in _handlers_of(record):
-                if not (name in printed_by and _prints(handler)):
+                if _target_of(name, handler) not in written_to:
                     handler.handle(record)
 
 
@@ -104,6 +105,16 @@ def _handlers_of(record: logging.LogRecord) -> Iterator[tuple[str, logging.Handl
     while logger:
         yield from ((logger.name, handler) for handler in logger.handlers if record.levelno >= handler.level)
         logger = logger.parent if logger.propagate else None
+
+
+def _target_of(logger: str, handler: logging.Handler) -> str | None:
+    """The same text in any process whose handler writes to the same place."""
+    if _prints(handler):
+        return f"{logger}:"
+    with contextlib.suppress(AttributeError, OSError):
+        status = os.stat(path := getattr(handler, "baseFilename", None) or handler.stream.name)  # type: ignore[attr-defined]
+        return f"{logger}:{status.st_ino}:{path}"
+    return None
 
 
 def _prints(handler: logging.Handler) -> bool:
@@ -120,7 +131,7 @@ class _Forwarder(logging.Handler):
             fields = {name: _plain(value) for name, value in vars(record).items()}
             fields.update(msg=record.getMessage(), args=None, exc_info=None)
             del fields["relativeCreated"]  # it counts from the start of this process, not the caller's
-            fields[_PRINTED_BY] = [name for name, handler in _handlers_of(record) if _prints(handler)]
+            fields[_WRITTEN_TO] = [*filter(None, (_target_of(*each) for each in _handlers_of(record)))]
             if record.exc_info:
                 fields["exc_text"] = logging.Formatter().formatException(record.exc_info)
             self._send(json.dumps(fields).encode())

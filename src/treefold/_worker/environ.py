@@ -3,7 +3,9 @@
 Most of the caller's variables describe its machine or hold its secrets, so listing or copying them fetches nothing.
 """
 
+import functools
 import os
+import subprocess
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -26,6 +28,8 @@ class _Reads:
         self.note: Callable[[str, str], None] = lambda name, asker: None
         """It is told of each variable whose value has not come from the caller, and of the module that reads it."""
         self.set_by_imports: set[str] = set()
+        self.thread_counts: dict[str, str] = {}
+        """Those that imports have set. The user's code and its programs see them, and libraries see the pinned ones."""
 
     def fetch_those_set_by_imports(self) -> None:
         """The caller's shell may have had the same value, and then a job does not bring it."""
@@ -43,6 +47,8 @@ def install() -> None:
 
     def __getitem__(environ: Any, key: Any) -> Any:
         name = os.fsdecode(key) if isinstance(key, str | bytes) else ""
+        if name in reads.thread_counts and _is_for_the_user(callers()):
+            return reads.thread_counts[name] if type(key) is str else os.fsencode(reads.thread_counts[name])
         is_new = name and name not in reads.settled and reads.listed.get(key) is not key
         if is_new and not is_the_nodes_own(name):
             asker = next((each for each in callers() if not _passes_it_on(*each)), ("os",))[0]
@@ -62,11 +68,49 @@ def install() -> None:
             writer = next((module for module, _ in callers() if module not in _WRITE_FOR_US), "")
             if not writer.startswith("treefold."):
                 reads.settled.add(os.fsdecode(key))
+                reads.thread_counts.pop(os.fsdecode(key), None)
 
         return write_and_note
 
     kind.__getitem__, kind.__iter__ = __getitem__, __iter__
     kind.__setitem__, kind.__delitem__ = noting(kind.__setitem__), noting(kind.__delitem__)
+
+
+def give_to_programs(thread_counts: dict[str, str]) -> None:
+    if thread_counts:
+        reads.thread_counts |= thread_counts
+        _wrap_starters()
+
+
+@functools.cache
+def _wrap_starters() -> None:
+    """A program inherits the C library's variables, which have the counts only while it starts."""
+    starting: list[None] = []  # One for each thread that is in a call.
+
+    def put() -> None:
+        for name, count in list(reads.thread_counts.items()):
+            os.putenv(name, count if starting else os.environ.get(name, "1"))
+
+    def with_counts(start: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(start)
+        def start_with_counts(*arguments: Any, **keywords: Any) -> Any:
+            starting.append(None)
+            try:
+                put()
+                return start(*arguments, **keywords)
+            finally:
+                starting.pop()
+                put()
+
+        return start_with_counts
+
+    popen: Any = subprocess.Popen
+    popen._execute_child, os.system = with_counts(popen._execute_child), with_counts(os.system)
+
+
+def _is_for_the_user(askers: Iterator[tuple[str, str]]) -> bool:
+    asker = next((module for module, _ in askers if module not in _WRITE_FOR_US), "os")
+    return asker == "subprocess" or not is_library_module(asker)
 
 
 def _passes_it_on(module: str, function: str) -> bool:

@@ -11,10 +11,11 @@ import threading
 from collections.abc import Iterator
 
 from treefold._libraries.open_files import mappings
+from treefold._machine import THREAD_VARIABLES
 from treefold._pack.settings import Settings, apply_settings, capture_settings, swap_variables
 from treefold._report.output import leave_files_to_the_caller
 from treefold._worker import import_guard
-from treefold._worker.environ import reads
+from treefold._worker.environ import give_to_programs, reads
 
 _TIMERS = {signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF}
 """Only the user's code raises these in a worker, and no job brings their handlers."""
@@ -82,7 +83,9 @@ class _ProcessState:
         changed = self.changed_variables()
         # No job brings these, and the module may have chosen them for fn.
         standing = {name for name in changed if name == "TMPDIR" or name.endswith("_VISIBLE_DEVICES")}
-        has_changed_settings |= bool(standing)
+        counts = {name: os.environ[name] for name in THREAD_VARIABLES if name in changed and name in os.environ}
+        give_to_programs(counts)
+        has_changed_settings |= bool(standing or counts)
         swap_variables({name: value for name, value in changed.items() if name not in standing})
         reads.set_by_imports |= {*changed, *(reads.settled - self._settled - reads.callers.keys())}
         reads.settled &= self._settled | reads.callers.keys()

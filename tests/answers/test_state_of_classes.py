@@ -1,0 +1,79 @@
+"""Objects whose state or identity plain pickling would lose."""
+
+from program_tables import table
+
+BORG = """
+class Borg:
+    state = {}
+    def __init__(self):
+        self.__dict__ = self.state
+first, second = Borg(), Borg()
+first.gain = 3
+"""
+FACTORY = """
+class Filter:
+    def __new__(cls, width=None):
+        return object.__new__(cls if width else Unit)
+    def __init__(self, width=None):
+        self.width = width
+    def gain(self):
+        return self.width
+class Unit(Filter):
+    def gain(self):
+        return 1
+"""
+VALUES = "program = lambda run: [each.gain() for each in run(lambda i: [Filter(i)], operator.add, range(COUNT))]"
+OBJECTS = {
+    "borgs": BORG + "fn, options = lambda i: setattr(first, 'gain', i) or second.gain, dict(scratch=True)",
+    "new borg": BORG + "fn, options = lambda i: setattr(Borg(), 'gain', i) or second.gain, dict(scratch=True)",
+    "borgs as items": BORG + "fn, items = lambda each: [each.gain, vars(each) is vars(first)], [Borg(), Borg()]",
+    "borgs as values": BORG
+    + "program = lambda run: [each.gain for each in run(lambda i: [Borg()], operator.add, [0, 1])]",
+    "factory's values": FACTORY + VALUES,
+    "factory with hooks": FACTORY + "Filter.__setstate__ = lambda self, state: vars(self).update(state)\n" + VALUES,
+    "key that is hashed by its address": """
+        class Symbol:
+            __eq__, __hash__ = lambda self, other: self is other, lambda self: id(self)
+        x = Symbol()
+        program = lambda run: run(lambda i: collections.Counter({x: i + 1}), operator.add, range(COUNT))[x]
+    """,
+}
+LIBRARIES = {
+    "scipy's normal": """
+        # needs: scipy
+        import scipy.stats
+        hasattr(scipy.stats, "Normal") or sys.exit()
+        law = scipy.stats.Normal(mu=3.0, sigma=2.0)
+        def program(run):
+            made = run(lambda i: [scipy.stats.Normal(mu=float(i), sigma=2.0)], operator.add, range(COUNT))
+            drawn = run(lambda each: [law.sample(rng=1), each.sample(rng=1)], operator.add, made)
+            return drawn, [each.cdf(1.0) for each in made]
+    """,
+    "uncertainties": """
+        # needs: uncertainties
+        from uncertainties import ufloat
+        x, items = ufloat(2, 0.5), [ufloat(i, 0.25) for i in range(40)]
+        product = x * ufloat(3, 1)
+        def fn(item):
+            value = item * x + product
+            return value if value.s and product.s else 0
+        made = functools.cache(lambda: ufloat(1, 1))
+        try:
+            sys.exit(treefold.map_reduce(lambda i: made() * i, operator.add, range(8)))
+        except treefold.NotSerializable:
+            pass
+        def program(run):
+            total = run(fn, operator.add, items)
+            return round(total.s, 9), round((total - 40 * product - sum(items) * x).s, 9)
+    """,
+}
+
+
+@table(OBJECTS)
+def test_an_object_is_what_it_was(check, program):
+    check.same(program)
+
+
+@table(LIBRARIES)
+def test_so_is_a_librarys(script, program):
+    script(program)
