@@ -9,8 +9,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `input_behind_two_own_links_resumes_stale` | The recorder resolves only one link of the job's own. | Resolve until none is left. |
 | `cached_output_folder_differs_in_workers` | Nothing tells a run's output folder from a worker's scratch folder. | Refuse, and let the user say which. |
 | `stale_copy_is_read_unchecked` | A fork cannot ask the caller, and `DirEntry.stat` is not wrapped. | Log a fork's looks, and check them after the task. |
-| `traced_function_sees_a_later_global`, `key_that_keeps_its_hash_is_not_found` | JAX keeps no record of what it froze. Workers have another hash seed. | None known that is cheap. |
-| `modules_thread_count_is_undone` | Letting it stand would change the bits of libraries that load later. | Give it only to child programs. |
+| `key_that_keeps_its_hash_is_not_found` | Workers have another hash seed. | None known that is cheap. |
 | `k18_unchanged_inputs_never_resume`, `lost_node_with_a_local_copy_voids_the_save`, `hard_linked_input_never_resumes`, `backup_of_the_model_ends_the_job` | A file is known only by its size and times. | Compare a digest when the times differ. |
 | `workers_own_scratch_file_never_resumes`, `renamed_work_folder_never_resumes` | A file is a worker's own for one task only. | What the call's workers made is the call's. |
 | `pydantic_model_never_resumes` | Probably the class's address, in its schema. | Digest no addresses. |
