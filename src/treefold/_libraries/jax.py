@@ -60,7 +60,7 @@ def traces_of(kernel: Any) -> Iterator[tuple[Any, Callable[[Any], Any]]]:
     try:
         trace = sys.modules["jax._src.interpreters.partial_eval"].trace_to_jaxpr
         own = kernel._fun, sys.modules["jax._src.config"].trace_context()
-        calls = [key[2:] for key in trace.cache_keys() if (key[0](), key[1]) == own]
+        calls: list[tuple[Any, Any]] = [key[2:4] for key in trace.cache_keys() if (key[0](), key[1]) == own]
     except (AttributeError, LookupError, TypeError, ValueError):
         return
 
