@@ -2,11 +2,14 @@
 
 import configparser
 import contextlib
+import ctypes
 import glob
+import multiprocessing
 import operator
 import os
 import shutil
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -117,6 +120,61 @@ def test_a_stale_copy_is_seen_by_any_way_of_reading_it(folder):
         for look in (in_a_thread, lambda _: np.loadtxt(".gain"), lambda _: os.readlink("current")):
             with pytest.raises(treefold.EnvironmentMismatch, match="other contents"):
                 cluster.map_reduce(look, max, range(1))
+
+
+def in_a_pool(kind, function, *arguments):
+    with multiprocessing.get_context(kind).Pool(1) as pool:
+        return pool.apply(function, arguments)
+
+
+def in_c(path):
+    libc, buffer = ctypes.CDLL(None), ctypes.create_string_buffer(9)
+    libc.read(file := libc.open(path, 0), buffer, 8)
+    libc.close(file)
+    return int(buffer.value or 0)
+
+
+def by_shell(command):
+    return int(subprocess.check_output(command, shell=True))
+
+
+UNSEEN_BY_PYTHON = [
+    lambda: int(in_a_pool("fork", Path("statics/0.txt").read_text)),
+    lambda: 100 * len(in_a_pool("fork", glob.glob, "*.ini")),
+    lambda: int(in_a_pool("spawn", Path("statics/0.txt").read_text)),
+    lambda: by_shell("cat statics/0.txt"),
+    lambda: by_shell("cd statics; cat 0.txt"),
+    lambda: by_shell("test -e survey.ini && echo 100 || echo 1"),
+    lambda: 100 * by_shell("ls statics | wc -l"),
+    lambda: by_shell(f"{sys.executable} solver.py"),
+    lambda: in_c(b"statics/0.txt"),
+    lambda: in_c(os.path.abspath(b"statics/0.txt")),
+    lambda: 97 + min(each.stat().st_size for each in os.scandir("sizes")),
+]
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_what_python_does_not_see_is_checked_too(folder, tmp_path, is_saved):
+    def with_work_files(shot):
+        gain = by_shell(f"mkdir -p out; cp statics/0.txt out/{shot}; cat out/{shot} >{shot}; cat {shot}; rm {shot}")
+        return gain + sum(look() for look in UNSEEN_BY_PYTHON)
+
+    wrapper, copy = with_the_copy(folder)
+    for place in (folder, copy):
+        (place / "sizes").mkdir()
+        (place / "sizes/0").write_text("xxx")
+        (place / "solver.py").write_text("import colorsys; print(100)")
+    Path("run.log").touch()
+    options = {"checkpoint": tmp_path / "saved"} if is_saved else {}
+    with nodes(wrapper) as (cluster, _):
+        for _ in range(2):
+            assert cluster.map_reduce(with_work_files, operator.add, range(2), **options) == 2 * 1200
+        for name, text in {"statics/0.txt": "999", "statics/1.txt": "", "sizes/0": "", "solver.py": "print(1)"}.items():
+            (copy / name).write_text(text)
+        (copy / "survey.ini").unlink()
+        for look in UNSEEN_BY_PYTHON:
+            with pytest.raises(treefold.EnvironmentMismatch, match="line7"):
+                cluster.map_reduce(lambda _, look=look: look(), max, range(1), on_error=lambda *_: 0, **options)
 
 
 def test_a_node_with_a_namesake_sits_out_and_another_finishes(folder):

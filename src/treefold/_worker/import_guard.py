@@ -367,7 +367,8 @@ def _rename(guard: Guard, rename: Callable[..., None], src: Any, dst: Any, **fol
 
 def _start(guard: Guard, start: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
     guard.held.append("any file through a program that it starts")
-    return landlock.confined(functools.partial(start, *arguments, **options), guard.free_folders)
+    with tracing.starting_a_traced_program():
+        return landlock.confined(functools.partial(start, *arguments, **options), guard.free_folders)
 
 
 _os_open, _mmap = os.open, mmap.mmap

@@ -1,8 +1,12 @@
-"""Unless a worker is proved to see the caller's files, what user code finds there is checked against the caller's."""
+"""Unless a worker is proved to see the caller's files, what user code finds there is checked against the caller's.
+
+A look of Python's is checked before it is made. The tracer notes all others, which are checked as the task ends.
+"""
 
 import contextlib
 import functools
 import os
+import pickle
 import posix
 import secrets
 import stat
@@ -11,7 +15,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from typing import Any, ClassVar
+from typing import Any, ClassVar, cast
 
 from treefold._errors import EnvironmentMismatch
 from treefold._pack.packages import is_library_module, top_of
@@ -19,6 +23,8 @@ from treefold._pack.settings import NOWHERE, missing_folder
 from treefold._pack.working_folder import Found, Look, Standpoint, find, standpoint
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, glob_under_way
+from treefold._worker import tracing
+from treefold._worker.unseen_looks import UnseenLook, UnseenLooks
 
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
 _MACHINES_OWN = ("/dev", "/etc", "/proc", "/run", "/sys", sys.prefix, sys.base_prefix)
@@ -44,6 +50,8 @@ class Looks:
         self._made: set[str] = set()
         """What this job has written here, and the folders that it has asked for. An earlier one may have made them."""
         self._difference = ""
+        self._is_traced = self._is_needed and not self._is_proved and bool(own.place) and _trace()
+        self._settled: set[tuple[int, str, Look]] = set()
 
     @around_users_code
     def checking(self) -> Iterator[None]:
@@ -51,13 +59,19 @@ class Looks:
         if self._is_needed:
             _install()
         Looks._in_force, self._difference = self if self._is_needed else None, ""
+        if self._is_traced:
+            self._settled.clear()
+            tracing.ask("tell", "begin", self._folder, tuple(f"{each}/" for each in self._not_ours))
         try:
-            yield
+            try:
+                yield
+            finally:
+                Looks._in_force = None
+                if self._is_traced and os.getpid() == self._pid:
+                    self._check_the_unseen()
         except BaseException as error:
             if not self._difference or (missing_folder and isinstance(error, OSError)):
                 raise
-        finally:
-            Looks._in_force = None
         if self._difference:
             raise OtherFiles(self._difference)
 
@@ -95,6 +109,45 @@ class Looks:
         theirs, is_in_the_folder = self._for_the_caller(path)
         if not theirs:
             return ""
+        is_the_users = functools.cache(
+            lambda: _is_the_users(theirs.removeprefix(self._folder), look, may_be_a_librarys=os.path.isabs(path))
+        )
+        if self._is_traced and is_in_the_folder:
+            self._settle(path, theirs, look, os.getpid() != self._pid and is_the_users())
+        return self._check(path, theirs, look, is_in_the_folder, is_the_users, glob_under_way)
+
+    def _settle(self, path: str, theirs: str, look: Look, is_left_to_check: bool) -> None:
+        """A fork cannot ask the caller, so it leaves its looks with the tracer."""
+        key = threading.get_native_id(), os.path.normpath(theirs), look
+        if key not in self._settled or is_left_to_check:
+            self._settled.add(key)
+            pattern = pickle.dumps(glob_under_way()) if look == "list" and is_left_to_check else b""
+            left = UnseenLook(theirs, look, True, pattern) if is_left_to_check else None
+            tracing.tell_if_traced("tell", "settle", key[0], [key[1], os.path.realpath(path)], look, left)
+
+    def _check_the_unseen(self) -> None:
+        while batch := tracing.ask("tell", "take"):
+            for each in batch:
+                if each.look == "made":
+                    self._made.add(each.path)
+                elif not self._difference and (each.is_relative or self._for_the_caller(each.path)[1]):
+                    self._difference = self._check_unseen(each)
+
+    def _check_unseen(self, unseen: UnseenLook) -> str:
+        path, look, is_relative, pattern = unseen
+        is_its_own = _is_a_librarys(path.removeprefix(self._folder), may_be_hidden=not is_relative)
+        matches = pickle.loads(pattern) if pattern else bool
+        return "" if is_its_own else self._check(path, path, cast("Look", look), True, lambda: True, lambda: matches)
+
+    def _check(
+        self,
+        path: str,
+        theirs: str,
+        look: Look,
+        is_in_the_folder: bool,
+        is_the_users: Callable[[], bool],
+        pattern: Callable[[], Callable[[str], object]],
+    ) -> str:
         if look == "write" and not os.path.lexists(path):
             path, theirs = os.path.dirname(path) or ".", os.path.dirname(theirs)
         is_lost = is_in_the_folder and bool(missing_folder)
@@ -103,28 +156,28 @@ class Looks:
             is_checked = is_in_the_folder or look != "write"
         else:
             is_checked = is_in_the_folder and not self._is_proved and (look != "write" or found.kind == "nothing")
-        if not is_checked or self._passed.get((theirs, look)) == found:
-            return ""
-        if not _is_the_users(theirs.removeprefix(self._folder), look, may_be_a_librarys=os.path.isabs(path)):
+        if not is_checked or self._passed.get((theirs, look)) == found or not is_the_users():
             return ""
         if os.getpid() != self._pid:  # A fork cannot ask.
             return self._describe(theirs, "this node lacks") if is_lost else ""
         # The node repeats an earlier answer, and on a shared disk other items may have changed the file since.
         for token in ("", *(secrets.token_hex(8) for _ in range(2))):
-            if not (how := self._how_it_differs(path, theirs, look, found, token)):
+            if not (how := self._how_it_differs(path, theirs, look, found, token, pattern())):
                 if look != "list":  # Another pattern may meet other names.
                     self._passed[theirs, look] = found
                 return ""
             found = found if is_lost else find(path, look)
         return self._describe(theirs, how)
 
-    def _how_it_differs(self, path: str, theirs: str, look: Look, found: Found, token: str) -> str:
+    def _how_it_differs(
+        self, path: str, theirs: str, look: Look, found: Found, token: str, matches: Callable[[str], object]
+    ) -> str:
         expected: Found = self._ask("find", theirs, look, token)[0]
         if found.kind in ("nothing", "no permission") or expected.kind == "no permission":
             is_alike = expected.kind in (found.kind, "no permission")
             return "" if is_alike else f"is {expected.kind} for the caller, and gives {found.kind} on this node"
         if look == "list" and found.kind == expected.kind == "a folder":
-            odd = set(filter(glob_under_way(), found.detail ^ expected.detail))
+            odd = set(filter(matches, found.detail ^ expected.detail))
             names = {name for name in odd if name in expected.detail or not self._is_the_jobs(f"{path}/{name}")}
             return f"has {min(names)!r} only for the caller or only on this node" if names else ""
         if found == expected or self._is_the_jobs(path):
@@ -183,6 +236,10 @@ def _is_within(path: str, folder: str) -> bool:
     return f"{path}/".startswith(f"{folder.rstrip('/')}/")
 
 
+def _is_a_librarys(path: str, *, may_be_hidden: bool) -> bool:
+    return "__pycache__" in path or (may_be_hidden and "/." in path.replace("/./", "/").replace("/../", "/"))
+
+
 def _is_the_users(path: str, look: Look, *, may_be_a_librarys: bool) -> bool:
     """What an import finds is replaced by the caller's, and libraries keep settings and caches of their own."""
     stack = [(module, name) for module, name in callers() if module != __name__]
@@ -192,14 +249,24 @@ def _is_the_users(path: str, look: Look, *, may_be_a_librarys: bool) -> bool:
         if top_of(module) not in sys.stdlib_module_names:
             if top_of(module) == "treefold" and not module.startswith(("treefold._ops", "treefold._libraries")):
                 continue
-            is_hidden = may_be_a_librarys and "/." in path.replace("/./", "/").replace("/../", "/")
-            is_its_own = is_hidden or "__pycache__" in path
+            is_its_own = _is_a_librarys(path, may_be_hidden=may_be_a_librarys)
             return not (is_library_module(module) and (is_its_own or path.endswith(".py")))
         if module in _READS_SOURCES or name in ("makedirs", "mkdir"):
             return False
         if module == "shutil" and name in ("copy", "copy2", "copyfile") and look in ("stat", "lstat"):
             return False  # It asks about its target too. Its source is checked when it is opened.
     return threading.current_thread() is not threading.main_thread()  # A pool's thread has no frame of the user's.
+
+
+@functools.cache
+def _trace() -> bool:
+    """Whether the system allows it."""
+    try:
+        tracing.watch()
+        tracing.ask("observe", UnseenLooks())
+    except OSError:
+        return False
+    return True
 
 
 @functools.cache

@@ -117,6 +117,10 @@ def install_filter(machine: Machine) -> None:
         raise OSError(ctypes.get_errno(), f"seccomp: {os.strerror(ctypes.get_errno())}")
 
 
+def ptrace(request: int, thread: int, data: int, address: int = 0) -> int:
+    return int(_libc.ptrace(_long(request), _long(thread), _long(address), _long(data)))
+
+
 def text_at(thread: int, address: int) -> bytes:
     return bytes_at(thread, address, _LONGEST_PATH).partition(b"\0")[0]
 

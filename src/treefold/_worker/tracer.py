@@ -16,8 +16,8 @@ from collections.abc import Callable, Collection, Sequence
 from typing import Any, NoReturn, Protocol
 
 from treefold._worker.damage import Damage
-from treefold._worker.short_writes import ShortWrites
-from treefold._worker.system_calls import MACHINES, names_of_calls, put_bytes
+from treefold._worker.interruptions import STOP_SIGNALS, Interruptions
+from treefold._worker.system_calls import MACHINES, names_of_calls, ptrace, put_bytes
 from treefold._worker.system_calls import bytes_at as bytes_at
 from treefold._worker.system_calls import text_at as text_at
 
@@ -29,11 +29,7 @@ _GET_REGISTERS, _SET_REGISTERS, _SEIZE, _INTERRUPT, _LISTEN = 0x4204, 0x4205, 0x
 _MARK_CALLS, _AT_A_CALL = 1, signal.SIGTRAP | 0x80
 _FOLLOW_ALL, _STOP_FOR_SECCOMP, _KILL_AT_EXIT = 0x1E, 0x80, 1 << 20
 _BIRTHS, _EXECUTED, _FILTERED, _STOPPED, _ANY_CHILD = (1, 2, 3), 4, 7, 128, 0x40000000
-_STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
 _IDLE_S = 0.5  # Another import often follows.
-
-_libc = ctypes.CDLL(None, use_errno=True)
-_long = ctypes.c_long
 
 
 class Observer(Protocol):
@@ -69,7 +65,7 @@ def become_the_tracer(
 class Tracer:
     def __init__(self, observers: list[Observer]) -> None:
         self._machine, self._observers, self._is_watching = MACHINES[os.uname().machine], observers, False
-        self._names, self._writes = names_of_calls(self._machine), ShortWrites()
+        self._names, self._interruptions = names_of_calls(self._machine), Interruptions()
         self._registers = (ctypes.c_uint64 * self._machine.register_count)()
         self._threads: dict[int, Damage | None] = {}
         """Each with its guard."""
@@ -116,8 +112,15 @@ class Tracer:
             if guard is damage and (each not in staying if each in threads else _is_of_a_pool(each)):
                 self._threads[each] = None
                 if each != thread and not self._is_watching:
-                    _ptrace(_INTERRUPT, each, 0)
+                    ptrace(_INTERRUPT, each, 0)
         return sorted(damage.refusals.items(), key=lambda each: not each[1])[:8]
+
+    def observe(self, thread: int, observer: Observer) -> None:
+        self._observers.append(observer)
+
+    def tell(self, thread: int, method: str, *arguments: Any) -> Any:
+        """Calls that of the last observer."""
+        return getattr(self._observers[-1], method)(*arguments)
 
     def watch(self, thread: int) -> bool:
         """The worker may install the filter if this succeeds."""
@@ -131,12 +134,12 @@ class Tracer:
     def _admit(self, thread: int) -> int:
         if not (code := self._seize(thread)):
             self._arriving.add(thread)
-            _ptrace(_INTERRUPT, thread, 0)
+            ptrace(_INTERRUPT, thread, 0)
         return code
 
     def _seize(self, thread: int) -> int:
         # Without a tracer the filtered calls would fail, and `fn` might take that for an answer.
-        if _ptrace(_SEIZE, thread, _FOLLOW_ALL | _MARK_CALLS | _STOP_FOR_SECCOMP | _KILL_AT_EXIT):
+        if ptrace(_SEIZE, thread, _FOLLOW_ALL | _MARK_CALLS | _STOP_FOR_SECCOMP | _KILL_AT_EXIT):
             return ctypes.get_errno()
         self._threads[thread] = None
         return 0
@@ -162,7 +165,7 @@ class Tracer:
             self._stopped(thread, status)
 
     def _forget(self, thread: int) -> Damage | None:
-        self._writes.forget(thread)
+        self._interruptions.forget(thread)
         self._arriving.discard(thread)
         self._refused.pop(thread, None)
         self._newborn.pop(thread, None)
@@ -178,7 +181,7 @@ class Tracer:
             self._threads[thread] = damage
         registers = self._registers
         vector = (ctypes.c_size_t * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
-        if event not in _BIRTHS and not _ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1):
+        if event not in _BIRTHS and not ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1):
             before = bytes(registers)
             try:
                 if vector[1] != len(before):
@@ -188,18 +191,18 @@ class Tracer:
                 for observer in self._observers:
                     observer.lose_sight(str(error))
             if before != bytes(registers):
-                _ptrace(_SET_REGISTERS, thread, ctypes.addressof(vector), 1)
+                ptrace(_SET_REGISTERS, thread, ctypes.addressof(vector), 1)
         passed_on = 0 if event or number == _AT_A_CALL else number
-        if event == _STOPPED and number in _STOP_SIGNALS:
-            _ptrace(_LISTEN, thread, 0)
+        if event == _STOPPED and number in STOP_SIGNALS:
+            ptrace(_LISTEN, thread, 0)
         elif self._threads[thread] or any(
-            thread in each for each in (self._arriving, self._refused, self._writes.interrupted)
+            thread in each for each in (self._arriving, self._refused, self._interruptions.going_on)
         ):
-            _ptrace(_TO_THE_CALL, thread, passed_on)
+            ptrace(_TO_THE_CALL, thread, passed_on)
         elif self._is_watching:
-            _ptrace(_CONTINUE, thread, passed_on)
+            ptrace(_CONTINUE, thread, passed_on)
         else:
-            _ptrace(_DETACH, thread, passed_on)
+            ptrace(_DETACH, thread, passed_on)
             self._forget(thread)
 
     def _inspect(self, thread: int, event: int, number: int) -> None:
@@ -220,10 +223,11 @@ class Tracer:
             for each in machine.registers[1:3]:
                 registers[each] = before[each]
             registers[machine.result] = -errno.EACCES
-        elif not event and machine is MACHINES["x86_64"] and number != _AT_A_CALL:
-            self._writes.signalled(thread, number, registers)
-        elif number == _AT_A_CALL and thread in self._writes.interrupted:
-            self._writes.at_the_call(thread, registers)
+        elif event in (0, _STOPPED) and machine is MACHINES["x86_64"] and number != _AT_A_CALL:
+            is_a_notice = event and number == signal.SIGTRAP  # Every thread has one of a SIGCONT.
+            self._interruptions.woken(thread, signal.SIGCONT if is_a_notice else number, registers)
+        elif number == _AT_A_CALL and thread in self._interruptions.going_on:
+            self._interruptions.at_the_call(thread, registers)
         elif is_entering and call and (damage := self._threads[thread]) and damage.refuses(thread, call, arguments):
             # No such descriptor or address exists. A container's filter might kill it for a call that does not.
             self._refused[thread] = [*registers]
@@ -238,12 +242,8 @@ class Tracer:
             put_bytes(thread, address, (ANSWERED + pickle.dumps(answer))[:MESSAGE_BYTES])
 
 
-def _ptrace(request: int, thread: int, data: int, address: int = 0) -> int:
-    return int(_libc.ptrace(_long(request), _long(thread), _long(address), _long(data)))
-
-
 def _message_of(thread: int) -> int:
-    _ptrace(_GET_MESSAGE, thread, ctypes.addressof(message := ctypes.c_ulong()))
+    ptrace(_GET_MESSAGE, thread, ctypes.addressof(message := ctypes.c_ulong()))
     return message.value
 
 

@@ -3,18 +3,19 @@
 import contextlib
 import ctypes
 import errno
+import functools
 import os
 import pickle
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._environment import VARIABLES_AT_START
 from treefold._worker.system_calls import MACHINES, install_filter, names_of_calls
 from treefold._worker.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
 
-_PR_SET_PTRACER = 0x59616D61
+_PR_SET_PTRACER, _LEAKS = 0x59616D61, "LSAN_OPTIONS"
 _PROGRAM = """
 import sys
 package = sys.modules["treefold"] = type(sys)("treefold")  # Its own text would import numpy.
@@ -109,12 +110,33 @@ def watch_from_birth(make_observer: Callable[[], Observer], kept: int) -> None:
     watch()
 
 
+@functools.cache
 def watch() -> None:
     """For good, with every thread."""
     if not (ask("watch") and _machine):
         raise OSError("a thread has another tracer")
     install_filter(_machine)
     ask("watch")  # A thread may have been starting another.
+    os.environ[_LEAKS] = _without_a_leak_check()
+
+
+@contextlib.contextmanager
+def starting_a_traced_program() -> Iterator[None]:
+    before = _variable(_LEAKS)
+    os.putenv(_LEAKS, _without_a_leak_check())
+    try:
+        yield
+    finally:
+        os.putenv(_LEAKS, before) if before else os.unsetenv(_LEAKS)
+
+
+def _without_a_leak_check() -> str:
+    """A program that was built with a sanitizer would trace itself as it ends, and fail."""
+    return f"{_variable(_LEAKS)}:detect_leaks=0".lstrip(":")
+
+
+def _variable(name: str) -> str:
+    return os.environ.copy().get(name, "")  # To read it by name would count as a use.
 
 
 def _check_the_machine() -> None:
