@@ -4,11 +4,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 
 | Scripts | Cause | Lead |
 |---|---|---|
-| `import_empties_a_file_from_compiled_code` | Only Python and five libraries are guarded in-process. Landlock would need an import thread. | Attach the tracer for the length of the import. |
 | `commit_in_sqlites_log_resumes_stale` | A reader opens the missing `-wal` with `O_CREAT`, so `_worker/recorder` takes it for an output. | Always record a database's `-wal` as read. |
 | `input_behind_two_own_links_resumes_stale` | The recorder resolves only one link of the job's own. | Resolve until none is left. |
 | `cached_output_folder_differs_in_workers` | Nothing tells a run's output folder from a worker's scratch folder. | Refuse, and let the user say which. |
-| `stale_copy_is_read_unchecked` | A fork cannot ask the caller, and `DirEntry.stat` is not wrapped. | Log a fork's looks, and check them after the task. |
 | `key_that_keeps_its_hash_is_not_found` | Workers have another hash seed. | None known that is cheap. |
 | `k18_unchanged_inputs_never_resume`, `lost_node_with_a_local_copy_voids_the_save`, `hard_linked_input_never_resumes`, `backup_of_the_model_ends_the_job` | A file is known only by its size and times. | Compare a digest when the times differ. |
 | `workers_own_scratch_file_never_resumes`, `renamed_work_folder_never_resumes` | A file is a worker's own for one task only. | What the call's workers made is the call's. |

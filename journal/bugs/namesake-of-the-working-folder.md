@@ -9,7 +9,7 @@
   `fn` swallows it. What the job itself has made on the node is exempt, and so are imports and libraries' hidden files.
   A tester then found that a second call was refused for the output folder that the first had made (`second_call_meets_its_own_output_folder`), so a folder that the job asks for is its own.
   File times proved too coarse for a file from the job's first milliseconds, so a worker also notes what it writes. A `glob` compares only the names that match, since any log in the
-  caller's folder made a true copy differ. Reads in a pool's thread, of a hidden file by a relative path, and of a link were unchecked at first. Those of a fork still are.
+  caller's folder made a true copy differ. Reads in a pool's thread, of a hidden file by a relative path, and of a link were unchecked at first. So were [those of a fork](stale-copy-was-read-outside-python.md).
 - **Cost:** on such a node each new look is a question to the caller, and each file that is read is hashed on both sides, unless its inode and times agree.
-  Copies must be true ones: a plain listing that differs in any name is a difference. Compiled code and child processes are not seen.
+  Copies must be true ones: a plain listing that differs in any name is a difference.
 - **Test:** `tests/usercode/test_other_files.py`

@@ -7,6 +7,6 @@
   - A listing of a folder that holds Python's prefix or `$TMPDIR` was left out (`folder_with_a_venv_resumes_stale`). Only a look at one is.
   - So was a listing by `importlib.resources` (`listing_by_importlib_resumes_stale`).
   - So was the user's link to a device or a system file (`link_to_a_system_file_resumes_stale`). Where it leads now counts. To remove a link also made its target an output.
-  - An ignored `SIGCHLD` cut a traced `write` short (`watching_interrupts_system_calls`). On x86-64 the tracer now has the rest written. Other calls can still be cut short.
+  - An ignored `SIGCHLD` cut a traced `write` short (`watching_interrupts_system_calls`). On x86-64 the tracer now has the rest written. [Other calls followed](tracing-cut-calls-short.md).
 - **Cost:** Each checkpointed call starts workers and imports again, and ends the caller's warm ones. Each worker has a tracer process, and a call that names a file takes some 0.1 ms longer. Debuggers and setuid programs do not work in those workers. A worker whose task failed after reading something new is replaced. Two new messages between driver and node. The table of system calls for aarch64 has never run.
 - **Test:** `tests/checkpoints/test_evidence.py::test_a_changed_input_is_noticed_and_an_unchanged_one_resumes`, `tests/checkpoints/test_evidence.py::test_a_file_that_an_earlier_calls_workers_have_read`, `tests/checkpoints/test_evidence.py::test_where_files_cannot_be_watched_it_warns_and_resumes_only_if_vouched_for`
