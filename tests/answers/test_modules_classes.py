@@ -93,6 +93,19 @@ MEMBERS = {
         """,
         "fn = lambda i: physics.Survey(runs=[{}]).runs[0].owner",
     ),
+    "defaults of a pydantic model that are no atoms": program(
+        """
+        # needs: pydantic
+        import pydantic
+        class Run(pydantic.BaseModel):
+            owners: tuple = (0, os.getpid())
+            limits: dict = {"pid": [os.getpid()]}
+            folder: pathlib.Path = pathlib.Path(str(os.getpid()))
+        class Survey(pydantic.BaseModel):
+            run: Run | None = None
+        """,
+        "fn = lambda i: [repr(physics.Survey()), repr(physics.Survey(run={}))]",
+    ),
     "virtual subclass": program(
         "class Point(abc.ABC):\n    pass", "physics.Point.register(tuple)\nfn = lambda i: isinstance((), physics.Point)"
     ),

@@ -31,6 +31,21 @@ OBJECTS = {
     + "program = lambda run: [each.gain for each in run(lambda i: [Borg()], operator.add, [0, 1])]",
     "factory's values": FACTORY + VALUES,
     "factory with hooks": FACTORY + "Filter.__setstate__ = lambda self, state: vars(self).update(state)\n" + VALUES,
+    "property with a lock": """
+        class lazy(property):
+            def __init__(self, get):
+                super().__init__(get)
+                self.lock = threading.RLock()
+            def __get__(self, owner, kind=None):
+                with self.lock:
+                    return vars(owner).setdefault(self.fget.__name__, self.fget(owner)) if owner else self
+        class Beam:
+            @lazy
+            def widths(self):
+                return [2]
+        beam = Beam()
+        fn = lambda i: Beam().widths + beam.widths
+    """,
     "key that is hashed by its address": """
         class Symbol:
             __eq__, __hash__ = lambda self, other: self is other, lambda self: id(self)

@@ -129,6 +129,53 @@ def test_each_process_has_its_own_cached_work_folder(one_worker, tmp_path):
     assert one_worker.map_reduce(lambda i: [folders[i]() == here[i]], operator.add, range(8)) == [False] * 8
 
 
+PATHS = {
+    "uuid": lambda: Path(uuid.uuid4().hex),
+    "pid": lambda: f"run-{os.getpid()}",
+    "temporary": lambda: tempfile.mkdtemp(dir="."),
+}
+LABELS = {"uuid": lambda: f"{uuid.uuid4().hex}.h5", "pid": lambda: os.getpid()}
+
+
+def write(folder, name, text, mode="w"):
+    os.makedirs(folder, exist_ok=True)
+    with open(Path(folder, name), mode) as file:
+        file.write(str(text))
+    return Path(folder, name)
+
+
+@pytest.mark.parametrize("make", PATHS.values(), ids=PATHS)
+def test_a_cached_unique_path_is_for_work_and_not_for_outputs(cluster, tmp_path, monkeypatch, make):
+    monkeypatch.chdir(tmp_path)
+    folder = functools.cache(make)
+    write(folder(), "log", "header"), write(folder(), "solver.in", 0)
+    works = [
+        lambda i: int(write(folder(), f"{i}.in", i).read_text()),
+        lambda i: subprocess.call(["sh", "-c", "exit $(cat solver.in)"], cwd=write(folder(), "solver.in", i).parent),
+    ]
+    for work in works:
+        assert cluster.map_reduce(work, operator.add, range(8)) == 28
+    for output in lambda i: write(folder(), f"{i}.out", i) and i, lambda i: write(folder(), "log", i, "a") and i:
+        with pytest.raises(treefold.NotSerializable, match=r"made up.*would not find it.*capture the value"):
+            cluster.map_reduce(output, operator.add, [5])
+
+
+@pytest.mark.parametrize("make", LABELS.values(), ids=LABELS)
+def test_any_other_cached_unique_name_is_for_outputs_and_not_for_work(cluster, tmp_path, make):
+    label = functools.cache(make)
+    folder = tmp_path / str(label())
+    assert cluster.map_reduce(lambda i: int(write(tmp_path / str(label()), str(i), i).read_text()), max, range(8)) == 7
+    assert len(os.listdir(folder)) == 8
+
+    def work(i):
+        return int(write(tmp_path, f"work-{label()}", i).read_text())
+
+    with pytest.raises(treefold.NotSerializable, match=r"made up.*as a work file at once.*cache_clear"):
+        cluster.map_reduce(work, operator.add, range(8))
+    label.cache_clear()
+    assert cluster.map_reduce(work, operator.add, range(8)) == 28
+
+
 def test_a_cached_unique_name_that_is_no_path_travels(one_worker):
     run = functools.cache(lambda: {"id": uuid.uuid4().hex, "data": "/usr/share", "gain": 1})
     run()["gain"] = 2

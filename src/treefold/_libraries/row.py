@@ -18,6 +18,8 @@ class WorkerFacts(NamedTuple):
     """The node's, which outlives the worker."""
     is_as_sent: Callable[[str], bool]
     """Whether the file at a path has the text that the caller runs. It may raise `OSError`."""
+    fetch_globals: Callable[[Iterable[str]], None]
+    """It puts those of these names that exist into the globals of the user's functions that are running."""
 
 
 class FileGuard(NamedTuple):

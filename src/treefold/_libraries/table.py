@@ -14,6 +14,7 @@ from treefold._libraries.compiled_files import guard_h5py, guard_netcdf, guard_p
 from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array
 from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series
 from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
+from treefold._libraries.expressions import adapt_numexpr, adapt_pandas
 from treefold._libraries.file_events import adapt_h5py, adapt_segyio
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
 from treefold._libraries.lazy import decimal_settings, devito_data, devito_parameters, never_written, unread_xarray_data
@@ -163,6 +164,7 @@ def _close_xarrays_files(_: Any) -> None:
 TABLE = {
     "scipy": Library(lazy_fields=dict.fromkeys(("_coo_base", "coo_matrix"), ("has_canonical_format",))),
     "uncertainties": Library(lazy={"LinearCombination": never_written}, has_users_keys=True),
+    "numexpr": Library(on_import=adapt_numexpr),
     "decimal": Library(lazy={"Context": decimal_settings}),
     "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),
     "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),
@@ -179,7 +181,7 @@ TABLE = {
     ),
     "cupy": Library(reducers={"ndarray": reduce_cupy_array}, gpu_mark=mark_of_cupy_array),
     "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value))._replace(
-        readers=("DataFrame.iterrows",)
+        readers=("DataFrame.iterrows",), on_import=adapt_pandas
     ),
     "sklearn": Library(
         lambda sklearn: sklearn.get_config(),

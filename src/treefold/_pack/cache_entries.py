@@ -7,7 +7,7 @@ import itertools
 import os
 import re
 import types
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path, PurePath
 from typing import Any, NamedTuple
 
@@ -30,6 +30,8 @@ _GIVE_DESCRIPTORS = {"fileno", "mkstemp", "O_RDONLY", "O_WRONLY", "O_RDWR"}
 _GIVE_WORK_PATHS = {"mkdtemp", "mkstemp", "mktemp", "TemporaryDirectory", "NamedTemporaryFile"}
 _GIVE_PIDS = {"getpid", "current_process"}
 _GIVE_UNIQUE_NAMES = {"uuid1", "uuid4", "token_hex"}
+_MAKE_UP_NAMES = _GIVE_WORK_PATHS | _GIVE_PIDS | _GIVE_UNIQUE_NAMES
+_MOST_FILES = 1000
 _UNIQUE_NAME = re.compile("[0-9a-f]{8}")
 _LONGEST_PATH = 4096
 _MOST_LOOKED_AT = 64
@@ -99,10 +101,49 @@ def worth_sending(entries: list[Entry], function: Any, names: Collection[str]) -
             return True
         if is_compiled and (has_effects or is_immutable(value)):
             return True
-        near = itertools.islice(reachable([value]), _MOST_LOOKED_AT)
-        return any(is_local(each) for part in near for each in referents(part)[:_MOST_LOOKED_AT])
+        return any(map(is_local, _near(value)))
 
     return [entry for entry in entries if not stays_here(entry.value)]
+
+
+def _near(value: Any) -> Iterator[Any]:
+    parts = itertools.islice(reachable([value]), _MOST_LOOKED_AT)
+    return (each for part in parts for each in referents(part)[:_MOST_LOOKED_AT])
+
+
+class MadeUp(NamedTuple):
+    """The unique names in the caller's entries. See `_worker/made_up`."""
+
+    makers: list[str]
+    """What the cached function reaches that makes such names."""
+    labels: list[str]
+    """Those that travel."""
+    work_files: list[str] | None
+    """What lies under those that workers make again, if there are any."""
+
+
+def made_up_in(entries: list[Entry], sent: list[Entry], names: Collection[str]) -> MadeUp | None:
+    if not (makers := sorted(_MAKE_UP_NAMES.intersection(names))):
+        return None
+    paths = [path for entry in entries for path in work_paths_in(entry.value, makers)]
+    parts = [each for entry in sent for each in _near(entry.value)]
+    labels = {each for each in parts if type(each) is str and _UNIQUE_NAME.search(each)}
+    if not _GIVE_PIDS.isdisjoint(makers):
+        labels |= {str(each) for each in parts if type(each) is int and each == os.getpid()}
+    files = sorted({name for path in paths for name in files_under(path)}) if paths else None
+    return MadeUp(makers, sorted(labels), files) if paths or labels else None
+
+
+def work_paths_in(value: Any, names: Collection[str]) -> set[str]:
+    texts = (each for each in _near(value) if type(each) is str or issubclass(type(each), PurePath))
+    return {str(each) for each in texts if _is_work_path(each, names)}
+
+
+def files_under(path: str) -> Iterator[str]:
+    """By their names from there. It is "." if it is a file itself."""
+    yield from ["."] * os.path.isfile(path)
+    found = (os.path.relpath(f"{folder}/{name}", path) for folder, _, names in os.walk(path) for name in names)
+    yield from itertools.islice(found, _MOST_FILES)
 
 
 def _is_work_path(path: str | PurePath, names: Collection[str]) -> bool:

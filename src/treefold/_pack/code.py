@@ -191,10 +191,8 @@ class InputPickler(Pickler):
         if self._shipment.is_stamp:
             return list, ((caches.token_of(cache),),), None, iter(recipe)
         if type(cache) is caches.CACHE:
-            if id(cache) not in self._caches_begun and (entries := self._shipment.entries_to_send(cache)):
-                self.reach.pending.append(
-                    (None, "", Call(cache_entries.fill, cache, entries))
-                )  # Its keys are whole by then.
+            if id(cache) not in self._caches_begun:  # Its keys are whole by the time that these load.
+                self.reach.pending += [(None, "", each) for each in self._shipment.calls_that_fill(cache)]
             self._caches_begun.add(id(cache))
             return (
                 cache_entries.fillable,
@@ -368,14 +366,17 @@ class Shipment:
             self._stamps[id(cache)] = stamp, inner.reach
         return self._stamps[id(cache)]
 
-    def entries_to_send(self, cache: Any) -> Any:
-        """A worker computes the others again."""
+    def calls_that_fill(self, cache: Any) -> list[Call]:
+        """A worker computes again the entries that these lack."""
         entries = self.reach.read(cache, None)
         if not (entries := cache_entries.entries_of(cache) if entries is None else entries) or type(entries) is Call:
-            return entries
+            return [Call(cache_entries.fill, cache, entries)] if entries else []
         reach = self.stamp(cache)[1]
-        entries = cache_entries.worth_sending(entries, cache.__wrapped__, reach.names | reach.modules)
-        return [each for each in entries if not self.failure(each)] if self.failure(entries) else entries
+        sent = cache_entries.worth_sending(entries, cache.__wrapped__, reach.names | reach.modules)
+        sent = [each for each in sent if not self.failure(each)] if self.failure(sent) else sent
+        calls = [Call(cache_entries.fill, cache, sent)] if sent else []
+        made_up = cache_entries.made_up_in(entries, sent, reach.names)
+        return [*calls, Call(receive, "add_made_up", cache, *made_up)] if made_up else calls
 
     def failure(self, value: Any, *, as_item: bool = False) -> str:
         """Why `value` cannot be pickled, or "" if it can."""
@@ -396,7 +397,11 @@ class Shipment:
                     if culprit.place:
                         self.left_behind[id(culprit.value)] = culprit
                         continue
-                    if culprit.is_a_modules or _is_a_decorator(culprit.value):
+                    if (
+                        culprit.is_a_modules
+                        or _is_a_decorator(culprit.value)
+                        or issubclass(type(culprit.value), property)
+                    ):
                         parts = stateless_parts(culprit.value, may_wait=_is_a_decorator(culprit.value))
                         self.left_behind |= dict.fromkeys(map(id, parts), culprit)
                         if not self.failure(culprit.value):

@@ -81,7 +81,7 @@ def steps_in(value: Any) -> list[tuple[str, Any]]:
     steps = named_parts(value) or []
     if type(value) is types.FunctionType and module_space(namespace := value.__globals__) in (SCRIPT, None):
         steps += [(name, namespace[name]) for name in mentions(value.__code__).globals if name in namespace]
-    elif steps and type(value).__module__ == SCRIPT:
+    elif type(value).__module__ == SCRIPT and named_parts(value) is not None:
         steps.append((type(value).__name__, type(value)))
     return steps
 
@@ -92,7 +92,8 @@ def culprits(suspect: Culprit, failure: Callable[[Any], str], seen: set[int]) ->
     if not suspect.is_a_modules and _global_holding(suspect.value, is_user_module):
         suspect = suspect._replace(is_a_modules=True)
     tried = ((step, part, failure(part)) for step, part in steps_in(suspect.value) if type(part) not in ATOMS)
-    if not (failing := [each for each in tried if each[2]]):
+    # The holder of a part that has been left behind meanwhile may no longer fail.
+    if not (failing := [each for each in tried if each[2]]) and (not suspect.holders or failure(suspect.value)):
         yield suspect._replace(
             place=_global_holding(suspect.value, is_library_module) or _compiled_place(suspect.value)
         )

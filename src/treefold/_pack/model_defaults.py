@@ -1,6 +1,8 @@
 """The defaults of a module's pydantic model, which a worker's import compiles into validators."""
 
 import importlib
+import pathlib
+import uuid
 from typing import Any
 
 from treefold._pack.packages import is_importable, is_user_module
@@ -11,7 +13,13 @@ def plain_defaults(kind: type) -> dict[str, Any]:
     """Those in force. A change to a field counts only once the model has been rebuilt."""
     fields = vars(kind).get("__pydantic_fields__", {})
     defaults = {name: field.default for name, field in fields.items()} | _compiled_defaults(kind)
-    return {name: default for name, default in defaults.items() if name in fields and type(default) in ATOMS}
+    return {name: default for name, default in defaults.items() if name in fields and _is_plain(default)}
+
+
+def _is_plain(value: Any) -> bool:
+    if type(value) in (tuple, list, set, frozenset, dict):
+        return all(map(_is_plain, value.items() if type(value) is dict else value))
+    return type(value) in ATOMS or issubclass(type(value), pathlib.PurePath | uuid.UUID)
 
 
 def _compiled_defaults(kind: type) -> dict[str, Any]:

@@ -52,8 +52,9 @@ def stateless_parts(obj: Any, *, may_wait: bool) -> list[Any]:
 
 
 def _is_whole(part: Any) -> bool:
-    """A condition's lock and a writer's file may be shared."""
-    return type(part) not in (threading.Condition, _CSV_WRITER) and bool(recipe_for(part))
+    """A condition's lock and a writer's file may be shared, and a descriptor brings its attributes."""
+    is_open = type(part) in (threading.Condition, _CSV_WRITER) or hasattr(type(part), "__get__")
+    return not is_open and bool(recipe_for(part))
 
 
 def _event(is_set: bool, refuse: Any) -> threading.Event:

@@ -33,6 +33,11 @@ def callers_globals() -> dict[str, Any]:
     return sys._getframe(2).f_globals
 
 
+def running_globals() -> list[dict[str, Any]]:
+    """Of each function that this thread is in."""
+    return [frame.f_globals for frame, _ in traceback.walk_stack(sys._getframe(1))]
+
+
 def without_our_frames(error: BaseException) -> BaseException:
     """Those that lead to the user's code are dropped. Any after it are kept, since the fault may lie there."""
     entries, entry = [], error.__traceback__

@@ -36,6 +36,10 @@ class _SentTextLoader(importlib.abc.SourceLoader):
         return self._file.content if path == self._path else Path(path).read_bytes()
 
     def get_resource_reader(self, name: str) -> Any:
+        if self._file.path is None:  # a namespace package
+            folders = [Path(each) for each in self._file.folders or () if os.path.isdir(each)]
+            paths = importlib.import_module("importlib.resources.readers").MultiplexedPath
+            return types.SimpleNamespace(files=functools.partial(paths, *folders))
         return SourceFileLoader(name, self._path).get_resource_reader(name)
 
     def create_module(self, spec: ModuleSpec) -> types.ModuleType | None:
@@ -147,7 +151,9 @@ class _Finder(importlib.abc.MetaPathFinder):
         if row.global_generator:
             generators.add(name, row.global_generator(sys.modules[name]))
         if row.on_import:
-            row.on_import(sys.modules[name], WorkerFacts(self.nodes_temp_folder, self._is_as_sent))
+            row.on_import(
+                sys.modules[name], WorkerFacts(self.nodes_temp_folder, self._is_as_sent, namespaces.fetch_for_callers)
+            )
         if row.guard_files:
             row.guard_files(sys.modules[name], import_guard.FOR_LIBRARIES)
 

@@ -49,6 +49,7 @@ from treefold._worker.environ import reads
 from treefold._worker.handles import Handles
 from treefold._worker.importer import finder
 from treefold._worker.inputs import FileRange, Inputs
+from treefold._worker.made_up import MadeUpNames
 from treefold._worker.namespaces import Namespaces
 from treefold._worker.page_overlaps import shared_among
 from treefold._worker.page_writes import PageWrites
@@ -88,6 +89,8 @@ class LoadedJob(Originals):
         self.page_files: list[Array] = []
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
+        self._made_up = MadeUpNames(self.refusals)
+        self.add_made_up = self._made_up.add
         self.context_tokens: list[contextvars.Token[Any]] = []
         self.tables: list[tuple[bytes, Contents]] = []
         self.environment = with_absences(pickle.loads(variables) if variables else {})
@@ -151,6 +154,7 @@ class LoadedJob(Originals):
     def enter(self, *, with_warnings: bool = True) -> None:
         self.namespaces.enter()
         self._reducers.enter()
+        MadeUpNames.current = self._made_up
         finder.settings, finder.variables, finder.fetch = self.manifest.settings, self.environment, self._fetch_file
         finder.before_fork = self._before_fork
         reads.fetch, reads.settled, reads.callers = self._fetch_variable, self._settled, self.environment
@@ -187,6 +191,8 @@ class LoadedJob(Originals):
         kept_caches.give_back(self._state, self.leaves() if self.roots else ())
         self.namespaces.leave()
         self._reducers.leave()
+        if MadeUpNames.current is self._made_up:
+            MadeUpNames.current = None
         self._handles.close()
         for token in self.context_tokens:
             with contextlib.suppress(ValueError):  # It was set in another thread's context.
@@ -214,6 +220,7 @@ class LoadedJob(Originals):
         try:
             self._handles.check(has_setup=bool(self.roots["setup"]))
             value = fold(items)
+            self._made_up.check()
             self._check_builds(with_imports=True)
             self._handles.check(has_setup=bool(self.roots["setup"]))
             if changed := contents.changes() + shared.changes():

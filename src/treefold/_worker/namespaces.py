@@ -23,7 +23,7 @@ from treefold._pack.members import is_users_member
 from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_library_module, is_user_module
 from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, label
 from treefold._pack.variables import Variables
-from treefold._python.frames import callers, callers_globals
+from treefold._python.frames import callers, callers_globals, running_globals
 from treefold._python.mentions import mentions, nested_code
 from treefold._python.objects import ATOMS
 from treefold._values.sameness import are_same
@@ -92,6 +92,17 @@ def _missing(module: types.ModuleType, name: str | None) -> Any:
             job.read_early[space, name] = as_imported[name]
         value = held.get(name or "", as_imported.get(name or "", sys.modules.get(f"{space}.{name}", ABSENT)))
         return value.resolve() if type(value).__name__ == "lazy_import" else value
+
+
+def fetch_for_callers(names: Iterable[str]) -> None:
+    """For a library that is about to look these up in their frames, where no miss can be noticed."""
+    if (job := Namespaces.current) and not job.is_loading and not _importing:
+        running = {*map(id, running_globals())}
+        for module, name in itertools.product(
+            (each for each in job.modules() if id(globals_of(each)) in running), names
+        ):
+            if name not in globals_of(module):
+                _missing(module, name)
 
 
 def _is_data(name: str, value: Any) -> bool:
@@ -243,6 +254,9 @@ class Namespaces:
             globals_of(self._unnamed[space])["__builtins__"] = vars(builtins)
         return self._unnamed[space]
 
+    def modules(self) -> Iterator[types.ModuleType]:
+        return itertools.chain((each for each, _ in _emptied.values()), self._unnamed.values())
+
     def space_of(self, module: types.ModuleType) -> Space:
         named = (name for name, (each, _) in _emptied.items() if each is module)
         return next(named, None) or next((token for token, each in self._unnamed.items() if each is module), 0)
@@ -254,7 +268,7 @@ class Namespaces:
             for name in (as_imported.keys() & mentions(code).globals) - held.keys():
                 held[name] = as_imported[name]
                 self._provisional.add((space, name))
-        modules = itertools.chain((each for each, _ in _emptied.values()), self._unnamed.values())
+        modules = self.modules()
         if mentions(code).reads_globals_by_name and (home := next((m for m in modules if globals_of(m) is held), None)):
             held["__builtins__"] = _Builtins(home)
             self._any_name.add(id(held))
