@@ -3,6 +3,7 @@
 import operator
 import os
 import time
+import types
 from pathlib import Path
 
 import numpy as np
@@ -128,6 +129,50 @@ def test_an_edit_of_one_percent_sends_at_most_five(sixteen, edit_at):
         sixteen.run(lambda cluster: sum_rows(cluster, make_model(3, edit_at=edit_at), partial_bytes=4000))
     assert 0.01 * MODEL <= links.sent[0] <= 0.05 * MODEL
     assert links.received[1:].max() <= 0.05 * MODEL
+
+
+def test_an_equal_model_at_another_address_is_not_sent_again(sixteen):
+    def job(cluster, shift):
+        memory = np.zeros(MODEL + 128, np.uint8)
+        model = memory[-memory.ctypes.data % 64 + shift :][:MODEL].view(np.uint32)
+        model[:] = make_model(4)
+        assert cluster.map_reduce(lambda _: {model.ctypes.data % 64}, operator.or_, range(ITEMS)) == {shift}
+        sum_rows(cluster, model, partial_bytes=4000)
+
+    sixteen.run(lambda cluster: job(cluster, 16))
+    for shift in (48, 0):
+        with Meter(sixteen.bed) as links:
+            sixteen.run(lambda cluster, shift=shift: job(cluster, shift))
+        assert links.received[1:].max() <= 0.02 * MODEL
+
+
+def sum_by_name(cluster):
+    earth = types.ModuleType("earth")
+    earth.velocity = model = make_model(5)
+    expected = ITEMS * int(model[::1000].sum())
+
+    def fn(name):
+        return int(getattr(earth, name)[::1000].sum())
+
+    assert cluster.map_reduce(fn, operator.add, ["velocity"] * ITEMS, rebalance=False) == expected
+
+
+def test_a_model_that_only_workers_name_leaves_the_driver_once(sixteen):
+    with Meter(sixteen.bed) as links:
+        sixteen.run(sum_by_name)
+    assert MODEL <= links.received[1:].min() <= links.received[1:].max() <= 1.1 * MODEL
+    assert links.sent[0] <= 1.1 * MODEL
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_such_a_model_goes_on_from_the_driver_if_its_relay_fails(testbed, tmp_path, fault):
+    nodes = BedCluster(bed := testbed(4, mbit=200), tmp_path)
+    with Meter(bed) as links:
+        job = nodes.submit(sum_by_name)
+        wait_until(lambda: max(bed.bytes(host)[1] for host in range(1, 4)) > MODEL // 2)
+        getattr(bed, fault)(max(range(1, 4), key=lambda host: bed.bytes(host)[1]))
+        job.result()
+    assert links.received[1:].max() <= 1.1 * MODEL < links.sent[0]
 
 
 def test_two_drivers_with_one_model_send_it_once(testbed, tmp_path):

@@ -28,9 +28,10 @@ from .._report.model import Progress
 from .._wire.channel import Channel
 from .._wire.codec import Encoder
 from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background
-from .._wire.protocol import AskStamp, PullAnswer, PullChunks, PullPage
+from .._wire.protocol import AskStamp, Elsewhere, PullAnswer, PullChunks, PullPage
 from .._wire.streams import saying_later, send_value
 from . import reporting
+from .answer_relays import AnswerRelays
 from .builds import check_kinds, check_nodes, mismatches
 from .chunking import serve_chunks
 from .collector import Collector
@@ -72,6 +73,7 @@ class Run:
         self._loop = asyncio.get_running_loop()
         self._scope, self._encoder = Scope(), Encoder()
         self._collector = Collector(self.id, pool, self._finish, self._collection_broke, self.fail)
+        self._relays = AnswerRelays(coordinator.members)
         self._libraries = packed.libraries
         self._processors: dict[NodeId, str] = {}
         self._known_links: dict[NodeId, Link] = {}
@@ -193,7 +195,12 @@ class Run:
                 except Exception as error:
                     self.settle(functools.partial(_raise, error))
                     raise Cancelled from None
-                send_value(channel, parts, request, self._count_items)
+                if isinstance(request, PullAnswer) and (
+                    source := self._relays.source_for(request.asker, request.question, sum(map(len, parts)))
+                ):
+                    channel.send(Elsewhere(source))
+                else:
+                    send_value(channel, parts, request, self._count_items)
 
     def settle(self, outcome: Callable[[], Any]) -> None:
         """Not on the loop if it may run user code: `op`, unpickling and a submitted job's callbacks."""

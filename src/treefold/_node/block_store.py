@@ -5,10 +5,13 @@ import threading
 from concurrent.futures import Executor
 from typing import Protocol
 
+import numpy as np
+
 from .._core.blocks import UNIT_BYTES, BlockKey, digest, half
 from .arena import Segment, Storage
 from .pages_ahead import PagesAhead, Stretch
 from .relayed import Relayed
+from .shifted import RecentBuffers, Source, pieces_of
 from .spare_cores import SpareCores
 
 
@@ -68,6 +71,7 @@ class BlockStore:
         """Guards every block, `relayed`, and the fetches' own state."""
         self.listeners: set[Listener] = set()
         self.relayed = Relayed()
+        self.recent = RecentBuffers()
         self.spare_cores = SpareCores()
         self._blocks: dict[BlockKey, Block] = {}
 
@@ -115,6 +119,22 @@ class BlockStore:
             block.wake_waiters()
             self.changed.notify_all()
         return complete
+
+    def make_from(self, source: Source, block: Block, start: int) -> bool:
+        """Whether a claimed block, which lies at `start` in its buffer, turned out to be those bytes of the source."""
+        pieces = pieces_of(source, start, start + block.key[1])
+        with self.changed:
+            held = [each.segment for key, _, _ in pieces if (each := self._blocks.get(key)) and each.verified]
+        if not pieces or len(held) < len(pieces):
+            return False
+        out = np.asarray((segment := block.writable()).view)
+        out[: pieces[0][2].start] = 0
+        for earlier, (_, taken, place) in zip(held, pieces, strict=True):
+            out[place] = np.asarray(earlier.view)[taken]
+        if is_it := block.matches(segment.view):
+            self.arrived(block, 0, block.key[1], segment)
+            self.check(block)
+        return is_it
 
     def check(self, *blocks: Block) -> None:
         """The link is checked already. This catches a caller that changed its array after it was hashed."""

@@ -5,12 +5,12 @@ hashing of large chunks to spare cores, since more lanes would only queue for th
 """
 
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
-from itertools import takewhile
+from itertools import accumulate, takewhile
 from math import inf
 
-from .._core.blocks import MOST_CHUNK_BYTES, TREES, Place, all_block_sizes, chunks
+from .._core.blocks import MOST_CHUNK_BYTES, TREES, Place, all_block_sizes, block_sizes, chunks
 from .._core.messages import Admit, Peer, Traffic
 from .._core.timings import MOST_PATIENCE_S, PATIENCE_S
 from .._wire.channel import Channel
@@ -24,6 +24,7 @@ from .arena import Segment
 from .block_store import Block, BlockStore, units
 from .lacking import Lacking
 from .relayed import ChunkKey
+from .shifted import Source
 from .spare_cores import HandedOver
 
 LEAST_ASKED = 6  # frames, or two of the largest
@@ -31,6 +32,8 @@ MOST_ASKED = 2048
 """Their requests must fit in a socket's buffer. A lane reads nothing while it sends one, so both ends could block."""
 STARVED_S = 0.1
 """A source says "later" after this long. The chunk is then free for another job, whose source may have it."""
+LEAST_SHIFTED_BYTES = 256 << 10  # a smaller array shares its buffer
+MOST_MISSES = 2  # blocks that an earlier buffer fails to give, beyond those that it gives
 RELAYING_S = 0.3  # after a request; by then the listener has found the connection idle, and dropped its buffers
 
 
@@ -50,6 +53,13 @@ class Broadcast:
     ) -> None:
         self._job, self._chunk_bytes, self._store, self._pool = admit.job, admit.chunk_bytes, store, pool
         self._sizes = all_block_sizes(admit.buffer_sizes)
+        self._homes = [
+            (number, nbytes, start)
+            for number, nbytes in enumerate(admit.buffer_sizes)
+            for start in accumulate(block_sizes(nbytes), initial=0)
+            if start < nbytes
+        ]
+        """Each block's buffer, that buffer's size, and where in it the block starts."""
         self._scope, self._traffic, self._start = scope, traffic, start
         self._on_ready, self._on_disputed, self._on_unreachable = on_ready, on_disputed, on_unreachable
         self.blocks: list[Block] = []
@@ -66,8 +76,10 @@ class Broadcast:
 
     def add(self, blocks: list[Block]) -> None:
         with self._store.changed:
+            self._claim_shifted(blocks)
             for block in blocks:
                 self.blocks.append(block)
+                self._remember_a_whole_buffer()
                 if block.verified or block in self._unverified:
                     self._traffic.model_cached += block.key[1]
                 else:
@@ -97,6 +109,45 @@ class Broadcast:
         else:
             self._want(block)
         self._advance()
+
+    # Arrays that have only moved
+
+    def _remember_a_whole_buffer(self) -> None:
+        number, nbytes, start = self._homes[len(self.blocks) - 1]
+        if nbytes >= LEAST_SHIFTED_BYTES and start + self.blocks[-1].key[1] == nbytes:
+            self._store.recent.note(number, [block.key for block in self.blocks[-len(block_sizes(nbytes)) :]])
+
+    def _claim_shifted(self, blocks: list[Block]) -> None:
+        claimed: list[tuple[Block, int, int, list[Source]]] = []
+        for block, (number, nbytes, start) in zip(blocks, self._homes[len(self.blocks) :], strict=False):
+            is_untouched = block.missing == units(0, block.key[1]) and not block.claimed
+            if is_untouched and (sources := self._store.recent.sources_for(number, nbytes)):
+                block.claimed = block.missing
+                claimed.append((block, number, start, sources))
+        if claimed:
+            self._start(self._make_shifted, deque(claimed))
+
+    def _make_shifted(self, claimed: deque[tuple[Block, int, int, list[Source]]]) -> None:
+        misses = Counter[tuple[int, int]]()
+        try:
+            while claimed and not self._scope.cancelled.is_set():
+                block, number, start, sources = claimed[0]
+                for rank, source in enumerate(sources):
+                    if misses[number, rank] < MOST_MISSES:
+                        is_made = self._store.make_from(source, block, start)
+                        misses[number, rank] += -1 if is_made else 1
+                        if is_made:
+                            self._traffic.model_cached += block.key[1]
+                            break
+                self._unclaim(claimed.popleft()[0])
+        finally:
+            for block, *_ in claimed:
+                self._unclaim(block)
+
+    def _unclaim(self, block: Block) -> None:
+        with self._store.changed:
+            block.claimed = 0
+            self._store.changed.notify_all()
 
     # Serving
 

@@ -48,9 +48,7 @@ from .._wire.protocol import (
     DriverSays,
     Hello,
     Overview,
-    PullChunks,
-    PullPiece,
-    PullStripes,
+    PeersRequest,
     Received,
     Register,
     Request,
@@ -143,8 +141,8 @@ class _Node:
     ) -> None:
         self._listener, self._workers, self._memory, self._rack = listener, workers, memory, rack
         self._keys = credentials(key)
-        self._runtime = Runtime(workers, memory, on_left)
         self._id, self._processor = secrets.token_hex(8), processor()
+        self._runtime = Runtime(self._id, workers, memory, on_left)
         self._loop = asyncio.get_running_loop()
         self._lag, self._scanning = Lag(), threading.Lock()
         self._peers = Pool(self._dial, self._lag)
@@ -246,7 +244,7 @@ class _Node:
     def _answer(self, channel: Channel, request: Request) -> None:
         if isinstance(request, Register):
             channel.send(self._membership.register(request))
-        elif isinstance(request, PullChunks | PullPiece | PullStripes):
+        elif isinstance(request, PeersRequest):
             self._runtime.serve(channel, request)
         else:
             raise BadFrame(f"{type(request).__name__} is a request for a driver")

@@ -25,7 +25,7 @@ from .._supervision.protocol import LoadJob
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope, dial_ahead
-from .._wire.protocol import Later, PullAnswer, PullChunks, PullPage, PullPiece, PullStripes
+from .._wire.protocol import Later, PeersRequest, PullAnswer, PullChunks, PullPage, PullPiece
 from .._wire.streams import PASSING_ERRORS, pull_value, send_value
 from .arena import Segment, Storage, check_on_disk, parts_of
 from .block_store import BlockStore
@@ -41,6 +41,8 @@ Found = TypeVar("Found")
 
 class Events(Protocol):
     """These may be called from any thread."""
+
+    node: NodeId
 
     def start(self, job: JobId, work: Callable[..., object], *args: object) -> None: ...
     def inputs_ready(self, job: JobId) -> None: ...
@@ -74,6 +76,7 @@ class JobTransfers:
         self.joined_round = 0
         """The last round whose flows have started here."""
         self._answers: dict[bytes, Future[Segment]] = {}
+        self._delayed_answers: set[bytes] = set()
         self._damage: Counter[NodeId] = Counter()
         changed = Failure("changed", "an input kept arriving with other bytes than it had when the call began")
         broke = functools.partial(events.transfer_broke, job, DRIVER, 0, True)
@@ -149,13 +152,17 @@ class JobTransfers:
     def ask_the_driver(self, question: bytes) -> Future[Segment]:
         if question not in self._answers:
             self._answers[question] = answer = Future[Segment]()
-            self._start(self._fetch_answer, PullAnswer(self._job, question), answer)
+            self._start(self._fetch_answer, PullAnswer(self._job, question, asker=self._events.node), answer)
         return self._answers[question]
 
-    def serve(self, channel: Channel, request: PullChunks | PullPiece | PullStripes) -> None:
+    def serve(self, channel: Channel, request: PeersRequest) -> None:
         with self._scope.using(channel):
             if isinstance(request, PullChunks):
                 self.broadcast.serve(channel, request)
+            elif isinstance(request, PullAnswer):
+                answer = self._await(lambda: self._answer_for_a_peer(request.question), channel)
+                check_on_disk([answer], _keeping_alive(channel))
+                send_value(channel, [answer.view], request, self._count_relayed)
             elif isinstance(request, PullPiece):
                 piece = self._await(lambda: self._pieces.get(request.span), channel)
                 try:
@@ -186,6 +193,17 @@ class JobTransfers:
                     return found
             channel.send(Later())
 
+    def _answer_for_a_peer(self, question: bytes) -> Segment | None:
+        """The peer may reach the driver although this node cannot, so it is not kept waiting then."""
+        if (answer := self._answers.get(question)) and answer.done():
+            return answer.result()
+        if not answer or question in self._delayed_answers:
+            raise Cancelled
+        return None
+
+    def _count_relayed(self, nbytes: int) -> None:
+        self._traffic.model_sent += nbytes
+
     def _count_sent(self, nbytes: int) -> None:
         self._traffic.partials_sent += nbytes
 
@@ -204,9 +222,16 @@ class JobTransfers:
             placed[:] = [segment]
             return segment.view
 
-        pull_value(self.client.pool, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, allocate, self._keep_trying)
+        def broke() -> None:
+            self._delayed_answers.add(request.question)
+            self._events.transfer_broke(self._job, DRIVER, 0, True)
+
+        retry = functools.partial(self._keep_trying, on_error=broke)
+        pull_value(self.client.pool, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, allocate, retry)
         placed[0].seal()
         answer.set_result(placed[0])
+        with self._changed:
+            self._changed.notify_all()
 
     def _fetch_piece(self, command: FetchPiece, scope: Scope) -> None:
         try:

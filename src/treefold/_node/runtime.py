@@ -22,7 +22,7 @@ from .._threads import Threads
 from .._values.float_state import reset_float_state
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
-from .._wire.protocol import Later, PullChunks, PullPiece, PullStripes
+from .._wire.protocol import Later, PeersRequest, PullAnswer, PullChunks
 from .arena import Segment, Storage, most_shared_bytes
 from .block_store import BlockStore
 from .broadcast import STARVED_S
@@ -38,12 +38,13 @@ _log = logging.getLogger("treefold.node")
 
 
 class Runtime:
-    def __init__(self, workers: int, memory: int, on_left: Callable[[], None]) -> None:
+    def __init__(self, node: NodeId, workers: int, memory: int, on_left: Callable[[], None]) -> None:
         share_one_heap()
         reset_float_state()  # The threads that add partials inherit it.
         self.gpus = visible_gpus()
         self.scheduler = Scheduler(workers, memory, len(self.gpus), secrets.token_hex(8))
         self.scheduler.ledger.most_bytes = most_shared_bytes(memory)
+        self.node = node
         self.clients: dict[DriverId, Client] = {}
         self.chores = Threads(4, "treefold-chore")
         self._loop = asyncio.get_running_loop()
@@ -118,19 +119,21 @@ class Runtime:
 
     # From the threads that move bytes
 
-    def serve(self, channel: Channel, request: PullChunks | PullPiece | PullStripes) -> None:
+    def serve(self, channel: Channel, request: PeersRequest) -> None:
         """A peer may have heard of the job before this node has."""
         while True:
             with self._job_opened:
                 job = self._job_opened.wait_for(lambda: self._jobs.get(request.job), STARVED_S)
             if job:
                 return self._serve(job, channel, request)
+            if isinstance(request, PullAnswer):  # this node asked for it, so the job has ended here
+                raise Cancelled
             for _ in request.chunks if isinstance(request, PullChunks) else [None]:
                 channel.send(Later())
             if isinstance(request, PullChunks):
                 return None
 
-    def _serve(self, job: JobTransfers, channel: Channel, request: PullChunks | PullPiece | PullStripes) -> None:
+    def _serve(self, job: JobTransfers, channel: Channel, request: PeersRequest) -> None:
         try:
             job.serve(channel, request)
         except OSError:  # the other end mends that

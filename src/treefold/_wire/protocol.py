@@ -192,6 +192,8 @@ class PullAnswer(Message):
     question: bytes
     offset: int = 0
     head: bytes = b""
+    asker: NodeId = ""
+    """If the node names itself, the driver may reply with `Elsewhere`."""
 
 
 class PullPiece(Message):
@@ -249,6 +251,12 @@ class StripeFrame(Message):
     """The floating-point flags that the round's merges are known to have raised."""
 
 
+class Elsewhere(Message):
+    """A large answer is to be pulled from this node, which asked for it earlier."""
+
+    source: Peer
+
+
 class Later(Message):
     """The sender is alive, but has nothing to send yet."""
 
@@ -264,5 +272,7 @@ class Done(Message):
     """Those of a piece."""
 
 
-Request = PullChunks | PullPage | PullAnswer | PullPiece | PullStripes | Relay | Register
-Reply = Chunk | StripeFrame | Later | Ready | Done | Members
+PeersRequest = PullChunks | PullAnswer | PullPiece | PullStripes
+"""What a node serves for a job."""
+Request = PeersRequest | PullPage | Relay | Register
+Reply = Chunk | StripeFrame | Elsewhere | Later | Ready | Done | Members

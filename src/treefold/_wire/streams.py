@@ -13,11 +13,11 @@ import numpy as np
 from .._core.blocks import digest
 from .._core.messages import Peer
 from .._core.stand_ins import Makers
-from .._core.timings import KEEPALIVE_S
+from .._core.timings import KEEPALIVE_S, PATIENCE_S
 from .channel import Channel
 from .frames import BadFrame
 from .pool import Pool, Scope
-from .protocol import Chunk, Done, Later, PullAnswer, PullPage, PullPiece, Request
+from .protocol import Chunk, Done, Elsewhere, Later, PullAnswer, PullPage, PullPiece, Request
 
 CHUNK_BYTES = 512 << 10
 RESUME_S = 0.02
@@ -103,6 +103,7 @@ def pull_value(
     """
     value, offset, serial = memoryview(b""), 0, 0
     makers: Makers = ()
+    relay: Peer | None = None
     may_restart = not isinstance(request, PullPiece)
 
     def request_for_the_rest() -> PullValue:
@@ -112,7 +113,7 @@ def pull_value(
         return msgspec.structs.replace(request, offset=offset, **head)
 
     def pull(channel: Channel) -> Iterator[None]:
-        nonlocal value, offset, serial, makers
+        nonlocal value, offset, serial, makers, relay
         channel.send(request_for_the_rest())
         while not isinstance(chunk := channel.receive(), Done):
             if isinstance(chunk, Chunk):
@@ -123,6 +124,9 @@ def pull_value(
                     break
                 offset += len(channel.read_body(value[offset : offset + channel.body_bytes]))
                 yield
+            elif isinstance(chunk, Elsewhere) and isinstance(request, PullAnswer) and request.asker:
+                relay = chunk.source
+                return
             elif not isinstance(chunk, Later):
                 raise BadFrame(f"{type(chunk).__name__} came in a stream of chunks")
         if not isinstance(chunk, Done) or offset < len(value):
@@ -131,6 +135,12 @@ def pull_value(
         makers = chunk.makers
 
     retry(lambda: resuming(pool, source, patience_s, scope, pull))
+    if relay:
+        request = msgspec.structs.replace(request, asker="")
+        try:
+            resuming(pool, relay, PATIENCE_S, scope, pull)
+        except OSError:
+            retry(lambda: resuming(pool, source, patience_s, scope, pull))
     return Pulled(value, makers)
 
 
