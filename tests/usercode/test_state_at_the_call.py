@@ -287,9 +287,13 @@ def test_every_node_gets_one_text_of_a_module_that_is_edited(packed, write_modul
     write_module("solver.py", "import kernel")
     job = packed(abs, max, range(2))
 
+    def ask(*question):
+        return from_message(memoryview(b"".join(job.answer(pickle.dumps(question)))))[0]
+
     def text(module):
-        bundle, _ = from_message(memoryview(b"".join(job.answer(pickle.dumps(("file", module))))))
-        return pickle.loads(bundle)["kernel"].content
+        bundles = [pickle.loads(ask("bundle", number)) for number in ask("file", module)]
+        (file,) = [each["kernel"] for each in bundles if "kernel" in each]
+        return file.content
 
     assert text("kernel") == b"GAIN = 1"
     write_module("kernel.py", "GAIN = 1000")

@@ -7,6 +7,7 @@ import time
 from typing import Any, NamedTuple
 
 from treefold._call.globals_at_submit import LARGEST_UNNAMED_BYTES, GlobalsAtSubmit, left_out, own_spaces
+from treefold._call.late_files import LateFiles
 from treefold._pack.code import Part, Shipment
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.modules import catalogue
@@ -19,7 +20,7 @@ from treefold._python.objects import is_larger
 
 class LaterPart(NamedTuple):
     packet: Packet
-    files: bytes
+    bundles: list[int]
     variables: dict[str, str | None]
     builds: Builds
 
@@ -45,14 +46,13 @@ class LateGlobals:
 class Answers:
     """Each public method answers the question of that name. Its arguments are the question's rest."""
 
-    def __init__(self, shipment: Shipment, parts: int, late: LateGlobals) -> None:
+    def __init__(self, shipment: Shipment, parts: int, late: LateGlobals, first_files: bytes) -> None:
         self._late, self._asked = late, list[tuple[Space, str]]()
         self._shipment, self._first_later_part = shipment, parts
         self._known = len(shipment.reach.modules), len(shipment.reach.strings)
         self._later_parts: list[list[memoryview]] = []
-        self.first_files = pickle.dumps({})
-        self._files: dict[str, Any] = {}
-        self._bundles: dict[str, bytes] = {}
+        self.files = LateFiles(first_files)
+        self._bundles: dict[str, list[int]] = {}
         self.at_submit: GlobalsAtSubmit | None = None
         self._called_at = time.monotonic()
         self.lock = threading.RLock()
@@ -71,15 +71,14 @@ class Answers:
         """The seconds since the call."""
         return time.monotonic() - self._called_at
 
-    def file(self, module: str) -> bytes:
+    def file(self, module: str) -> list[int]:
+        """The numbers of the bundles that a worker needs in order to import it."""
         if module not in self._bundles:
-            self._bundles[module] = self._as_first_sent(catalogue.look_again(module))
+            self._bundles[module] = self.files.numbers_for(catalogue.look_again(module))
         return self._bundles[module]
 
-    def _as_first_sent(self, bundle: bytes) -> bytes:
-        """Every node and stage gets one text of a module, although its file may be edited meanwhile."""
-        self._files = self._files or pickle.loads(self.first_files)
-        return pickle.dumps({name: self._files.setdefault(name, file) for name, file in pickle.loads(bundle).items()})
+    def bundle(self, number: int) -> bytes:
+        return self.files.bundles[number]
 
     def variable(self, name: str) -> tuple[str | None]:
         self._shipment.reach.strings.add(name)  # A checkpoint then depends on it.
@@ -110,7 +109,7 @@ class Answers:
             part = self._shipment.add({}, lenient=True, reopens=reopens)
             reach = self._shipment.reach
             self._known = len(reach.modules), len(reach.strings)
-            files = self._as_first_sent(catalogue.bundle(reach.modules))
+            files = self.files.numbers_for(catalogue.bundle(reach.modules))
             extras = files, capture_variables(reach.strings), builds_for(reach.modules)
             self._later_parts.append(
                 [memoryview(b"".join(to_message(lambda beside: LaterPart(Packet.of(*part, beside), *extras))))]

@@ -125,7 +125,6 @@ class PackedJob:
         self._pages = ItemPages(items, shipment, common, workers, memory, self._needs_copies)
         parts += self._pages.parts
         self._common = common
-        self._shipment, self._answers = shipment, Answers(shipment, len(parts), late)
         self._expected: dict[int, tuple[str, str]] = {}
         verify = min(options["verify"], self.count)
 
@@ -138,7 +137,8 @@ class PackedJob:
         self.variables = pickle.dumps(self._variables)
         """They may be secrets, so they travel with the job's admission, and not among the inputs that nodes cache."""
         beside: list[Buffer] = []
-        files = self._answers.first_files = catalogue.bundle(shipment.reach.modules)
+        files = catalogue.bundle(shipment.reach.modules)
+        self._shipment, self._answers = shipment, Answers(shipment, len(parts), late, files)
         manifest = Manifest(
             threads=threads,
             files=payload_for(files, beside),
@@ -154,7 +154,7 @@ class PackedJob:
             check_fn=scratch is not True,
             verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
         )
-        self._manifest, self._files, self._loaded_modules = manifest, files, set(shipment.reach.loaded_modules)
+        self._manifest, self._loaded_modules = manifest, set(shipment.reach.loaded_modules)
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
         """The broadcast inputs, until `detach`."""
         self.buffer_sizes, self.blocks = [len(buffer) for buffer in self.buffers], cut_into_blocks(self.buffers)
@@ -237,8 +237,8 @@ class PackedJob:
                 return to_message(lambda _: self.imported.update(packages))
             case ("imports",):
                 names = [name for name in list(sys.modules) if name in self._loaded_modules and is_library_module(name)]
-                job = self._manifest
-                imports = Imports(names, job.threads, self._files, job.search_path, self._variables, job.settings)
+                job, own = self._manifest, self._answers.files.first_names
+                imports = Imports(names, job.threads, own, job.search_path, self._variables, job.settings)
                 return to_message(lambda _: imports)
             case ("must_send_map", key, _):
                 return to_message(lambda _: self._mapped_files.must_send(key))

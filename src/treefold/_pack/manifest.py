@@ -32,7 +32,8 @@ class Imports(NamedTuple):
 
     libraries: list[str]
     threads: int
-    files: bytes
+    own_modules: frozenset[str]
+    """Those of the user's, whose files come with the inputs."""
     search_path: list[str]
     variables: dict[str, str | None]
     settings: Settings

@@ -102,6 +102,7 @@ class LoadedJob(Originals):
         self._parts, self.roots = 0, dict[str, Any]()
         self._own_ids = 0, set[int]()
         self._asked: set[object] = set()
+        self._bundles: set[int] = set()
         self._pid, self._names = os.getpid(), dict[Space, list[str]]()
         self._page: Sequence[Any] = ()
         self._page_writes: PageWrites | None = None
@@ -349,8 +350,11 @@ class LoadedJob(Originals):
     def _fetch_file(self, module: str) -> None:
         if os.getpid() != self._pid and module in self._names:
             raise NotSerializable(f"a forked child used `{module}`. {_FORKED}")
-        if bundle := self._ask_once("file", module):
-            finder.add(bundle)
+        self._add_bundles(self._ask_once("file", module) or [])
+
+    def _add_bundles(self, numbers: list[int]) -> None:
+        add_bundles([each for each in numbers if each not in self._bundles], self._ask)
+        self._bundles.update(numbers)
 
     def _fetch_global(self, space: Space, name: str | None) -> None:
         for each in self._names.get(space, ()) if os.getpid() != self._pid else ():
@@ -372,8 +376,8 @@ class LoadedJob(Originals):
 
     def _load_later_parts(self, count: int) -> None:
         while self._parts < count:
-            (packet, bundle, variables, builds), beside = self._ask("part", self._parts)
-            finder.add(bundle)
+            (packet, bundles, variables, builds), beside = self._ask("part", self._parts)
+            self._add_bundles(bundles)
             self._add_variables(variables)
             self._builds, self._modules_checked = self._builds | builds, 0
             known = {name for name, _ in self.namespaces.variables()}
@@ -417,6 +421,11 @@ class LoadedJob(Originals):
 
     def unavailable(self, message: str) -> Unavailable:
         return Unavailable(message, self.refusals)
+
+
+def add_bundles(numbers: list[int], ask: Ask) -> None:
+    for number in numbers:
+        finder.add(ask("bundle", number)[0])
 
 
 def _arrays_at(places: list[Any], regions: list[memoryview]) -> list[Array]:
