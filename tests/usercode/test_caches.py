@@ -272,6 +272,10 @@ KERNELS = """
     weighted = numba.njit("f8(f8)")(lambda x: x * WEIGHTS[0])
     of_a_module = numba.njit("f8(f8)")(lambda x: x * constants.ORDER)
 
+    @numba.njit("f8(f8)")
+    def recursive(x):
+        return WEIGHTS[1] if x < 1 else recursive(x - 1) + 1
+
     @numba.njit("f8(f8)", parallel=True)
     def parallel(x):
         total = 0.0
@@ -295,6 +299,20 @@ def test_a_kernel_that_the_caller_compiled_with_other_globals_is_refused(one_wor
             one_worker.map_reduce(lambda x, kernel=kernel: kernel(x), max, [2.0])
     compiled.plain.recompile()
     assert one_worker.map_reduce(compiled.plain, max, [2.0]) == 6
+
+
+def test_so_is_one_whose_array_or_modules_attribute_changed_before_any_job(one_worker, write_module):
+    pytest.importorskip("numba")
+    write_module("constants.py", "ORDER = 1")
+    write_module("compiled.py", KERNELS)
+    compiled = importlib.import_module("compiled")
+    assert one_worker.map_reduce(compiled.recursive, max, [2.0]) == 3
+    compiled.WEIGHTS[0] = compiled.constants.ORDER = 3
+    for kernel in compiled.weighted, compiled.of_a_module:
+        with pytest.raises(treefold.NotSerializable, match=r"compiled when `(constants.ORDER|WEIGHTS)` had"):
+            one_worker.map_reduce(kernel, max, [2.0])
+        kernel.recompile()
+        assert one_worker.map_reduce(kernel, max, [2.0]) == 6
 
 
 def test_a_context_variable_has_the_callers_value_and_its_own_default(one_worker):

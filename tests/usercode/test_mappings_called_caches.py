@@ -20,6 +20,14 @@ def test_a_write_to_it_is_refused(cluster):
         cluster.map_reduce(is_new, operator.add, range(40))
 
 
+def test_so_is_one_to_a_value_that_it_has_memoized(one_worker):
+    seen = cachetools.cached(cachetools.LRUCache(100))(lambda: set())
+    with pytest.raises(treefold.ImpureFunction, match="has cached"):
+        one_worker.map_reduce(lambda shot: seen().add(shot) or len(seen()), operator.add, range(40))
+    ramp = cachetools.cached(cachetools.LRUCache(2))(lambda shot: [shot] * 2)
+    assert one_worker.map_reduce(lambda shot: sum(ramp(shot)), operator.add, range(40)) == 1560
+
+
 def test_reading_it_and_a_function_that_it_memoizes_are_no_writes(cluster):
     gains = cachetools.LRUCache(100)
     gains.update({0: 1, 1: 2})

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import re
 import secrets
 import sys
 from collections.abc import Iterable, Iterator
@@ -82,6 +83,30 @@ def numbas_compiled_versions(kernel: Any) -> Iterator[tuple[Any, Any, dict[str, 
             if type(node).__name__ in ("Global", "FreeVar"):
                 recorded.setdefault(node.name, []).append(node.value)
         yield dispatcher.py_func, version.library, recorded
+
+
+def compiles_otherwise_now(kernel: Any, library: Any) -> bool:
+    """Whether a version's code differs from what two new compilations agree on. False where that cannot be told."""
+    if type(kernel).__name__ != "CPUDispatcher":
+        return False
+    version = next(each for each in kernel.overloads.values() if each.library is library)
+    if not hasattr(version.type_annotation, "blocks") or version.objectmode:  # One from the cache on disk has none.
+        return False
+
+    def compile_again() -> list[str]:
+        new = sys.modules["numba"].jit(locals=kernel.locals, **kernel.targetoptions)(kernel.py_func)
+        new.compile(version.signature)
+        return _code_of(*(each.library for each in new.overloads.values()))
+
+    with contextlib.suppress(Exception):  # A worker's compilation will say why.
+        return _code_of(library) != (now := compile_again()) and now == compile_again()
+    return False
+
+
+def _code_of(library: Any) -> list[str]:
+    """Without its names, which are numbered."""
+    lines = (line for line in library.get_llvm_str().splitlines() if "NumbaEnv" not in line and line[:1] != ";")
+    return sorted(re.sub(r'[@%!](?:"[^"]*"|[\w.$-]+)|^[\w.$-]+:.*', "", line) for line in lines)
 
 
 def _assigned_in(blocks: Iterable[Any]) -> Iterator[Any]:

@@ -28,7 +28,16 @@ def recipe_of(obj: Any) -> Recipe | None:
 
 
 def results_in(cache: Any) -> list[Any]:
-    return [value for _, value in pairs_in(cache)]
+    if type(cache) is CACHE:
+        return [value for _, value in pairs_in(cache)]
+    return list(store_of(cache).values())
+
+
+def store_of(function: Any) -> Any:
+    """The dict in which a library's decorator, such as cachetools', keeps its results, or None."""
+    store = vars(function).get("cache")
+    store = getattr(store, "_Cache__data", store)
+    return store if issubclass(type(store), dict) else None
 
 
 def token_of(cache: Any) -> str:

@@ -10,14 +10,14 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.jax import digest_of_trace, traces_of
-from treefold._libraries.numba import is_copied_in
+from treefold._libraries.numba import compiles_otherwise_now, is_copied_in
 from treefold._libraries.table import row_of
 from treefold._pack.caches import recipe_of
 from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot, keep_in_memory
 from treefold._pack.variables import named_parts
 from treefold._python.mentions import mentions
-from treefold._python.objects import ATOMS
+from treefold._python.objects import ATOMS, walk
 
 _first_seen: weakref.WeakKeyDictionary[Any, dict[str, tuple[Any, bytes]]] = weakref.WeakKeyDictionary()
 """By compiled version. The compiler keeps no record of a module's attributes, nor of what an array held."""
@@ -29,15 +29,16 @@ def why_stale(kernel: Any) -> str:
     """Empty if nothing shows that it is."""
     versions_of = row_of(type(kernel).__module__).compiled_versions
     for function, version, recorded in versions_of(kernel) if versions_of else ():
-        now = {name: (value, _digest(value)) for name, value in _constants(function)}
+        now = {name: (value, _digest(value)) for name, value in _constants(function) if value is not kernel}
+        if version not in _first_seen:
+            unrecorded = [name for name, (value, _) in now.items() if "." in name or _is_a_copied_array(value)]
+            if unrecorded and not _calls_itself(kernel) and compiles_otherwise_now(kernel, version):
+                return _stale(function, "` or `".join(unrecorded[:5]))
         first = _first_seen.setdefault(version, now)
         for name, (value, digest) in now.items():
             is_other = name in recorded and not any(each is value or _digest(each) == digest for each in recorded[name])
             if is_other or first.get(name, (None, digest))[1] != digest:
-                return (
-                    f"`{function.__name__}` was compiled when `{name}` had another value, and keeps that one, while a "
-                    "worker would compile it with today's. Pass it as an argument, or call the kernel's `recompile()`."
-                )
+                return _stale(function, name)
     if _traces_otherwise_now(kernel):
         return (
             f"`{getattr(kernel, '__name__', 'a JAX function')}` was traced when a global or an attribute that it reads "
@@ -45,6 +46,26 @@ def why_stale(kernel: Any) -> str:
             "argument, or call `jax.clear_caches()`."
         )
     return ""
+
+
+def _stale(function: types.FunctionType, name: str) -> str:
+    return (
+        f"`{function.__name__}` was compiled when `{name}` had another value, and keeps that one, while a "
+        "worker would compile it with today's. Pass it as an argument, or call the kernel's `recompile()`."
+    )
+
+
+def _calls_itself(kernel: Any) -> bool:
+    """A new compilation would call the old one, and so differ."""
+
+    def named_by(each: Any) -> list[Any]:
+        return [value for _, value in _constants(each.py_func)] if hasattr(each, "py_func") else []
+
+    return any(each is kernel for each in walk(named_by(kernel), named_by))
+
+
+def _is_a_copied_array(value: Any) -> bool:
+    return isinstance(value, np.ndarray) and is_copied_in(value)
 
 
 def _traces_otherwise_now(kernel: Any) -> bool:

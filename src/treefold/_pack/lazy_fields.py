@@ -14,7 +14,7 @@ import numpy as np
 from treefold._libraries.row import WhatCounts
 from treefold._libraries.table import lazy_fields_of, lazy_for
 from treefold._pack.cache_entries import attributes_of
-from treefold._pack.caches import CACHE
+from treefold._pack.caches import CACHE, store_of
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.snapshot import Snapshot
 from treefold._python.containers import attributes
@@ -61,6 +61,13 @@ def is_a_librarys_decorator(value: Any) -> bool:
         return True
     is_a_closure = type(value) is types.FunctionType and value.__closure__
     return bool(is_a_closure) and is_library_module(value.__globals__.get("__name__"))
+
+
+def _memoizes_for_the_user(value: Any) -> bool:
+    kind: Any = type(value)
+    if not (callable(value) and kind.__dictoffset__ and _is_a_librarys(kind)) or issubclass(kind, type):
+        return False
+    return "__wrapped__" in vars(value) and store_of(value) is not None and not is_library_module(value.__module__)
 
 
 def held_for_the_user(decorator: Any) -> list[tuple[str, Any]]:
@@ -127,7 +134,7 @@ class LazyFields:
         return [name for name in cached_properties(kind) if name not in self._had[id(obj)][1]]
 
     def meet(self, obj: Any) -> None:
-        if type(obj) is CACHE and self._is_learning:
+        if self._is_learning and (type(obj) is CACHE or _memoizes_for_the_user(obj)):
             self.caches[id(obj)] = obj
 
     def what_counts(self, obj: Any) -> WhatCounts | None:

@@ -76,8 +76,6 @@ def named_parts(value: Any, lazy: LazyFields | None = None) -> list[tuple[str, A
         fields = lazy.without(value, attributes(value)) if lazy else attributes(value)
         return [(f".{name}", part) for name, part in fields.items()]
     if callable(value) and not issubclass(kind, CONSTANTS) and recipe_of(value):
-        if lazy:
-            lazy.meet(value)
         return [(".__wrapped__", getattr(value, "__wrapped__", None))]
     return None
 
@@ -115,6 +113,8 @@ def leaves(
     parts = None if type(value) in ATOMS else named_parts(value, lazy)
     if is_a_librarys_decorator(value):
         parts = held_for_the_user(value)
+        if lazy:
+            lazy.meet(value)
     elif type(value) is types.FunctionType and is_library_module(value.__globals__.get("__name__")):
         parts = [(step, part) for step, part in parts or () if step == ".__wrapped__"]
     if parts is None or len(parts) > _MOST_PARTS or len(above) > _DEEPEST:

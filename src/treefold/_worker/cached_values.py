@@ -64,7 +64,7 @@ class CachedValues:
         for entries in [self._of_properties.values(), *map(dict.values, list(self._of_functions.values()))]:
             for entry in list(entries):
                 self._check(entry)
-        for cache in list(self._lazy.caches.values()):  # One that `setup` or a cached value has made tells nobody.
+        for cache in list(self._lazy.caches.values()):  # A library's, or one that `setup` has made, tells nobody.
             if id(cache) in self._of_functions and not caches.is_listened_to(cache):
                 self._forget_dropped(cache)
                 self._add_all(cache)
@@ -72,7 +72,8 @@ class CachedValues:
 
     def _forget_dropped(self, cache: Any) -> None:
         """They must not stay in memory."""
-        if 4 * len(entries := self._of_functions[id(cache)]) > 5 * cache.cache_info().currsize:
+        size = cache.cache_info().currsize if type(cache) is caches.CACHE else len(caches.store_of(cache))
+        if 4 * len(entries := self._of_functions[id(cache)]) > 5 * size:
             for key in entries.keys() - map(id, caches.results_in(cache)):
                 self._check(entries.pop(key, None))
 
