@@ -66,3 +66,19 @@ def test_its_layers_are_not_pickled_one_by_one(packed, monkeypatch):
         model = {f"layer {k}": np.ones(k + 1) for k in range(layers)}
         packed(model.get, max, range(1))
         assert len(pickled) == one_by_one
+
+
+RESIZED = {
+    "a sum": (lambda shot: np.full(1000, 1.0), operator.add, lambda total: total),
+    "mostly zeros": (lambda shot: 1.0 * (np.arange(500_000) == 0), operator.add, lambda total: total),
+    "in a dict": (lambda shot: {"trace": np.ones(1000)}, treefold.add, lambda total: total["trace"]),
+    "the last of many": (lambda shot: [np.full(5, 8.0) for _ in range(9)], operator.add, lambda total: total[-1]),
+}
+
+
+@pytest.mark.parametrize("name", RESIZED)
+def test_a_results_arrays_can_be_resized(anywhere, name):
+    fn, op, pick = RESIZED[name]
+    trace = pick(anywhere(fn, op, range(8)))
+    trace.resize(600_000, refcheck=False)
+    assert (trace[0], trace[-1]) == (8, 0)

@@ -1,5 +1,6 @@
 """The driver's side: turns a call's arguments into bytes, and the root's bytes into the result."""
 
+import contextlib
 import functools
 import os
 import pickle
@@ -57,12 +58,14 @@ from treefold._pack.variables import leaves
 from treefold._pack.working_folder import standpoint
 from treefold._python.frames import callers
 from treefold._python.notes import show_item
+from treefold._values.arrays import copying_arrays
 from treefold._values.compare import digest
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
 from treefold._waiting import Readers
 
 _LARGEST_UNTRIED_INITIAL_BYTES = 4096
+_LARGEST_COPIED_BYTES = 32 << 20
 _LOST_WRITE = "fn changed a memory map of a file. Workers have copies, so the file is as it was."
 
 
@@ -291,9 +294,12 @@ class PackedJob:
         return LastStep(at_submit, self._manifest.settings, applies_op=applies_op).run(lambda: call_here(step))
 
     def _finish(self, root: memoryview) -> Any:
-        """The job's result. It keeps using the memory of `root` if that is writable."""
-        stored = copy_memory(root) if root.readonly else root
-        return self.finish(functools.partial(joins.load, [stored], (0, self.count), self._originals()))
+        return self.finish(functools.partial(self._load, root, (0, self.count)))
+
+    def _load(self, root: memoryview, span: Span, op: Callable[[Any, Any], Any]) -> Any:
+        """A large value keeps using the memory of `root` if that is writable, since a copy might not fit beside it."""
+        with copying_arrays() if len(root) <= _LARGEST_COPIED_BYTES else contextlib.nullcontext():
+            return joins.load([copy_memory(root) if root.readonly else root], span, self._originals(), op)
 
     def check(self) -> None:
         """Raises if what workers have found shows their values to be wrong."""

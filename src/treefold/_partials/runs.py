@@ -131,9 +131,9 @@ def read_array(stored: memoryview, leaf: ArrayLeaf) -> Array | Window:
     runs, size = stored_runs(stored, leaf), prod(leaf.shape)
     if leaf.sparse.is_window:
         return _window(runs, leaf.shape)
-    elements = np.zeros(size, leaf.code)
+    elements = (whole := np.zeros(leaf.shape, leaf.code)).reshape(-1)
     fold_tiles((runs.table[[0, 1, 0]], elements), [runs], b"\0", size, (0, size))
-    return array_over(elements.view(np.uint8).data, leaf.code, leaf.shape, leaf.order)
+    return array_over(elements.view(np.uint8).data, leaf.code, leaf.shape, leaf.order) if leaf.order else whole
 
 
 def _window(runs: Runs, shape: Index) -> Window:

@@ -1,6 +1,8 @@
 """Which arrays count as plain numbers, and how an array is laid over raw bytes."""
 
-from collections.abc import Sequence
+import contextlib
+import contextvars
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -16,6 +18,7 @@ PLAIN_CODES = "?bBhHiIlLqQefdFD"
 
 _TINY_BYTES = 1024
 ALIGNMENT = 64
+_are_copied = contextvars.ContextVar("are_copied", default=False)
 
 
 def is_plain(dtype: np.dtype[Any]) -> bool:
@@ -58,7 +61,7 @@ def reduce_tiny(array: Array) -> tuple[Any, ...] | None:
     """A pickle's reduction for an array that is cheaper to copy than to describe. It loads as a writable one."""
     dtype = array.dtype
     if 0 < array.nbytes <= _TINY_BYTES and dtype.isbuiltin == 1 and not dtype.hasobject and array.flags.c_contiguous:
-        return np.ndarray, (array.shape, dtype, bytearray(array.tobytes()))
+        return usable_array_over, (bytearray(array.tobytes()), dtype, array.shape)
     return None
 
 
@@ -81,9 +84,19 @@ def array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index = ()) 
 
 
 def usable_array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index = ()) -> Array:
-    """As `array_over`, but aligned and writable. Only a buffer that is neither costs a copy."""
+    """As `array_over`, but aligned and writable. Only a buffer that is neither costs a copy, or `copying_arrays`."""
     array = array_over(buffer, dtype, shape, order)
-    return array if array.flags.behaved else array.copy(order="K")
+    return array if array.flags.behaved and not _are_copied.get() else array.copy(order="K")
+
+
+@contextlib.contextmanager
+def copying_arrays() -> Iterator[None]:
+    """Arrays that are loaded meanwhile own their memory, as `resize` requires."""
+    token = _are_copied.set(True)
+    try:
+        yield
+    finally:
+        _are_copied.reset(token)
 
 
 def write_array(out: memoryview, array: Array, order: Index = ()) -> None:
