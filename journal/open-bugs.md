@@ -4,6 +4,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 
 | Scripts | Cause | Lead |
 |---|---|---|
+| `returned_borg_has_its_own_state` | A value is copied, and its dict with it. | Let a result name a dict that is its class's attribute. An input cannot, since members are assigned last. |
+| `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `commit_in_sqlites_log_resumes_stale` | A reader opens the missing `-wal` with `O_CREAT`, so `_worker/recorder` takes it for an output. | Always record a database's `-wal` as read. |
 | `input_behind_two_own_links_resumes_stale` | The recorder resolves only one link of the job's own. | Resolve until none is left. |
 | `k18_unchanged_inputs_never_resume`, `lost_node_with_a_local_copy_voids_the_save`, `hard_linked_input_never_resumes`, `backup_of_the_model_ends_the_job` | A file is known only by its size and times. | Compare a digest when the times differ. |
