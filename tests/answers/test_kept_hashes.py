@@ -77,6 +77,39 @@ def test_a_key_that_keeps_its_hash_is_found(check, program):
     check.same(program)
 
 
+@table(
+    {
+        "nodes that know their parents and children": """
+            class Node:
+                def __init__(self, name, parent=None):
+                    self.name, self.parent, self.children = name, parent, []
+                    self._hash = hash((name, parent))
+                    if parent:
+                        parent.children.append(self)
+                def __hash__(self):
+                    return self._hash
+                def __eq__(self, other):
+                    return (self.name, self.parent) == (other.name, other.parent)
+            line = Node("line", Node("survey"))
+            items = [Node(f"shot {shot}", line) for shot in range(COUNT)]
+            fn = lambda node: [node in {Node("shot 1", Node("line", Node("survey")))}]
+        """,
+        "objects that equal only themselves": """
+            class Station:
+                def __init__(self, name):
+                    self._hash, self.name = hash(name.lower()), name
+                def __hash__(self):
+                    return self._hash
+            items = [Station(f"S{shot}") for shot in range(COUNT)]
+            DEAD = set(items[::2])
+            fn = lambda station: [station in DEAD]
+        """,
+    }
+)
+def test_other_keys_that_keep_their_hashes(check, program):
+    check.same(program)
+
+
 @pytest.mark.skipif(not sys.flags.hash_randomization, reason="workers have this process's hash seed")
 def test_one_whose_hash_cannot_be_worked_out_again_is_refused(check):
     program = Program(channel("self._hash = hash(station.lower())") + LOOKING_UP)

@@ -19,7 +19,7 @@ from treefold._errors import NotSerializable
 from treefold._pack.packages import is_library_module
 from treefold._python.containers import attributes
 from treefold._python.mentions import mentions
-from treefold._python.objects import walk
+from treefold._python.objects import CONSTANTS, compares_by_identity, walk
 from treefold._python.reductions import reduction_of
 
 _LEAST_HASH = 1 << 32  # A smaller number is no hash of a string.
@@ -68,29 +68,33 @@ def _function_in(member: Any) -> Any:
 
 def with_new_hashes(obj: Any, parts: Any) -> Any:
     """`parts` is the object's reduction, or NotImplemented for pickle's own."""
-    names = hash_fields(type(obj))
-    held = attributes(obj) if names else {}
-    kept = {name: held[name] for name in names if type(held.get(name)) is int and abs(held[name]) >= _LEAST_HASH}
-    if not kept or not isinstance(own := reduction_of(obj) if parts is NotImplemented else parts, tuple):
+    if compares_by_identity(obj) or not (kept := _kept_in(obj)):  # Any hash serves for what equals only itself.
         return parts
-    others = [value for name, value in held.items() if name not in kept]
-    others += [base(obj) for base in (dict, tuple, list, frozenset) if isinstance(obj, base)]
+    if not isinstance(own := reduction_of(obj) if parts is NotImplemented else parts, tuple):
+        return parts
 
     def renewed(state: Any) -> Any:
         if type(state) is not dict:
             return state
-        return state | {name: _Hash(obj, kept[name], others) for name in kept if state.get(name) is kept[name]}
+        return state | {name: _Hash(obj, kept[name]) for name in kept if state.get(name) is kept[name]}
 
     make, arguments, state, items, entries, set_state = (*own, None, None, None, None)[:6]
     state = tuple(map(renewed, state)) if type(state) is tuple else renewed(state)
     return make, arguments, state, *(None if each is None else iter(each) for each in (items, entries)), set_state
 
 
+def _kept_in(obj: Any) -> dict[str, int]:
+    held = attributes(obj) if (names := hash_fields(type(obj))) else {}
+    return {name: held[name] for name in names if type(held.get(name)) is int and abs(held[name]) >= _LEAST_HASH}
+
+
 class _Hash:
     """It loads as the number that the object would have worked out there."""
 
-    def __init__(self, obj: Any, number: int, fields: list[Any]) -> None:
-        self._obj, self._number, self._fields = obj, number, fields
+    def __init__(self, obj: Any, number: int) -> None:
+        self._obj, self._number, kept = obj, number, _kept_in(obj)
+        self._fields = [value for name, value in attributes(obj).items() if name not in kept]
+        self._fields += [base(obj) for base in (dict, tuple, list, frozenset) if isinstance(obj, base)]
 
     def __reduce__(self) -> Any:
         obj, kind = self._obj, type(self._obj)
@@ -99,7 +103,7 @@ class _Hash:
         for combine, places in itertools.chain(last, _recipes(len(terms))):
             if max(places) < len(terms) and combine(used := tuple(terms[place] for place in places)) == self._number:
                 _last_recipes[kind] = combine, places
-                if not any(part is obj for part in walk([used], most=_MOST_WALKED)):  # It could not be loaded first.
+                if not _leads_to(obj, used) or not _leads_to(obj, used := _with_stand_ins(used)):
                     return combine, (used,)
                 break
         for show in (repr, str):
@@ -109,6 +113,27 @@ class _Hash:
         if all(map(_is_numbers, self._fields)) or hasattr(kind, "__setstate__"):
             return int, (self._number,)
         return _under_the_same_seed, (self._number, hash(__name__), kind.__qualname__)
+
+
+class _StandIn:
+    """It has the hash of an object that may be half built when that is needed, as a node's parent is."""
+
+    def __init__(self, number: Any) -> None:
+        self._number = number
+
+    def __hash__(self) -> int:
+        return int(self._number)
+
+
+def _with_stand_ins(term: Any) -> Any:
+    if type(term) is tuple:
+        return tuple(map(_with_stand_ins, term))
+    is_kept = not compares_by_identity(term) and (kept := _kept_in(term)) and hash(term) in kept.values()
+    return _StandIn(_Hash(term, hash(term))) if is_kept else term
+
+
+def _leads_to(obj: Any, terms: Any) -> bool:
+    return any(part is obj for part in walk([terms], ends=(*CONSTANTS, _StandIn), most=_MOST_WALKED))
 
 
 def _hashable_forms(value: Any) -> Iterator[Any]:
