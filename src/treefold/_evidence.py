@@ -4,26 +4,35 @@ A worker's tracer logs *events*, which `inputs_among` reduces to *uses*. Any pro
 """
 
 import contextlib
+import functools
 import hashlib
 import json
 import os
 import re
 import stat
 from collections.abc import Iterable
+from concurrent.futures import Future
 from typing import NamedTuple
 
 from treefold._environment import VARIABLES_AT_START
-from treefold._file_stamps import times_of
+from treefold._file_stamps import digest_at, times_of, with_any_ctime
 from treefold._machine import installed_versions
+from treefold._threads import Threads
 
 MISSING, OUT_OF_REACH, FOLDER, SPECIAL = "", "out of reach", "a folder", "no file"
 LISTINGS = ("listed", "searched")
 """Of a folder that was searched for modules, only those count."""
+BYTES, DATE = "bytes", "date"
+CONTENT_OF = {"read": BYTES, "looked": DATE, "dated": DATE}
+"""What a way of using a file shows of it. If that is the same, its other times do not matter."""
+CONTENT, PENDING = "content ", "pending"
+_LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
 
 
 class Use(NamedTuple):
     how: str
-    """One of `LISTINGS`, "read", "link", "variable", "library", and "unwatched", whose name says why."""
+    """One of `LISTINGS`, "read", "looked", "dated" (another process looked), "link", "variable", "library", and
+    "unwatched", whose name says why. With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
     state: str
 
@@ -35,7 +44,7 @@ class Use(NamedTuple):
 
 class Event(NamedTuple):
     how: str
-    """Also "looked", "source" (the worker's own read of a Python file), "updating", "wrote" or "emptied"."""
+    """Also "source" (the worker's own read of a Python file), "updating", "wrote" or "emptied"."""
     name: str
     state: str = ""
     real: str = ""
@@ -64,8 +73,11 @@ def inputs_among(events: Iterable[Event], written: set[str], *, is_complete: boo
             own.add(event.real)
         elif event.real not in own and event.how != "wrote" and not (event.how == "updating" and is_complete):
             used.append(event)
-    kept = (each for each in used if not (each.real in written and (each.how == "looked" or each.state == MISSING)))
-    uses = (Use("read" if how in ("looked", "updating") else how, name, state) for how, name, state, _ in kept)
+    uses = []
+    for how, name, state, real in used:
+        is_a_look = how in ("looked", "dated")
+        if not (real in written and (is_a_look or state == MISSING)):
+            uses.append(Use("read" if how == "updating" or (is_a_look and not is_of_a_file(state)) else how, name, state))
     return list(dict.fromkeys(uses))
 
 
@@ -108,8 +120,53 @@ def is_of_a_file(state: str) -> bool:
     return bool(re.match(r"\d+ -?\d+ ", state))
 
 
+def size_in(state: str) -> int:
+    return int(state.partition(" ")[0])
+
+
+def content_of(kind: str, name: str, times: str) -> str:
+    """With this process's rights to the file. Empty unless it has that size and those times throughout."""
+
+    def is_same(status: os.stat_result) -> bool:
+        return times in (times_of(status), with_any_ctime(times_of(status)))
+
+    with contextlib.suppress(OSError, ValueError):
+        rights = sum(each for each in (os.R_OK, os.W_OK, os.X_OK) if os.access(name, each))
+        if kind == BYTES:
+            return (digest := digest_at(name, is_same)) and f"{size_in(times)} {digest} {rights}"
+        return f"{with_any_ctime(times)} {rights}" if is_same(os.stat(name)) else ""
+    return ""
+
+
+@functools.lru_cache(1024)
+def contents_before_a_link(name: str, state: str) -> list[tuple[str, str]]:
+    """Each hard link moves a file's ctime, so nobody could tell afterwards what it held. `state` has any ctime."""
+    if size_in(state) > _LARGEST_LINKED_BYTES:
+        return []
+    contents = ((kind, content_of(kind, name, state.partition(" -> ")[0])) for kind in (BYTES, DATE))
+    return [(kind, f"{state}\0{content}") for kind, content in contents if content]
+
+
+@functools.cache
+def _digesters() -> Threads:
+    return Threads(_MOST_DIGESTS_AT_ONCE, "treefold-digest")
+
+
+@functools.lru_cache(1 << 14)
+def _coming_content(question: str, name: str) -> Future[str]:
+    """The question begins with a token of the call's, since a write through a map need not move the times."""
+    _, kind, times = question.split(" ", 2)
+    return _digesters().submit(content_of, kind, name, times)
+
+
 def state_of(how: str, name: str) -> str:
-    """For a variable, in the environment that this process began with."""
+    """For a variable, in the environment that this process began with. Ask again for a content that is `PENDING`."""
+    if how.startswith(CONTENT):
+        try:
+            content = _coming_content(how.removeprefix(CONTENT), name)
+        except RuntimeError:  # No thread is to be had.
+            return ""
+        return content.result() if content.done() else PENDING
     if how == "variable":
         value = VARIABLES_AT_START.get(os.fsencode(name))
         return MISSING if value is None else _digest(value)

@@ -4,9 +4,14 @@ import contextlib
 import os
 import re
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from blake3 import blake3
+
+LATER_BYTES_PER_S = 50e6
+"""How fast a long job has its large files digested, in case their times should change."""
+_PIECE_BYTES = 4 << 20
 _NETWORKED = ("nfs", "nfs4", "lustre", "gpfs", "ceph", "beegfs", "wekafs")
 _MOUNTS, _BOOT_ID = Path("/proc/self/mountinfo"), Path("/proc/sys/kernel/random/boot_id")
 
@@ -67,15 +72,30 @@ def times_of(status: os.stat_result) -> str:
     return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
 
 
-def times_in(stamp: str) -> str:
-    """The part of a stamp that `times_at` gives."""
-    return " ".join(stamp.split()[-3:])
+def with_any_ctime(stamp: str) -> str:
+    """Also for times, and for those with " -> " and a path after them."""
+    return re.sub(r" -?\d+(?= -> |$)", " *", stamp, count=1)
 
 
 def times_at(path: str | bytes) -> str:
     """A file's size and times, which outlast a reboot. Empty if it is out of reach."""
     with contextlib.suppress(OSError, ValueError):
         return times_of(os.stat(path))
+    return ""
+
+
+def digest_at(path: str | bytes, is_same: Callable[[os.stat_result], bool], goes_on: Callable[[int], bool] = bool) -> str:
+    """Of a file that `is_same` before and after, and else empty. `goes_on` is told how much has been read."""
+    hasher, read_bytes = blake3(), 0
+    with contextlib.suppress(OSError, ValueError), opened(os.fsencode(path)) as descriptor:
+        if not (stat.S_ISREG((status := os.fstat(descriptor)).st_mode) and is_same(status)):
+            return ""
+        while read_bytes <= status.st_size and (piece := os.read(descriptor, _PIECE_BYTES)):
+            hasher.update(piece)
+            if not goes_on(read_bytes := read_bytes + len(piece)):
+                return ""
+        with opened(os.fsencode(path)) as again:  # A network's client may have cached the times.
+            return hasher.hexdigest(16) if is_same(os.fstat(again)) and read_bytes == status.st_size else ""
     return ""
 
 

@@ -2,19 +2,22 @@
 
 import os
 import queue
+import weakref
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Container, Iterable
 
-from treefold._evidence import FOLDER, MISSING, OUT_OF_REACH, SPECIAL, Use, is_of_a_file, state_of
+from treefold._checkpoint.contents import Contents, StatesOnNodes
+from treefold._evidence import BYTES, CONTENT_OF, DATE, FOLDER, MISSING, OUT_OF_REACH, SPECIAL, Use, is_of_a_file, size_in, state_of
+from treefold._file_stamps import with_any_ctime
 
 FileList = dict[str, list[list[str]]]
 """Pairs of a name and its state, by how it was used."""
-StatesOnNodes = Callable[[Sequence[tuple[str, str]]], list[set[str]]]
-"""For each way and name, the states on the nodes that answer."""
+_States = dict[tuple[str, str], set[str]]
+"""By way and name."""
 
 _LEAST_SEALED = 10_000  # A job may have a file for each of a million items, so a long list is not written again.
 _WORDS = {
-    "read": "the file {}",
+    **dict.fromkeys(CONTENT_OF, "the file {}"),
     "link": "the link {}",
     "listed": "the names in {}",
     "searched": "the modules in {}",
@@ -33,6 +36,8 @@ class DataFiles:
         self._known = {Use("read", working_folder, FOLDER)}  # Every worker looks for it, and few jobs need it.
         self._sealed: list[FileList] = []
         self._open = _empty()
+        self._contents = Contents(states_on_nodes)
+        weakref.finalize(self, setattr, self._contents, "is_stopped", True)
         self._add([_VOUCHED_FOR] * is_vouched_for)
 
     def lists(self, bad_items: Container[int], sources: Container[str]) -> list[FileList]:
@@ -44,40 +49,72 @@ class DataFiles:
         for item in [item for item in self._of_failures if item in bad_items]:
             uses += self._of_failures.pop(item)
         needed = (use for use in uses if not (use.how == "source" and use.name in sources))
-        self._add(use._replace(how="read") if use.how == "source" else use for use in needed)
+        self._want(self._add(use._replace(how="read") if use.how == "source" else use for use in needed))
+        self._add(each._replace(state=f"{each.state}\0{content}") for each, content in self._contents.news())
         if sum(map(len, self._open.values())) >= _LEAST_SEALED:
             self._sealed, self._open = [*self._sealed, self._open], _empty()
         return [*self._sealed, {how: [*pairs] for how, pairs in self._open.items()}]
 
     def adopt(self, lists: list[FileList]) -> None:
-        self._add(_uses_in(lists))
+        self._want(self._add(_uses_in(lists)))
 
-    def first_changed(self, lists: list[FileList]) -> str:
+    def first_changed(self, lists: list[FileList], *, reads_times: bool = False) -> str:
         """The words for it. Each node may have a copy of its own of a file, and this machine none."""
         if self._is_vouched_for:
             return ""
-        states = defaultdict[tuple[str, str], set[str]](set)
-        for how, name, state in _uses_in(lists):
-            if how not in _WORDS:
+        states, uses = defaultdict[tuple[str, str], set[str]](set), dict.fromkeys(_uses_in(lists))
+        for how, name, state in uses:
+            if how not in (*_WORDS, BYTES, DATE):
                 return f"inputs that nobody watched ({name}). If those are the same, pass same_inputs=True"
-            states[how, name].add(state)
+            if how in _WORDS and not (how == "looked" and ("read", name, state) in uses):  # Readers look first.
+                states[how, name].add(state)
         # A job may have a million files. If the nodes see one as this machine does, it speaks for its neighbours.
         samples = {os.path.dirname(use[1]): use for use, then in states.items() if _is_here(*use, then)}
         answers = zip(samples.items(), self._states_on_nodes([*samples.values()]), strict=True)
         shared = {folder for (folder, use), now in answers if now == states[use]}
         doubted = [use for use in states if not (os.path.dirname(use[1]) in shared and _is_here(*use, states[use]))]
-        for (how, name), now in zip(doubted, self._states_on_nodes(doubted), strict=True):
-            then = states[how, name]
-            # Some nodes may lack what was there, as they may in any run.
-            if then != now and (how == "variable" or then != now - {MISSING, OUT_OF_REACH}):
-                return _WORDS[how].format(name)
-        return ""
+        present = zip(doubted, self._states_on_nodes(doubted), strict=True)
+        differing = {use: now for use, now in present if not _is_same(use[0], states[use], now)}
+        changed = self._first_with_other_content(states, differing, {} if reads_times else _contents_among(uses))
+        return _WORDS[changed[0]].format(changed[1]) if changed else ""
 
-    def _add(self, uses: Iterable[Use]) -> None:
-        for use in uses:
-            if use not in self._known:
-                self._known.add(use)
-                self._open.setdefault(use.how, []).append([use.name, use.state])
+    def _first_with_other_content(
+        self, saved: _States, present: _States, contents: dict[Use, set[str]]
+    ) -> tuple[str, str] | None:
+        """No file is read if a size shows a change, or if one has no saved content."""
+
+        def known(use: tuple[str, str], state: str) -> set[str]:
+            """A file's contents, each with where its path leads. Failing that, its state."""
+            version = Use(CONTENT_OF.get(use[0], ""), use[1], state)
+            found = contents.get(version) or contents.get(version._replace(state=with_any_ctime(state)), ())
+            return {each + "".join(state.partition(" -> ")[1:]) for each in found} or {state}
+
+        wanted = []
+        for use, now in present.items():
+            sizes = {size_in(state) for state in saved[use] if known(use, state) != {state}}
+            new = [*filter(is_of_a_file, now - saved[use])]
+            if not (sizes and sizes.issuperset(map(size_in, new))):
+                return use
+            wanted += [Use(CONTENT_OF[use[0]], use[1], state) for state in new]
+        then = {use: {each for state in saved[use] for each in known(use, state)} for use in present}
+        found = self._contents.now(wanted)
+        contents = contents | {version: {found.get(version, "unknown")} for version in wanted}
+        now_of = ((use, {each for state in now for each in known(use, state)}) for use, now in present.items())
+        return next((use for use, now in now_of if not _is_same(use[0], then[use], now)), None)
+
+    def _add(self, uses: Iterable[Use]) -> list[Use]:
+        """It gives the new ones."""
+        new = [use for use in dict.fromkeys(uses) if use not in self._known]
+        self._known.update(new)
+        for how, name, state in new:
+            self._open.setdefault(how, []).append([name, state])
+        return new
+
+    def _want(self, uses: list[Use]) -> None:
+        contents = _contents_among(uses)
+        for how, name, state in uses:
+            if how in CONTENT_OF and is_of_a_file(state) and (version := Use(CONTENT_OF[how], name, state)) not in contents:
+                self._contents.want(version)
 
 
 def _empty() -> FileList:
@@ -91,6 +128,21 @@ def _uses_in(lists: list[FileList]) -> Iterable[Use]:
         yield from (Use(how, name, state) for how, pairs in each.items() if how != "named" for name, state in pairs)
 
 
+def _contents_among(uses: Iterable[Use]) -> dict[Use, set[str]]:
+    """By version, as `Contents` has them."""
+    contents = defaultdict[Use, set[str]](set)
+    for use in uses:
+        if use.how in (BYTES, DATE):
+            state, _, content = use.state.partition("\0")
+            contents[use._replace(state=state)].add(content)
+    return contents
+
+
+def _is_same(how: str, then: set[str], now: set[str]) -> bool:
+    """Some nodes may lack what was there, as they may in any run."""
+    return then == now or (how != "variable" and then == now - {MISSING, OUT_OF_REACH})
+
+
 def _is_here(how: str, name: str, states: set[str]) -> bool:
     """Whether this machine has the very file, unchanged."""
-    return how == "read" and all(map(is_of_a_file, states)) and states == {state_of(how, name)}
+    return how in CONTENT_OF and all(map(is_of_a_file, states)) and states == {state_of(how, name)}

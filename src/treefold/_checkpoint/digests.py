@@ -12,7 +12,9 @@ import operator
 import os
 import pathlib
 import pickle
+import re
 import secrets
+import sys
 import types
 import typing
 from collections.abc import Callable, Iterator
@@ -21,7 +23,7 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 
-from treefold._file_stamps import times_at, times_in
+from treefold._file_stamps import times_at
 from treefold._libraries.row import OpenFile
 from treefold._libraries.table import essence_for
 from treefold._pack import hints
@@ -36,7 +38,7 @@ from treefold._pack.packages import is_importable, is_library_module
 from treefold._pack.pickling import Pickler, is_library_function
 from treefold._pack.variables import is_plain_user_class
 from treefold._python.mentions import mentions, parts_of_code
-from treefold._python.objects import HEAP_TYPE, shows_all_its_state
+from treefold._python.objects import HEAP_TYPE, shows_all_its_state, walk
 from treefold._values.arrays import Array, memory_order
 
 DIGEST_BYTES = 16
@@ -50,6 +52,7 @@ _NO_PART_OF_A_CLASS = frozenset(
 )
 _LEAST_ROWS = 8
 _NEW_ARGUMENTS = ("__getnewargs__", "__getnewargs_ex__")
+_CLASS_ID = re.compile(r"(?<=\S:)\d{7,15}(?=$|[],])")
 _FORM = operator.attrgetter("dtype", "shape", "strides")
 
 _Labels = dict[int, tuple[object, Any]]
@@ -90,6 +93,7 @@ class Digester:
     def _walk(self, value: Any, seen: _Labels, outer: _Labels) -> bytes:
         """Each object adds a head, which says how many parts follow. So no two values give one stream."""
         hasher, stack, known = blake3(), [value], self._known
+        has_schemas = "pydantic_core" in sys.modules
         while stack:
             obj = stack.pop()
             if (kind := type(obj)) in _LITERALS:
@@ -104,12 +108,23 @@ class Digester:
                     head += kind.__name__
                 else:
                     head, parts = self._open(obj, seen, outer)
+                if has_schemas and str in map(type, parts):
+                    parts = [self._without_addresses(each) if type(each) is str and ":" in each else each for each in parts]
                 hasher.update(b"(%s %d;" % (head.encode(), len(parts)))
                 if _LITERALS.issuperset(map(type, parts)):
                     hasher.update(marshal.dumps(tuple(parts), _WITHOUT_REFERENCES))
                 else:
                     stack += reversed(parts)
         return hasher.digest(DIGEST_BYTES)
+
+    def _without_addresses(self, text: str) -> Any:
+        """pydantic's schemas refer to a class by a text with its `id`, as in "__main__.Box:9447[int:9448]"."""
+        classes = [self._classes_by_id.get(int(each)) for each in _CLASS_ID.findall(text)]
+        return (_CLASS_ID, *_CLASS_ID.split(text), *classes) if classes and all(classes) else text
+
+    @functools.cached_property
+    def _classes_by_id(self) -> dict[int, type]:
+        return {id(each): each for each in walk([object], type.__subclasses__, ends=())}
 
     def _columns(self, rows: Any, seen: _Labels, outer: _Labels) -> tuple[str, Any] | None:
         """Many values of one shape as a few long lists, which take no step of Python for each."""
@@ -170,7 +185,7 @@ class Digester:
         if (essence_of := essence_for(kind)) and (essence := essence_of(obj)) is not NotImplemented:
             return "essence", (kind, essence)
         if kind is OpenFile:
-            return "open file", (obj.path, times_in(obj.stamp), obj.arguments)
+            return "open file", (obj.path, obj.arguments)  # A worker opens it, and so it counts as any file does.
         if reopen := reopener_for(kind):
             with contextlib.suppress(TypeError):
                 return "reopened", reopen(obj)[:3]

@@ -31,6 +31,9 @@ _READS_ARGUMENTS = frozenset({"argv", "parse_args", "parse_known_args"})
 _FINDS_ITS_FOLDER = re.compile(rb"__file__|__path__|__spec__|resources|pkgutil|getfile")
 """The same text in another place may read other files."""
 _READS_LEVELS = frozenset({"isEnabledFor", "getEffectiveLevel"})
+_READS_TIMES = re.compile(r"(?i)\b(st_|get)?[mc]time(_ns)?\b|\bst_(ino|nlink|mode|[ug]id)\b")
+TIMES = "times "
+"""The fact that the job's code may go by more of a file than its bytes."""
 
 
 class Identity:
@@ -90,6 +93,8 @@ class Identity:
             self._note(["arguments "])
         if not _READS_LEVELS.isdisjoint(reach.names):
             self._note(["levels "])
+        if _READS_TIMES.search(" ".join([*reach.names, *filter(str.isidentifier, reach.strings), *(name for _, name in new)])):
+            self._note([TIMES])
 
     def note_modules(self, names: Iterable[str]) -> None:
         for name, file in pickle.loads(catalogue.bundle(names)).items():
@@ -99,6 +104,8 @@ class Identity:
                 self._note(["arguments "])
             if not file.is_loaded and any(word.encode() in file.content for word in _READS_LEVELS):
                 self._note(["levels "])
+            if not file.is_loaded and _READS_TIMES.search(file.content.decode("latin-1")):
+                self._note([TIMES])
 
     def note_question(self, space: Any, name: str | None) -> None:
         """That a worker looked for a global matters even if there was none."""

@@ -33,9 +33,10 @@ class Job(Protocol):
     def files(self) -> list[FileList]: ...
     def digest_of_items(self, span: Span, like: str = "") -> str: ...
     def differences(self, facts: dict[str, str]) -> list[str]: ...
-    def first_changed(self, files: list[FileList]) -> str: ...
+    def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str: ...
     def bad_items(self) -> dict[int, str]: ...
     def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str]) -> None: ...
+    def forget_values(self) -> None: ...
     def import_class(self, module: str, name: str) -> type | None: ...
     def encode(self, value: Any) -> Encoded: ...
 
@@ -96,6 +97,8 @@ class Work:
         self._repeat, self._is_saved, self._has_entry = 0, True, False
         self._inherited: Index | None = None
         """The earlier run's save, if this one goes on in its entry."""
+        self._earlier_runs: dict[Path, Index | None] = {}
+        """The same for the entries that this run has left, with their kinds of node."""
         self._nearest: list[tuple[int, float, list[str]]] = []
         self._damage: list[Damaged] = []
         self.processor = ""
@@ -115,25 +118,33 @@ class Work:
 
     def resume(self, processors: set[str]) -> None:
         """Take up the best save of this very job, for nodes with one of these `processors`, if any is known."""
-        matches = [match for entry in self._worth_reading() if (match := self._match(entry, processors))]
+        matches = self._matches(processors)
         # To ask again for what it has been given suggests that something unseen has changed, such as a database.
         repeated = (each for each in matches if each.is_the_same_job and each.entry.path in script.finished)
         self._repeat = max((each.newest.repeat + 1 for each in repeated), default=0)
         alike = [each for each in matches if each.newest.repeat == self._repeat]
-        for match in sorted(alike, key=lambda each: (-each.size(), not each.is_the_same_job)):
-            if not self._parts:
-                self._take_up(match, processors)
-        for text in dict.fromkeys(map(str, self._damage)):
-            self._say(f"{text}, and is not used")
-        if self._parts:
-            self._say(f"resuming with {ranges.size(self._parts):,} of {self._job.count:,} items done")
-        elif matches and not alike:
+        if self._take_up_the_best(alike, processors):
+            return
+        if matches and not alike:
             self._say("starting afresh, since what is saved is for another call with the same inputs, in one process")
         elif self._nearest and not alike:
             differences = first_few(min(self._nearest)[2])
             self._say(f"starting afresh, since this job differs from what is saved in {differences}")
         elif self._damage:
             self._say("starting afresh")
+
+    def _matches(self, processors: set[str]) -> list[_Match]:
+        return [match for entry in self._worth_reading() if (match := self._match(entry, processors))]
+
+    def _take_up_the_best(self, matches: list[_Match], processors: set[str]) -> bool:
+        for match in sorted(matches, key=lambda each: (-each.size(), not each.is_the_same_job)):
+            if not self._parts:
+                self._take_up(match, processors)
+        for text in dict.fromkeys(map(str, self._damage)):
+            self._say(f"{text}, and is not used")
+        if self._parts:
+            self._say(f"resuming with {ranges.size(self._parts):,} of {self._job.count:,} items done")
+        return bool(self._parts)
 
     def _worth_reading(self) -> list[Entry]:
         """An inversion has thousands. Of those known to be for other calls, the last will show what differs."""
@@ -183,7 +194,7 @@ class Work:
             if index.count == job.count and index.all_items:
                 match.is_the_same_job = job.digest_of_items((0, job.count), like=index.all_items) == index.all_items
             match.files.extend(match.entry.load(name).data for name in index.files)
-            changed = job.first_changed(match.files)
+            changed = job.first_changed(index.facts, match.files)
             differences = [changed] if changed else job.differences(index.facts)
         if differences:
             self._nearest.append((len(differences), -index.saved_at, differences))
@@ -214,7 +225,7 @@ class Work:
             self.processor, self.saved, self._is_saved = newest.processor, self.done, is_mine and not damage
             if is_mine:
                 self._entry.remove()
-                self._entry, self._has_entry, self._inherited = entry, True, newest
+                self._entry, self._has_entry, self._inherited = entry, True, self._earlier_runs.get(entry.path, newest)
                 entry.continue_from(*(match.saves if damage else match.saves[:1]))
                 entry.mark("")
         finally:
@@ -246,12 +257,16 @@ class Work:
     # Going on
 
     def start_again(self, processor: str) -> None:
-        """On another kind of node. What is saved stays, for a later run on the first kind."""
-        if self._parts:
-            self._say(f"starting afresh, since the job has lost its nodes ({self.processor}) and has others now")
+        """On another kind of node, as a new run would. What is saved stays, for a return to the first kind."""
+        left = self.processor if self._parts else ""
+        self._earlier_runs[self._entry.path] = self._inherited
         self.close()
-        self._items, self._has_entry, self._inherited = {}, False, None
+        self._job.forget_values()
+        self._items, self._has_entry, self._inherited, self._damage = {}, False, None, []
         self.processor, self.saved = processor, []
+        alike = [each for each in self._matches({processor}) if each.newest.repeat == self._repeat]
+        if not self._take_up_the_best(alike, {processor}) and left:
+            self._say(f"starting afresh, since the job has lost its nodes ({left}) and has others now")
 
     def add(self, span: Span, value: Any, processor: str) -> None:
         self._job.encode(value)  # Nothing is merged that could not be saved.

@@ -273,8 +273,8 @@ class Cluster:
     def __reduce__(self) -> NoReturn:
         raise NotSerializable("a Cluster cannot be sent to workers; inside fn, call treefold.map_reduce without one")
 
-    def _states_on_nodes(self, uses: Sequence[tuple[str, str]]) -> list[set[str]]:
-        return self._await(self._session.node_states.of(uses))
+    def _states_on_nodes(self, uses: Sequence[tuple[str, str]], most_nodes: int | None = None) -> list[set[str]]:
+        return self._await(self._session.node_states.of(uses, most_nodes))
 
     def _check_open(self) -> None:
         if not self._finalizer.alive:

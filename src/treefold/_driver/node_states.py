@@ -20,14 +20,14 @@ class NodeStates:
         self._links, self._serials = links, itertools.count()
         self._answers: dict[int, asyncio.Future[list[bytes]]] = {}
 
-    async def of(self, uses: Sequence[tuple[str, str]]) -> list[set[str]]:
+    async def of(self, uses: Sequence[tuple[str, str]], most_nodes: int | None = None) -> list[set[str]]:
         """A node that is silent delays it once. With no answer at all it raises, since that shows no difference."""
         states: list[set[str]] = []
         loop, links = asyncio.get_running_loop(), list[Link]()
         heard_at = loop.time()
         while batch := uses[len(states) : len(states) + _USES_A_MESSAGE]:
             links = links or [link for link in self._links.connected() if not link.silent] or [*self._links.connected()]
-            answers = await self._ask(links, [(how, os.fsencode(name)) for how, name in batch])
+            answers = await self._ask(links[:most_nodes], [(how, os.fsencode(name)) for how, name in batch])
             if links := [link for link, _ in answers]:
                 states += ({*map(os.fsdecode, each)} for each in zip(*(each for _, each in answers), strict=True))
                 heard_at = loop.time()

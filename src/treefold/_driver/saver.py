@@ -46,6 +46,8 @@ class Saver:
         """How many stages' values have come and are not saved yet. Only the driver's loop changes it."""
         self.items_saved = 0
         """Once their merges are saved too, so that `read_checkpoint` has what `Progress` has told of."""
+        self.resumed: ranges.Ranges = []
+        """The items that were found saved for the call's present kind of node."""
         self.last_s = 0.0
         """What the last merges and save took."""
 
@@ -55,15 +57,18 @@ class Saver:
         saver = cls(folder, folder.new_entry(), packed)
         try:
             saver.work.resume(processors)
-            if packed.is_verified:
-                saver.work.pin_inherited()
+            saver._note_resumed()
         except BaseException:
             saver.work.close()
             raise
-        saver.items_saved = ranges.size(saver.work.saved)
         for doubt in packed.identity.doubts:
             saver.say(f"no later run will resume, since {doubt}")
         return saver
+
+    def _note_resumed(self) -> None:
+        if self._packed.is_verified:
+            self.work.pin_inherited()
+        self.resumed, self.items_saved = self.work.done, ranges.size(self.work.saved)
 
     def say(self, text: str) -> None:
         """At once, since the process may not live to give a report."""
@@ -118,6 +123,8 @@ class Saver:
         for each in stages:
             if isinstance(each, OtherKind):
                 work.start_again(each.processor)
+                self._note_resumed()
+                began = time.monotonic()
             else:
                 work.add(each.span, self._packed.value_of(each.root, each.span), each.processor)
         if self.is_over() and not self._packed.is_submitted:  # The items may have changed before they were digested.

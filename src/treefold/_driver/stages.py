@@ -85,7 +85,7 @@ class Stages:
         self._tally, self._updates, self._deadline = tally, updates, deadline
         self._session, self._launch = session, launch
         self._loop = asyncio.get_running_loop()
-        self._done = self._resumed = saver.work.done
+        self._done = self._resumed = saver.resumed
         self._unbegun = ranges.subtract([(0, admit.count)], self._done)
         self._running: list[_Running] = []
         self._put_off: dict[Span, BaseException] = {}
@@ -102,6 +102,8 @@ class Stages:
         self._mapping_since: float | None = None
         self._awaited: list[tuple[ranges.Ranges, asyncio.Future[bool]]] = []
         self._is_hurried = self._is_stopping = False
+        self._is_resuming = False
+        """After a change of kind, until the saver has found what is saved for the new one."""
         self._timer = self._loop.call_later(0, self._tick)
         saver.is_over = job.done
         session.savers.add(self._save_now)
@@ -152,7 +154,7 @@ class Stages:
             return
         self._keep_to_time(now)
         self._given_up = [stage for stage in self._given_up if not stage.job._reporter.done()]
-        has_room = len(self._running) + self._saver.waiting < MOST_STAGES and not self._given_up
+        has_room = len(self._running) + self._saver.waiting < MOST_STAGES and not (self._given_up or self._is_resuming)
         if self._may_begin() and has_room and (not self._running or _is_running_out(self._running[-1].coordinator)):
             self._begin()
         period_s = max(PROGRESS_S, PROGRESS_S_PER_NODE * self._last_update.nodes)
@@ -180,7 +182,7 @@ class Stages:
             return
         if is_a_change := bool(earlier) or self._processor not in ("", kind.processor):
             self._saver.put(OtherKind(kind.processor))
-            self._done, self._resumed, self._put_off = [], [], {}
+            self._done, self._resumed, self._put_off, self._is_resuming = [], [], {}, True
         self._history.kind, self._processor = kind, kind.processor
         for stage in [each for each in self._running if is_a_change or _kind_of(each) != kind]:
             self._give_up(stage)
@@ -286,6 +288,9 @@ class Stages:
 
     def _saved(self, news: int) -> None:
         self._saver.waiting -= news
+        if self._is_resuming and not self._saver.waiting:
+            self._done = self._resumed = self._saver.resumed
+            self._unbegun, self._is_resuming = ranges.subtract(self._unbegun, self._done), False
         self._tell_the_waiting(is_final=bool(news and self._saver.work.failure))
         self._tick()
 

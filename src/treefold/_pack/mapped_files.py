@@ -6,7 +6,6 @@ import os
 import re
 import secrets
 import time
-import weakref
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,8 +14,9 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._errors import InputChanged
-from treefold._file_stamps import is_in_memory, opened, stamp_at, stamp_of
+from treefold._file_stamps import is_in_memory, opened, stamp_of, with_any_ctime
 from treefold._pack.arrays import extent_of, large_read_only_map
+from treefold._pack.file_versions import FileVersions
 from treefold._pack.pickling import Call, receive
 from treefold._values.arrays import Array
 
@@ -42,8 +42,7 @@ class MappedFiles:
         self._least_bytes = memory // 2 if is_submitted else 0
         """A submitted job's caller may rewrite the file, so the job takes a copy if that fits."""
         self._maps: dict[mmap.mmap, tuple[Call, int] | None] = {}
-        self._stamps: dict[bytes, str] = {}
-        self._descriptors: dict[bytes, int] = {}
+        self._versions = FileVersions()
         self._unshared_devices: set[bytes] = set()
         self._by_address: dict[int, tuple[mmap.mmap, bytes]] = {}
         self._watches: dict[int, Callable[[], bool]] = {}
@@ -62,20 +61,22 @@ class MappedFiles:
 
     def check(self) -> None:
         """Workers read the files themselves, so one that has changed may have given them both versions."""
-        for path, stamp in self._stamps.items():
-            # A path that is out of reach is no change, and the file itself can still be asked.
-            if (stamp_at(path) or stamp_of(os.fstat(self._descriptors[path]))) != stamp:
+        for path in self._versions.stamps:
+            if self._versions.has_changed(path):
                 raise InputChanged(f"{os.fsdecode(path)}, which the job has as a memory map, changed while it ran")
         for address, is_written in self._watches.items():
             if is_written():
                 path = self._by_address[address][1]
                 raise InputChanged(f"{os.fsdecode(path)}, which the job has as a memory map, was written to as it ran")
 
-    def must_send(self, address: int) -> bool:
-        """Whether the nodes that had a map's file are all gone, and the others have room for its content."""
+    def must_send(self, address: int) -> bool | str:
+        """True if the nodes that had a map's file are all gone, and the others have room for it. Else its stamp."""
         self.check()
         whole, path = self._by_address[address]
-        return len(whole) <= self._most_sent_bytes and self._stamps[path] not in self._stamps_on_nodes(path)
+        stamp = self._versions.stamps[path]
+        if len(whole) > self._most_sent_bytes:
+            return stamp
+        return with_any_ctime(stamp) not in map(with_any_ctime, self._stamps_on_nodes(path)) or stamp
 
     def content(self, address: int) -> mmap.mmap:
         return self._by_address[address][0]
@@ -95,9 +96,8 @@ class MappedFiles:
         if self._stamps_on_nodes(line.path) != {stamp}:
             self._unshared_devices.add(line.device)
             return None
-        if line.path not in self._stamps:
-            self._descriptors[line.path], self._stamps[line.path] = os.open(line.path, os.O_PATH), stamp
-            weakref.finalize(self, os.close, self._descriptors[line.path])
+        if line.path not in self._versions.stamps:
+            self._versions.add(line.path, stamp, status.st_size)
         self._by_address[address := _address(whole)] = whole, line.path
         self._watches[address] = is_written
         return Call(map_again, line.path, stamp, line.offset, len(whole), address), address
@@ -129,8 +129,10 @@ def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -
             return mmap.mmap(descriptor, nbytes, access=mmap.ACCESS_READ, offset=offset)
     except OSError:
         # The token is new, so that no old answer is repeated.
-        if not receive("ask", "must_send_map", address, secrets.token_hex(8))[0]:
+        if (answer := receive("ask", "must_send_map", address, secrets.token_hex(8))[0]) in (False, stamp):
             raise
+    if answer is not True:  # The caller has found the same bytes under a new stamp.
+        return map_again(path, answer, offset, nbytes, address)
     return receive("ask", "map", address)[1][0].toreadonly()
 
 

@@ -12,7 +12,8 @@ from collections.abc import Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import PurePath
 
-from treefold._evidence import LISTINGS, MISSING, SPECIAL, Event, is_beside_a_database, look_at, state_of
+from treefold._evidence import LISTINGS, MISSING, SPECIAL, Event, contents_before_a_link, is_beside_a_database, is_of_a_file, look_at, state_of
+from treefold._file_stamps import with_any_ctime
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._worker.child_pythons import ChildPythons
 from treefold._worker.tracer import bytes_at, text_at
@@ -23,7 +24,8 @@ TASK_ENDED, IMPORT_LISTS, VARIABLE = "task ended", "import lists", "variable "
 
 _HOWS = {
     "looked": "stat lstat access readlink chdir newfstatat statx faccessat faccessat2 readlinkat",
-    "read": "execve execveat link linkat",
+    "read": "execve execveat",
+    "linked": "link linkat",
     "opened": "open openat openat2",
     "emptied": "creat unlink rmdir unlinkat",
     "wrote": "truncate mkdir mkdirat",
@@ -99,6 +101,9 @@ class Recorder:
             self._note("read", path)
             self._removed(path)
             self._removed(_path_in(thread, rest[:width]))
+        elif how == "linked":
+            self._note(how, path)
+            self._note("wrote", _path_in(thread, rest[:width]), may_create=True)
         elif call.startswith("unlink"):
             self._removed(path)
         else:
@@ -108,8 +113,12 @@ class Recorder:
             else:
                 may_create = call.startswith("mkdir")
             is_source = path.endswith(".py") and how in ("looked", "read")
-            is_source = is_source and os.path.exists(f"/proc/{self._worker}/task/{thread}")
-            self._note("source" if is_source else how, path, may_create)
+            if is_source or how == "looked":
+                if os.path.exists(f"/proc/{self._worker}/task/{thread}"):
+                    how = "source" if is_source else how
+                elif how == "looked":
+                    how = "dated"  # As `make` does, it may go by the time of a file that it reads.
+            self._note(how, path, may_create)
 
     def _linked(self, path: str, target: bytes) -> None:
         if not os.path.lexists(path):
@@ -158,6 +167,10 @@ class Recorder:
             return
         if state == MISSING and may_create:
             how = "emptied"
+        if how == "linked":
+            how = "read"
+            for kind, content in contents_before_a_link(path, with_any_ctime(state)) if is_of_a_file(state) else ():
+                self._write(Event(kind, path, content, real))
         event = Event(how, path, state_of(how, path) if how in LISTINGS else state, real)
         if how == "emptied":
             self._take_reads()
