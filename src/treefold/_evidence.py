@@ -77,7 +77,9 @@ def inputs_among(events: Iterable[Event], written: set[str], *, is_complete: boo
     for how, name, state, real in used:
         is_a_look = how in ("looked", "dated")
         if not (real in written and (is_a_look or state == MISSING)):
-            uses.append(Use("read" if how == "updating" or (is_a_look and not is_of_a_file(state)) else how, name, state))
+            uses.append(
+                Use("read" if how == "updating" or (is_a_look and not is_of_a_file(state)) else how, name, state)
+            )
     return list(dict.fromkeys(uses))
 
 

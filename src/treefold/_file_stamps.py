@@ -84,7 +84,9 @@ def times_at(path: str | bytes) -> str:
     return ""
 
 
-def digest_at(path: str | bytes, is_same: Callable[[os.stat_result], bool], goes_on: Callable[[int], bool] = bool) -> str:
+def digest_at(
+    path: str | bytes, is_same: Callable[[os.stat_result], bool], goes_on: Callable[[int], bool] = bool
+) -> str:
     """Of a file that `is_same` before and after, and else empty. `goes_on` is told how much has been read."""
     hasher, read_bytes = blake3(), 0
     with contextlib.suppress(OSError, ValueError), opened(os.fsencode(path)) as descriptor:

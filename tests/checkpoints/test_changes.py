@@ -59,6 +59,20 @@ def fn(i):
     diffuse.apply(time_M=3)
     return np.array(u.data[0])
 """
+PYDANTIC = """
+import pydantic
+class Layer(pydantic.BaseModel):
+    by: int = @@
+class Settings(pydantic.BaseModel):
+    top: Layer = pydantic.Field(default_factory=Layer)
+    others: list[Layer] = []
+    @pydantic.field_validator("others")
+    @classmethod
+    def keep(cls, layers):
+        return layers
+fn = lambda i: i / Settings().top.by
+"""
+UNIT = "from astropy import units\nunit = units.@@\nunit.to('J')\nfn = lambda i: unit.to('J') * i"
 CHANGES = [
     row("model", "model = np.arange(5.0) * @@\nfn = lambda i: model / (i + 1)", "1", "2", "`model`"),
     row("one cell", "model = np.ones(3_000_000)\n@@\nfn = lambda i: model.sum() / 7", "", "model[-2] = 2", "`model`"),
@@ -128,6 +142,8 @@ CHANGES = [
     row(
         "routine", "from scipy.linalg.blas import @@ as norm\nfn = lambda i: norm([i, 1.0])", "dnrm2", "dasum", "`norm`"
     ),
+    row("pydantic", PYDANTIC, "7", "9", "class `Layer`", "pydantic"),
+    row("unit", UNIT, "eV", "keV", "`unit`", "astropy"),
     row("jax", JAX, "7", "9", "`by`", "jax"),
     row(
         "subclass",
@@ -190,6 +206,8 @@ CHANGES = [
         None,
         "torch",
     ),
+    row("same pydantic", PYDANTIC, "7", "7", None, "pydantic"),
+    row("same unit", UNIT, "eV", "eV", None, "astropy"),
     row("same numba", "import numba\nfn = numba.njit(lambda i: i / 7)", "", "", None, "numba"),
     row("same devito", DEVITO, "", "", None, "devito"),
 ]

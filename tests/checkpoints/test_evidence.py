@@ -10,6 +10,7 @@ import textwrap
 import time
 import zlib
 
+import numpy as np
 import pytest
 
 SCRIPT = """
@@ -156,6 +157,7 @@ INPUTS = {
                 return int(np.loadtxt(f"{own}/input"))
         """,
     ),
+    "a hard link in a run folder": (GAIN, IN_A_RUN_FOLDER.replace("LINKS", "1").replace("symlink", "link")),
     "a link in a run folder": (switched_link("version1"), IN_A_RUN_FOLDER.replace("LINKS", "1")),
     "a link that is made again": (GAIN, IN_A_RUN_FOLDER.replace("LINKS", "2")),
     "a link to a device": (switched_link("/dev/null"), "fn = lambda i: int(open(f'gain{i * 0}').read() or 1)"),
@@ -211,6 +213,55 @@ def test_a_changed_input_is_noticed_and_an_unchanged_one_resumes(run, tmp_path, 
     assert run(body) == (items, 9), run.said
     write(tmp_path, 7)
     assert run(body) == (7 * items, 0)
+
+
+LOADS = "fn = lambda i: int(np.loadtxt(f'gain{i * 0}'))"
+ASKS_ITS_SIZE = "fn = lambda i: os.path.getsize(f'gain{i * 0}')"
+RUNS_IT = "fn = lambda i: 1 + 6 * os.access(f'gain{i * 0}', os.X_OK)"
+NEWEST = "fn = lambda i: [int(open(each).read()) for each in @][-1]"
+BY_AGE = NEWEST.replace("@", "sorted(['gain1', 'gain0'], key=os.path.getmtime)")
+BY_LS = NEWEST.replace("@", "subprocess.check_output(['ls', '-tr', 'gain0', 'gain1']).split()")
+OTHER_TIMES = {
+    "written again": (LOADS, "printf 1 >gain0", (9, 9)),
+    "restored": (LOADS, "cp -p gain0 backup && mv backup gain0", (9, 9)),
+    "hard-linked": (LOADS, "ln gain0 backup", (9, 9)),
+    "only looked at, and hard-linked": (ASKS_ITS_SIZE, "ln gain0 backup", (9, 9)),
+    "open in the caller": ("held = np.load('gains.npz')\nfn = lambda i: held['gain']", "ln gains.npz backup", (9, 9)),
+    "open in the caller, and changed": (
+        "held = np.load('gains.npz')\nfn = lambda i: held['gain']",
+        "touch -r gains.npz others.npz && cp -p others.npz gains.npz",
+        (63, 0),
+    ),
+    "other bytes under the old mtime": (LOADS, "touch -r gain0 gain1 && cp -p gain1 gain0", (63, 0)),
+    "other rights": (RUNS_IT, "chmod +x gain0", (63, 0)),
+    "chosen by its time": (BY_AGE, "touch gain1", (63, 0)),
+    "chosen by its time in another program": (BY_LS, "touch gain1", (63, 0)),
+}
+
+
+@pytest.mark.parametrize("how", OTHER_TIMES)
+def test_a_file_with_other_times_counts_by_what_the_job_saw_of_it(run, tmp_path, how):
+    body, command, expected = OTHER_TIMES[how]
+    GAIN(tmp_path, 1)
+    text("gain1")(tmp_path, 7)
+    os.utime(tmp_path / "gain1", (0, 0))
+    np.savez(tmp_path / "gains.npz", gain=1)
+    np.savez(tmp_path / "others.npz", gain=7)
+    assert run(body) == (9, 0)
+    subprocess.run(["sh", "-c", command], cwd=tmp_path, check=True)
+    assert run(body) == expected, run.said
+
+
+def test_a_digest_is_only_of_the_bytes_that_were_used(run, tmp_path):
+    body = """
+        items = range(1)
+        def fn(i):
+            gain = int(open("gain0").read())
+            os.write(os.open("gain0", os.O_WRONLY), b"7")
+            return gain
+    """
+    GAIN(tmp_path, 1)
+    assert [run(body), run(body)] == [(1, 0), (7, 0)]
 
 
 def test_a_listing_of_a_folder_above_the_temporary_one(run, tmp_path):

@@ -16,6 +16,7 @@ import psutil
 import pytest
 
 import treefold
+from treefold._checkpoint.folder import Entry
 from treefold._checkpoint.work import Work
 from treefold._driver.saver import Saver
 from treefold._launch.local import LocalNodes
@@ -81,6 +82,40 @@ def test_a_call_changes_its_kind_of_node_once_and_keeps_the_first_kinds_saves(tm
     with treefold.Cluster(start_node()[0], key=start_node.key) as cluster, gated.opened():
         again = gated.submit(cluster)
         assert again.result() == sum(range(64)) and 8 <= again.report.items_resumed <= 32
+
+
+def test_a_call_that_changes_its_kind_takes_up_that_kinds_saves_and_bad_items(tmp_path, start_node):
+    def fail_on_the_usual_kind(item):
+        if item == 1 and processor() == usual_processor:
+            raise ValueError("busy")
+        return [1]
+
+    def save_some(address):
+        with treefold.Cluster(address, key=start_node.key) as cluster:
+            job = gated.submit(cluster, **options)
+            while not job._progress or job._progress.items_saved < 8:
+                time.sleep(0.01)
+            job.cancel()
+
+    usual_processor, options = processor(), {"on_error": lambda *_: [0]}
+    (usual, kill), (older, _) = start_node(), start_node(**OLDER)
+    gated = Gated(tmp_path, fail_on_the_usual_kind)
+    save_some(usual)
+    save_some(older)
+    with treefold.Cluster([usual, older], min_nodes=2, key=start_node.key) as cluster:
+        if len({link.facts.processor for link in cluster._session.links.by_node.values()}) < 2:
+            pytest.skip("numpy's BLAS has one kernel here")
+        for entry in gated.saved.glob("job-*"):  # So that the call begins on the usual kind.
+            if next(Entry(entry).indexes([]))[1].processor != processor():
+                (older_entry := entry).rename(tmp_path / "hidden")
+        job = gated.submit(cluster, **options)
+        (tmp_path / "hidden").rename(older_entry)
+        while not any(each["running"] for node in cluster.status() for each in node["jobs"]):
+            time.sleep(0.01)
+        kill()
+        with gated.opened():
+            assert job.result() == [1] * 64
+    assert not job.report.bad_items and job.report.items_resumed >= 8
 
 
 def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monkeypatch):
@@ -161,7 +196,7 @@ def test_a_resume_that_fails_verify_leaves_the_earlier_runs_work(tmp_path, start
 def test_a_model_that_is_out_of_reach_for_a_while_has_not_changed(cluster, tmp_path, monkeypatch):
     def check(packed, real=treefold._call.packed_job.PackedJob.check):
         with monkeypatch.context() as patches:
-            patches.setattr("treefold._pack.mapped_files.stamp_at", lambda path: "")
+            patches.setattr("treefold._pack.file_versions.stamp_at", lambda path: "")
             real(packed)
 
     np.save(tmp_path / "model.npy", np.ones(4_000_000))

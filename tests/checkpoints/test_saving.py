@@ -52,7 +52,7 @@ class Call:
     def files(self):
         return [{"read": [], "named": []}]
 
-    def first_changed(self, files):
+    def first_changed(self, facts, files):
         return ""
 
     def digest_of_items(self, span, like=""):

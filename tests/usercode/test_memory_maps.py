@@ -85,6 +85,30 @@ def test_a_file_that_changes_during_the_job(cluster, path):
         cluster.map_reduce(fn, operator.add, range(50))
 
 
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_backup_during_the_job_is_no_change_and_hides_none(path, is_written):
+    survey = np.load(path, mmap_mode="r")
+
+    def fn(i):
+        if i == 0 and not (backup := path.with_name("backup")).exists():
+            before = path.stat()
+            os.link(path, backup)
+            path.chmod(0o660)
+            if is_written:
+                with open(path, "r+b") as file:
+                    os.pwrite(file.fileno(), bytes(4), 200)
+                os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+            os._exit(1)  # The next worker maps the file again.
+        return survey[0, i]
+
+    with treefold.Cluster.local(nodes=1, workers=1, memory="1GB") as cluster:
+        if is_written:
+            with pytest.raises((treefold.InputChanged, OSError), match="changed"):
+                cluster.map_reduce(fn, operator.add, range(50))
+        else:
+            assert cluster.map_reduce(fn, operator.add, range(50)) == sum(range(50))
+
+
 def test_a_submitted_job_keeps_what_the_file_held(cluster, path):
     survey = np.load(path, mmap_mode="r")
     job = cluster.submit(lambda i: time.sleep(0.2) or survey[0, i], operator.add, range(5))

@@ -4,7 +4,6 @@ import copy
 import functools
 import importlib
 import math
-import operator
 import os
 import pickle
 import secrets
@@ -18,24 +17,25 @@ from blake3 import blake3
 
 from treefold._call.copies import Copies
 from treefold._call.packed_job import PackedJob
-from treefold._checkpoint.data_files import DataFiles, FileList, StatesOnNodes
+from treefold._checkpoint.contents import StatesOnNodes
+from treefold._checkpoint.data_files import DataFiles, FileList
 from treefold._checkpoint.digests import DIGEST_BYTES
 from treefold._checkpoint.durable import Encoded, loaded_class
-from treefold._checkpoint.identity import Identity, types_in
+from treefold._checkpoint.identity import TIMES, Identity, types_in
 from treefold._core.messages import Stage
 from treefold._core.tree import Span, floor_power_of_two, length
 from treefold._evidence import Use
 from treefold._libraries.arithmetic import processor
 from treefold._ops import joins
+from treefold._ops.fold import Folder
 from treefold._ops.gathering import only_gathers
 from treefold._ops.initial import NO_INITIAL
 from treefold._ops.plan import OpPlan
-from treefold._ops.trial import FirstValue, WithTrials, trial_stop
+from treefold._ops.trial import FirstValue, Operand, WithTrials, trial_stop
 from treefold._options import CallOptions
 from treefold._pack.packet import copy_memory, payload_for, to_message
 from treefold._partials.encoding import encode
 from treefold._partials.plain_data import PlainData
-from treefold._python.containers import children_of, container_kind
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
 from treefold._values.window import Window
@@ -164,7 +164,7 @@ class CheckpointedJob(PackedJob):
         return {index: each for index, each in self._first_values.copy().items() if span[0] <= index < span[1]}
 
     def merge_here(self, nodes_processor: str, operands: dict[Span, Any], span: Span) -> list[Any]:
-        """It declines wherever a worker might do anything but the same arithmetic, such as raise."""
+        """By a worker's own function. It declines wherever the process could matter to what that gives."""
         is_tried_with_initial = length(span) == 2 and span[1] <= trial_stop(span[0]) and self._initial is not NO_INITIAL
         if is_tried_with_initial or self._awaiting_a_trial(span):
             return []
@@ -178,14 +178,11 @@ class CheckpointedJob(PackedJob):
             is_arithmetic = (plan.listed or plan.explains(value)) and has_the_same_bits
             if not (is_arithmetic or only_gathers(plan.gathering, value)):
                 return []
-        is_joined = all(only_gathers(plan.gathering, each) and type(each) is not dict for each in operands.values())
-        if not is_joined and len({*map(_booleans_in, operands.values())}) > 1:  # They may meet numbers.
-            return []
-        if not plan.listed or plan.listed is operator.iadd:  # It may change its operands.
-            operands = {each: Ownership().copy(value) for each, value in operands.items()}
+        folder = Folder(self._fn, op, check_op=self._manifest.check_op)
+        copies: dict[Span, Operand] = {each: functools.partial(Ownership().copy, it) for each, it in operands.items()}
         try:
             with default_float_state(), np.errstate(all="raise"):  # Only a worker has what `setup` and `fn` set.
-                return [joins.merge(dict(operands), span, op)]
+                return [folder.merge_stored(copies, span)]
         except FloatingPointError:
             return []
 
@@ -232,8 +229,8 @@ class CheckpointedJob(PackedJob):
             sources = {*self.identity.sources}
         return self._data_files.lists(self.bad_items(), sources)
 
-    def first_changed(self, files: list[FileList]) -> str:
-        return self._data_files.first_changed(files)
+    def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str:
+        return self._data_files.first_changed(files, reads_times=TIMES in facts)
 
     def bad_items(self) -> dict[int, str]:
         return dict(sorted((self._earlier_bad_items | super().bad_items()).items()))
@@ -242,6 +239,12 @@ class CheckpointedJob(PackedJob):
         self._earlier_bad_items |= bad_items
         self.identity.adopt(facts)
         self._data_files.adopt(files)
+
+    def forget_values(self) -> None:
+        """The call starts again, so what it knew of its values so far is not true of its result."""
+        self._earlier_bad_items.clear()
+        self._first_values.clear()
+        self.note_bad_items((0, self.count), {})
 
     def find_class(self, module: str, name: str) -> type | None:
         """One that was made inside a function is found only if the job's code leads to it."""
@@ -264,13 +267,6 @@ def _has_a_nan(data: PlainData) -> bool:
     """Which of two survives a sum depends on the processor."""
     arrays = data.arrays.values()
     return any(each._has_nan if type(each) is Window else np.isnan(each.min(initial=0)) for each in arrays)
-
-
-def _booleans_in(value: Any, path: tuple[Any, ...] = ()) -> frozenset[tuple[Any, ...]]:
-    """Where it has numpy's."""
-    if container_kind(value.__class__):
-        return frozenset().union(*(_booleans_in(part, (*path, key)) for key, part in children_of(value)))
-    return frozenset([path] if getattr(value, "dtype", None) == np.bool_ else ())
 
 
 def _runs(span: Span, run_items: int, count: int) -> list[Span]:

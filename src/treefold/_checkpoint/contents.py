@@ -84,7 +84,9 @@ class Contents:
                 deadline = time.monotonic() + _PATIENCE_S + sum(map(_cost_of, waiting)) / _SLOWEST_BYTES_PER_S
                 while waiting and not self.is_stopped and time.monotonic() < deadline:  # A file system may hang.
                     asked, waiting = waiting, []
-                    questions = [(f"{CONTENT}{self._token} {how} {_size_and_times(state)}", name) for how, name, state in asked]
+                    questions = [
+                        (f"{CONTENT}{self._token} {how} {_size_and_times(state)}", name) for how, name, state in asked
+                    ]
                     for version, answers in zip(asked, self._states_on_nodes(questions, most_nodes), strict=True):
                         if PENDING in answers:
                             waiting.append(version)

@@ -7,7 +7,19 @@ from collections import defaultdict
 from collections.abc import Container, Iterable
 
 from treefold._checkpoint.contents import Contents, StatesOnNodes
-from treefold._evidence import BYTES, CONTENT_OF, DATE, FOLDER, MISSING, OUT_OF_REACH, SPECIAL, Use, is_of_a_file, size_in, state_of
+from treefold._evidence import (
+    BYTES,
+    CONTENT_OF,
+    DATE,
+    FOLDER,
+    MISSING,
+    OUT_OF_REACH,
+    SPECIAL,
+    Use,
+    is_of_a_file,
+    size_in,
+    state_of,
+)
 from treefold._file_stamps import with_any_ctime
 
 FileList = dict[str, list[list[str]]]
@@ -86,7 +98,7 @@ class DataFiles:
         def known(use: tuple[str, str], state: str) -> set[str]:
             """A file's contents, each with where its path leads. Failing that, its state."""
             version = Use(CONTENT_OF.get(use[0], ""), use[1], state)
-            found = contents.get(version) or contents.get(version._replace(state=with_any_ctime(state)), ())
+            found = contents.get(version) or contents.get(version._replace(state=with_any_ctime(state))) or ()
             return {each + "".join(state.partition(" -> ")[1:]) for each in found} or {state}
 
         wanted = []
@@ -113,7 +125,11 @@ class DataFiles:
     def _want(self, uses: list[Use]) -> None:
         contents = _contents_among(uses)
         for how, name, state in uses:
-            if how in CONTENT_OF and is_of_a_file(state) and (version := Use(CONTENT_OF[how], name, state)) not in contents:
+            if (
+                how in CONTENT_OF
+                and is_of_a_file(state)
+                and (version := Use(CONTENT_OF[how], name, state)) not in contents
+            ):
                 self._contents.want(version)
 
 

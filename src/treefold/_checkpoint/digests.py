@@ -109,7 +109,9 @@ class Digester:
                 else:
                     head, parts = self._open(obj, seen, outer)
                 if has_schemas and str in map(type, parts):
-                    parts = [self._without_addresses(each) if type(each) is str and ":" in each else each for each in parts]
+                    parts = [
+                        self._without_addresses(each) if type(each) is str and ":" in each else each for each in parts
+                    ]
                 hasher.update(b"(%s %d;" % (head.encode(), len(parts)))
                 if _LITERALS.issuperset(map(type, parts)):
                     hasher.update(marshal.dumps(tuple(parts), _WITHOUT_REFERENCES))

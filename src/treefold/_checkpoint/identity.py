@@ -93,7 +93,9 @@ class Identity:
             self._note(["arguments "])
         if not _READS_LEVELS.isdisjoint(reach.names):
             self._note(["levels "])
-        if _READS_TIMES.search(" ".join([*reach.names, *filter(str.isidentifier, reach.strings), *(name for _, name in new)])):
+        if _READS_TIMES.search(
+            " ".join([*reach.names, *filter(str.isidentifier, reach.strings), *(name for _, name in new)])
+        ):
             self._note([TIMES])
 
     def note_modules(self, names: Iterable[str]) -> None:

@@ -1,6 +1,7 @@
 """Tells whether the files of a job's memory maps still hold what they did.
 
-A backup's hard link or `chmod` moves a file's ctime, and so does a write that puts its mtime back. A digest tells which.
+A backup's hard link or `chmod` moves a file's ctime, and so does a write that puts its mtime back.
+A digest tells which.
 """
 
 import contextlib

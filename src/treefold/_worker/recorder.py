@@ -12,7 +12,17 @@ from collections.abc import Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import PurePath
 
-from treefold._evidence import LISTINGS, MISSING, SPECIAL, Event, contents_before_a_link, is_beside_a_database, is_of_a_file, look_at, state_of
+from treefold._evidence import (
+    LISTINGS,
+    MISSING,
+    SPECIAL,
+    Event,
+    contents_before_a_link,
+    is_beside_a_database,
+    is_of_a_file,
+    look_at,
+    state_of,
+)
 from treefold._file_stamps import with_any_ctime
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._worker.child_pythons import ChildPythons
