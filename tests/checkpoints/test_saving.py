@@ -64,6 +64,9 @@ class Call:
     def adopt(self, facts, files, bad_items):
         self.bad |= bad_items
 
+    def forget_values(self):
+        self.bad.clear()
+
     def encode(self, value):
         return Encoded(value, loaded_class)
 
@@ -389,7 +392,7 @@ def test_an_outage_of_the_folder_costs_only_its_saves(tmp_path, monkeypatch):
 def test_saves_that_are_made_while_the_next_run_compares_are_used(tmp_path, monkeypatch, first_ends):
     first, spans = Driver(tmp_path).finish((0, 8)), [(8, 16), (16, 32), (32, 64)]
 
-    def slow_comparison(call, files):
+    def slow_comparison(call, facts, files):
         if spans:
             first.finish(*spans)
             spans.clear()
