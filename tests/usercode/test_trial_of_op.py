@@ -224,6 +224,19 @@ def test_python_integers_of_initial_reach_across_numpy_and_pandas(kinds):
     assert [*np.ravel(found)] == [300 * 10**17] * 2
 
 
+def test_the_trial_leaves_a_librarys_indexes_alone(anywhere):
+    pd = pytest.importorskip("pandas")
+
+    def fn(shot):
+        return np.full(2, shot, "u1"), pd.DataFrame({"peak": [shot], "kind": pd.Categorical(["P"])})
+
+    def op(a, b):
+        return np.maximum(a[0], b[0]), pd.concat([a[1], b[1]]).sort_values("peak").tail(1)
+
+    largest, best = anywhere(fn, op, range(40), initial=(np.zeros(2), pd.DataFrame(columns=["peak", "kind"])))
+    assert ([*largest], best.to_numpy().tolist()) == ([39, 39], [[39, "P"]])
+
+
 @pytest.mark.parametrize("starts_from_a_frame", [False, True])
 def test_frames_with_two_columns_of_one_name(anywhere, starts_from_a_frame):
     pd = pytest.importorskip("pandas")

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.torch import is_tensor
+from treefold._ops.initial import numeric_parts
 from treefold._python.objects import CONSTANTS
 
 _LEAST_NUDGE = 2.0**-40  # some thousands of a double's last places
@@ -39,7 +40,7 @@ def at_their_limit(value: Any, *, is_upper: bool) -> Any:
         limits = (0, 1) if part.dtype == bool else (np.iinfo(part.dtype.name).min, np.iinfo(part.dtype.name).max)
         return _like(part, np.full(part.shape, limits[is_upper]))
 
-    return _with_numbers(value, fill)
+    return _with_leaves(value, fill)
 
 
 def widened(value: Any, *, is_exact: bool) -> Any:
@@ -62,7 +63,7 @@ def counting(value: Any, reversed_axis: int | None = None) -> Any:
         numbers = np.arange(part.size).reshape(part.shape)
         return _like(part, numbers if reversed_axis is None else np.flip(numbers, reversed_axis))
 
-    return _with_numbers(value, count)
+    return _with_leaves(value, count)
 
 
 def is_narrow(dtype: Any) -> bool:
@@ -75,6 +76,12 @@ def _like(part: Any, numbers: Any) -> Any:
         return type(part)(numbers[()])
     np.asarray(duplicate := part.copy())[...] = numbers
     return duplicate
+
+
+def _with_leaves(value: Any, change: Callable[[Any], Any]) -> Any:
+    """Inside a library's object, integers may be indexes that compiled code follows unchecked."""
+    leaves = {id(leaf): leaf for _, leaf in numeric_parts(value)}
+    return _with_numbers(value, lambda part: change(part) if id(part) in leaves else part)
 
 
 def _with_numbers(value: Any, change: Callable[[Any], Any]) -> Any:
