@@ -8,10 +8,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `commit_in_sqlites_log_resumes_stale` | A reader opens the missing `-wal` with `O_CREAT`, so `_worker/recorder` takes it for an output. | Always record a database's `-wal` as read. |
 | `input_behind_two_own_links_resumes_stale` | The recorder resolves only one link of the job's own. | Resolve until none is left. |
-| `k18_unchanged_inputs_never_resume`, `lost_node_with_a_local_copy_voids_the_save`, `hard_linked_input_never_resumes`, `backup_of_the_model_ends_the_job` | A file is known only by its size and times. | Compare a digest when the times differ. |
+| `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | None: `scratch=` may list what `fn` reads. |
 | `workers_own_scratch_file_never_resumes`, `renamed_work_folder_never_resumes` | A file is a worker's own for one task only. | What the call's workers made is the call's. |
-| `pydantic_model_never_resumes` | Probably the class's address, in its schema. | Digest no addresses. |
-| `kind_change_keeps_old_bad_items`, `return_to_the_first_kind_ignores_its_saves` | `Work.start_again` neither drops the earlier bad items nor resumes. | Treat a change of kind as a resume. |
 | `ended_jobs_model_exceeds_memory`, `paused_caller_keeps_spilled_memory` | The ledger frees pages of which a worker or a transfer still has a view. | Memory is free when its last view has gone. |
 | `paused_callers_promise_slows_others` | A silent driver's unnamed blocks stay promised. | Its job holds no promise. |
 

@@ -257,6 +257,20 @@ def test_an_inversion_keeps_its_calls_until_it_ends_and_then_its_folder_is_bound
     assert len(list(tmp_path.glob("saved/job-*"))) == MOST_FINISHED
 
 
+def test_calls_that_sys_exit_has_left_stay_until_the_same_command_has_no_use_for_them(tmp_path, start_script):
+    def run_a_month_later(end, **variables):
+        for entry in tmp_path.glob("saved/job-*"):
+            os.utime(entry, (time.time() - 30 * 86400,) * 2)
+        return start_script(end, **variables).communicate()[0].split()
+
+    (tmp_path / "job.py").write_text(INVERSION.replace("range(12)", "eval(os.environ.get('STEPS', 'range(12)'))"))
+    assert run_a_month_later("sys.exit(99)") == ["0"] * 9
+    assert run_a_month_later("None", STEPS="range(20, 25)") == ["0"] * 5
+    assert run_a_month_later("sys.exit(99)") == ["20"] * 9
+    assert run_a_month_later("sys.exit(99)", STEPS="[8]") == ["20"]
+    assert len(list(tmp_path.glob("saved/job-*"))) == MOST_FINISHED + 1
+
+
 def test_jobs_that_share_a_folder_do_not_damage_each_other(cluster, tmp_path, caplog):
     scales = [*range(1, 9), 1, 1]
     fns = [functools.partial(lambda by, i: time.sleep(0.002) or i / by, by) for by in scales]

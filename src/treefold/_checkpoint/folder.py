@@ -25,10 +25,10 @@ GIVEN_UP_S = 14 * 24 * 3600
 _ENTRY, _INDEX = re.compile(r"job-[0-9a-f]{16}"), re.compile(r"(\d+)\.index")
 _NAMED = re.compile(r"([0-9a-f]{32})\.(value|files)")
 ENDED, EXITED = "ended", "exited"
-"""Empty files. The script has run to its end, or has called `sys.exit`, and so may or may not be run again."""
+"""The script will not ask again, or has called `sys.exit`, and so may. That file has a digest of its command."""
 _FORMAT, _LOCK, _MOST_TRIES = "format", "lock", 100
 _OURS = re.compile(
-    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?|{ENDED}|{EXITED}"
+    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|{ENDED}|{EXITED})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?"
 )
 """No other name is ever removed."""
 _AS_A_FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -196,14 +196,21 @@ class Entry:
     def continue_from(self, *saves: tuple[str, Index]) -> None:
         self._kept = {each for name, index in saves for each in (name, *index.named_files())}
 
-    def mark(self, how: str) -> None:
+    def mark(self, how: str, command: bytes = b"") -> None:
         """How the script that it is for has ended, or "" if that has not."""
         for name in (ENDED, EXITED):
             with contextlib.suppress(OSError), self._opened() as folder:
-                if name == how:
+                if name == how == EXITED:
+                    files.write_whole(self.path / name, [command], folder)
+                elif name == how:  # A full disk may still have room for a name.
                     os.close(files.open_plain(self.path / name, os.O_WRONLY | os.O_CREAT, folder))
                 else:
                     os.unlink(name, dir_fd=folder)
+
+    def was_left_long_ago_by(self, command: bytes) -> bool:
+        with contextlib.suppress(OSError), self._opened() as folder, files.reader(self.path / EXITED, folder) as file:
+            return time.time() - os.fstat(folder).st_mtime > GIVEN_UP_S and file.read(len(command)) == command
+        return False
 
     def has(self, name: str) -> bool:
         with self._opened() as folder:
@@ -334,8 +341,7 @@ def _is_litter(entry: Entry) -> bool:
 
 def _is_past(save: _Save) -> bool:
     """Whether its script will not ask for it again."""
-    names = save.entry.names()
-    return ENDED in names or (EXITED in names and time.time() - os.lstat(save.entry.path).st_mtime > GIVEN_UP_S)
+    return ENDED in save.entry.names()
 
 
 def _age_s(save: _Save) -> float:

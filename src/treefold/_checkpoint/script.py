@@ -6,6 +6,8 @@ import os
 import sys
 from pathlib import Path
 
+from blake3 import blake3
+
 from treefold._checkpoint.folder import ENDED, EXITED, Entry, Folder
 from treefold._python.main_frame import MainFrame
 
@@ -26,21 +28,30 @@ class _Script:
         self.was_warned = False
         """Whether a batch system has told of its time limit."""
         self._main: MainFrame | None = None
+        self._command = b""
 
     def begin_call(self) -> None:
         self.is_cut_short, self._main = True, MainFrame()
+        with contextlib.suppress(OSError):
+            self._command = self._command or blake3(ascii((os.getcwd(), sys.orig_argv)).encode()).hexdigest().encode()
 
     def end(self) -> None:
         if self.is_cut_short or self.was_warned or hasattr(sys, "last_value"):  # That is an uncaught exception.
             return
         for path in self.finished:
-            entry = Entry(path)
-            if entry.claim(is_idle=True):
-                entry.mark(EXITED if self._main and not self._main.has_returned() else ENDED)
-                entry.release()
+            self._mark(Entry(path), EXITED if self._main and not self._main.has_returned() else ENDED)
         for path in {path.parent for path in self.finished}:
-            with contextlib.suppress(ValueError):
-                Folder(path).prune()
+            with contextlib.suppress(ValueError, OSError):
+                # Else a script that always ends with `sys.exit(main())` would fill the disk.
+                for entry in (folder := Folder(path)).entries():
+                    if self._command and entry.path not in self.finished and entry.was_left_long_ago_by(self._command):
+                        self._mark(entry, ENDED)
+                folder.prune()
+
+    def _mark(self, entry: Entry, how: str) -> None:
+        if entry.claim(is_idle=True):
+            entry.mark(how, self._command)
+            entry.release()
 
 
 script = _Script()
