@@ -208,6 +208,27 @@ def test_an_item_that_fails_once_its_node_has_sigterm_is_mapped_elsewhere(site, 
         assert job.result() == 8
 
 
+@pytest.mark.parametrize("options", [{}, {"on_error": lambda item, error: 0}], ids=["plain", "on_error"])
+def test_a_program_that_dies_of_sigterm_just_before_its_node_has_it_fails_no_item(site, options):
+    def fn(item):
+        if item == 0 and not (folder / "begun").exists():
+            (folder / "begun").touch()
+            wait_until((folder / "joined").exists)
+            script = f"(sleep 0.02; kill {node}) >/dev/null 2>&1 & kill $$"
+            subprocess.run(["sh", "-c", script], check=True)
+        return 1
+
+    first, folder = site.start(), site.folder
+    node = site.nodes[first].pid
+    with treefold.Cluster(first, key=site.key) as cluster:
+        job = cluster.submit(fn, operator.add, range(8), timeout=90, **options)
+        wait_until((folder / "begun").exists)
+        site.start()
+        wait_until(lambda: len(cluster.status()) == 2)
+        (folder / "joined").touch()
+        assert job.result() == 8
+
+
 def test_a_worker_that_alone_gets_sigterm_is_named_if_busy_and_replaced_if_idle(site):
     with treefold.Cluster(site.start(), key=site.key) as cluster:
         idle = psutil.Process(cluster.map_reduce(lambda _: os.getpid(), max, range(1)))

@@ -5,6 +5,8 @@ import operator
 import os
 import shutil
 import signal
+import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -112,3 +114,30 @@ def test_a_socket_fits_under_a_long_tmpdir_and_no_folder_is_left(top, monkeypatc
             worker.kill()
         wait_until(lambda: not list(long.glob("*/*")))
     assert not os.listdir(long)
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_a_library_keeps_no_path_that_another_account_has_taken(top, tmp_path, monkeypatch, is_used):
+    """It picks its folder when it is imported, which a new worker does while a large model is on its way."""
+    (site := tmp_path / "site-packages").mkdir()
+    (site / "kernel_cache.py").write_text(
+        "import os, tempfile\nFOLDER = tempfile.gettempdir()\ndef is_private():\n"
+        "    return not os.stat(os.path.dirname(FOLDER)).st_mode & 0o077"
+    )
+    (info := site / "kernel_cache-1.dist-info").mkdir()
+    (info / "METADATA").write_text("Name: kernel_cache\nVersion: 1\n")
+    (info / "RECORD").write_text("kernel_cache.py,,\n")
+    monkeypatch.setenv("PYTHONPATH", str(site))
+    script = f"""
+import glob, os, shutil, numpy, kernel_cache, treefold
+model = numpy.random.default_rng(0).random({1 if is_used else 20_000_000})
+with treefold.Cluster.local(workers=1) as cluster:
+    for _ in range({int(is_used)}):
+        cluster.map_reduce(lambda _: kernel_cache.is_private(), min, range(2))
+    (own,) = glob.glob(os.environ["TMPDIR"] + "/tf*")
+    shutil.rmtree(own)
+    os.mkdir(own)
+    os.chmod(own, 0o777)
+    assert cluster.map_reduce(lambda i: model[0] >= 0 and kernel_cache.is_private(), min, range(2))
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

@@ -128,6 +128,8 @@ LAST_ITEMS_S = 10.0
 """After SIGTERM, running items get so long to finish. SIGKILL commonly follows after 30 s."""
 HEIRS_PATIENCE_S = MOST_PATIENCE_S / 6
 """For a transfer from a leaving node. There has to be time for another heir, and then for a way through the driver."""
+CLOSING_S = MOST_PATIENCE_S
+"""A worker gets so long to close the files that a job has left open, and the call waits for that."""
 LINGER_S = NO_NODES_S
 """A leaving node waits so long for a silent driver, and after SIGTERM for another node to take its pieces."""
 

@@ -5,10 +5,12 @@ import contextlib
 import functools
 import getpass
 import itertools
+import math
 import os
 import secrets
 import socket
 import ssl
+import time
 from collections.abc import Callable, Container
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -17,7 +19,7 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from .._core.messages import Goodbye, Message, NodeId, Status
-from .._core.timings import DIAL_S, HANDSHAKE_S, LEAVE_OUT_S, REDIAL_S, SETTLE_S, patience_under
+from .._core.timings import CLOSING_S, DIAL_S, HANDSHAKE_S, LEAVE_OUT_S, REDIAL_S, SETTLE_S, patience_under
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
 from .._libraries.arithmetic import for_a_job
 from .._under_run import note_caller
@@ -26,7 +28,7 @@ from .._wire.control import Control
 from .._wire.handshake import Connection, Credentials, OtherVersion
 from .._wire.lag import Lag
 from .._wire.pool import in_background
-from .._wire.protocol import AskMembers, Busy, Members, NodeSays, Stopping, Welcome
+from .._wire.protocol import AskMembers, Busy, Members, NodeSays, OpenFiles, Stopping, Welcome
 from .dialling import dial_as_driver
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
@@ -51,6 +53,8 @@ class Link:
     unconfirmed_bytes: int = 0
     """Of the output up to that number."""
     wants_redial: asyncio.Event = field(default_factory=asyncio.Event)
+    open_files: set[str] = field(default_factory=set)
+    """The calls for which its workers have any."""
     has_path: dict[bytes, bool] = field(default_factory=dict)
     """What the node has last said of each path that it was asked about."""
 
@@ -154,6 +158,14 @@ class Links:
     async def wait_until_all_are_tried(self) -> None:
         while not self._tried.issuperset(self._seeds):
             await asyncio.sleep(0.02)
+
+    def wait_for_open_files(self, call: str, deadline: float | None) -> None:
+        """From another thread, once the call has ended. The user may read those files next, or write to them."""
+        until = min(time.monotonic() + CLOSING_S, math.inf if deadline is None else deadline)
+        while time.monotonic() < until and any(
+            call in link.open_files and link.control and not link.silent for link in [*self.by_node.values()]
+        ):
+            time.sleep(0.002)
 
     def ask_for_members(self) -> None:
         """A seed has the freshest list. Others are asked in turn, in case the seeds are lost."""
@@ -298,6 +310,8 @@ class Links:
             link.is_leaving |= isinstance(message, Status) and message.is_leaving
             if isinstance(message, Members):
                 self._learn(message)
+            elif isinstance(message, OpenFiles):
+                link.open_files = message.calls
             elif isinstance(message, Stopping):
                 self._forget_nodes_at(link.dialled, but=None)
                 link.wants_redial.set()

@@ -252,6 +252,8 @@ class Run:
 
     def _deliver(self, packed: PackedJob, root: memoryview) -> Any:
         self._check_builds(packed)
+        if packed.is_submitted and not self.coordinator.admit.stage:  # a caller that waits does it
+            self._links.wait_for_open_files(self.id, self._deadline)
         return packed.deliver(root)
 
     def _check_builds(self, packed: PackedJob) -> None:

@@ -13,7 +13,7 @@ from .._core.timings import PATIENCE_S
 from .._wire.channel import Channel
 from .._wire.control import Control
 from .._wire.pool import Cancelled, Pool, Scope
-from .._wire.protocol import Dial, Logged, Output, Relay
+from .._wire.protocol import Dial, Logged, OpenFiles, Output, Relay
 from .arena import Storage
 from .outbox import Outbox
 
@@ -44,6 +44,7 @@ class Client:
         self._dial_changed = threading.Condition()
         self._waiting = self._asked = 0
         self._closed = False
+        self._open_files: set[str] = set()
         self.outbox = Outbox(self._send_output, self.is_silent)
 
     def is_silent(self) -> bool:
@@ -65,6 +66,7 @@ class Client:
         if earlier:
             earlier.abort()
         self.outbox.send_again()
+        control.send(OpenFiles(self._open_files))
         with self._dial_changed:
             self._asked = 0  # what was asked on the earlier connection may be lost
             self._ask_for_channels()
@@ -75,6 +77,11 @@ class Client:
             message.lag_s = self.pool.lag.seconds
         if self.control and not self.control.backed_up:
             self.control.send(message)
+
+    def tell_of_open_files(self, calls: set[str]) -> None:
+        if calls != self._open_files and self.control:
+            self.control.send(OpenFiles(calls))
+        self._open_files = calls
 
     def _send_output(self, message: Output | Logged) -> None:
         if self.control:

@@ -90,6 +90,12 @@ class WorkerProcess:
         self.loaded: dict[JobId, list[Segment]] = {}
         """Holding these keeps their memory valid for as long as the worker may read it."""
         self.unloading: set[JobId] = set()
+        self.calls: dict[JobId, str] = {}
+        """That of each loaded job."""
+        self.open_files: set[str] = set()
+        """The calls that have any."""
+        self.is_ending = False
+        """It is killed once it has closed those."""
         self.last_stages: dict[str, JobId] = {}
         """By call. Each stays loaded after its end, so that the next finds what `fn` has built."""
         self._needs: Task | None = None

@@ -273,7 +273,7 @@ class Runtime:
                 if client := self.clients.pop(driver, None):
                     client.close()
                     client.drop_storage()
-            case do.Exit():
+            case do.Exit() if self._tasks.close_files():
                 self._on_left()
 
 

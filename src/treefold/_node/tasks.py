@@ -1,15 +1,17 @@
 """Hands tasks to a node's workers, and takes their results."""
 
+import asyncio
 import contextlib
 import itertools
 import signal
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from .._core.messages import Failure, JobId, Message
 from .._core.node.commands import Task, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._core.node.workers import SAMPLE_S
+from .._core.timings import CLOSING_S
 from .._supervision.protocol import (
     Answer,
     Ask,
@@ -85,6 +87,7 @@ class Tasks:
                 process.last_stages[job.admit.stage.call] = task.job
             load, inputs = job.load()
             process.loaded[task.job] = inputs
+            process.calls[task.job] = job.admit.stage.call if job.admit.stage else task.job
             process.send(load)
         process.task, process.began_at = task, time.monotonic()
         process.first_item = job.admit.stage.offset(task.span) if job.admit.stage else 0
@@ -106,11 +109,25 @@ class Tasks:
         self._launcher.signal(worker, signal.SIGSTOP if is_paused else signal.SIGCONT)
 
     def end(self, worker: WorkerId) -> None:
-        if worker in self._processes:
+        if (process := self._processes.get(worker)) and process.open_files and not process.task:
+            process.is_ending = True
+            self._unload(process, process.loaded.keys())
+            asyncio.get_running_loop().call_later(CLOSING_S, self._kill_if_there, worker)
+        elif process:
             self._launcher.kill(worker)
         elif worker in self._scheduler.workers.all:
             self._scheduler.worker_exited(worker, None, "never started", time.monotonic())
             self._owners.decide_soon()
+
+    def close_files(self) -> bool:
+        """Before the node leaves. True once no worker is still closing any."""
+        for process in [each for each in self._processes.values() if each.open_files and not each.task]:
+            self._scheduler.retire(process.id)
+        return not any(each.open_files and not each.task for each in self._processes.values())
+
+    def _kill_if_there(self, worker: WorkerId) -> None:
+        if worker in self._processes:
+            self._launcher.kill(worker)
 
     def place_result(self, worker: WorkerId, task: Task, nbytes: int) -> None:
         if (on_disk := self._scheduler.place_result(worker, nbytes)) is None:
@@ -206,9 +223,12 @@ class Tasks:
         elif isinstance(message, Unloaded):
             process.unloading.remove(message.job)
             if message.released:
-                del process.loaded[message.job]
+                del process.loaded[message.job], process.calls[message.job]
+                self._note_open_files(process, process.open_files & {*process.calls.values()})
             else:
                 self._scheduler.retire(process.id)
+            if not message.released or (process.is_ending and not process.open_files):
+                self._launcher.kill(process.id)
         else:
             task = process.task
             assert task
@@ -239,6 +259,8 @@ class Tasks:
     def _task_ended(self, process: WorkerProcess, task: Task, message: Computed | Raised) -> None:
         process.flush_output()
         process.forget_output()
+        if message.has_open_files:
+            self._note_open_files(process, process.open_files | {process.calls[task.job]})
         result, process.result, process.task = process.result, None, None
         has_failed, departure = isinstance(message, Raised) or message.stand_ins, self._scheduler.departure
         if has_failed and task.kind == "map" and departure and departure.explains_a_crash(task, time.monotonic()):
@@ -272,9 +294,18 @@ class Tasks:
         elif not process.task:
             stages = process.last_stages.items()
             process.last_stages = {call: job for call, job in stages if self._may_go_on(call, process)}
-            for job in process.loaded.keys() - self._jobs.keys() - process.unloading - {*process.last_stages.values()}:
-                process.unloading.add(job)
-                process.send(Unload(job))
+            self._unload(process, process.loaded.keys() - self._jobs.keys() - {*process.last_stages.values()})
+
+    def _unload(self, process: WorkerProcess, jobs: Set[JobId]) -> None:
+        for job in jobs - process.unloading:
+            process.unloading.add(job)
+            process.send(Unload(job))
+
+    def _note_open_files(self, process: WorkerProcess, calls: set[str]) -> None:
+        if calls != process.open_files:
+            process.open_files = calls
+            own = (each for each in self._processes.values() if each.client is process.client)
+            process.client.tell_of_open_files({call for each in own for call in each.open_files})
 
     def _may_go_on(self, call: str, process: WorkerProcess) -> bool:
         """Whether a call has a stage here, or may be between two."""
@@ -284,6 +315,7 @@ class Tasks:
         return any(stage and stage.call == call for stage in stages)
 
     def _worker_exited(self, process: WorkerProcess, how: str) -> None:
+        self._note_open_files(process, set())
         if process.task:  # Its item may get a stand-in, which a later run may resume.
             for use in process.last_uses:
                 self._scheduler.told(process.task.job, use.as_a_note())

@@ -114,6 +114,8 @@ class Computed(Message):
     """Whether an array still lives in the task's `output`. The worker must then end before that is used again."""
     checking: Checking = NOT_CHECKED
     stand_ins: StandIns | None = None
+    has_open_files: bool = False
+    """Whether the job's tasks have left any, which unloading it will close."""
 
 
 class Raised(Message):
@@ -123,12 +125,13 @@ class Raised(Message):
     left_files: bool
     other_files: str = ""
     """How this node's files differ from the caller's, if that is what stopped the task."""
+    has_open_files: bool = False
 
 
 class Unloaded(Message):
     job: JobId
     released: bool
-    """False if user code still refers to the job's inputs."""
+    """False if user code still holds the job's inputs or files."""
 
 
 ToWorker = Prepare | LoadJob | Compute | Store | Unload | Answer

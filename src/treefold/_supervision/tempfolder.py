@@ -28,12 +28,17 @@ class TempFolder:
         self._use(path)
         vars(tempfile)["_name_sequence"] = _NotedNames(vars(tempfile)["_RandomNameSequence"](), self._note)
 
-    def begin_task(self) -> None:
+    def begin_task(self) -> bool:
+        """False if the folder has been lost to a stranger, while libraries here may have kept its path."""
+        used = self._path if self._is_in_a_task or self._is_known else None
         with contextlib.suppress(OSError):  # fn will hear of it, if it needs the folder.
             self._make()
+        if used not in (None, self._path):
+            return False
         self._is_in_a_task = True
         if not self._is_known:
             self._note(_EVERYTHING)
+        return True
 
     def has_grown(self) -> bool:
         """Whether the task has left anything that is to go."""

@@ -146,6 +146,12 @@ class Warned(Message):
     """A batch system has warned the node of its time limit."""
 
 
+class OpenFiles(Message):
+    """The driver's calls for which workers have files open. It is sent at each change, before any status."""
+
+    calls: set[str]
+
+
 class Stopping(Message):
     """A node's last word. A caller behind a forwarder would never be refused, and take it for silent."""
 
@@ -160,7 +166,7 @@ class Undeliverable(Message):
 
 DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskStates | AskVersions | Drain | Cancel | Received
 _Answer = Members | Overview | Stamp | States | Versions
-NodeSays = Status | _Answer | Dial | Busy | Output | Logged | Warned | Stopping | Undeliverable
+NodeSays = Status | _Answer | Dial | Busy | Output | Logged | Warned | OpenFiles | Stopping | Undeliverable
 
 
 # Bulk connections

@@ -5,62 +5,42 @@ import fcntl
 import os
 import pickle
 import signal
-import stat
 import sys
 import threading
 from collections.abc import Iterator
 
-from treefold._libraries.open_files import mappings
 from treefold._machine import THREAD_VARIABLES
 from treefold._pack.settings import Settings, apply_settings, capture_settings, swap_variables
 from treefold._report.output import leave_files_to_the_caller
 from treefold._worker import import_guard
+from treefold._worker.descriptors import Handle, descriptors, new_handles
 from treefold._worker.environ import give_to_programs, reads
 
 _TIMERS = {signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF}
 """Only the user's code raises these in a worker, and no job brings their handlers."""
-_handles: dict[int, os.stat_result] = {}
+_handles: list[Handle] = []
 has_changed_settings = False
 """Whether an import has, for good. Its changes stand for the job that made it, and no other."""
 
 
 def outlive_a_job() -> bool:
-    now = _descriptors() if _handles else {}
-    has_a_handle = any(fd in now and os.path.samestat(now[fd], then) for fd, then in _handles.items())
+    has_a_handle = any(each.is_open() for each in _handles)
     return has_changed_settings or has_a_handle or any(each.is_alive() for each in import_guard.started)
-
-
-def _descriptors() -> dict[int, os.stat_result]:
-    found = {}
-    for fd in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):  # The listing's own is closed by now.
-            found[fd] = os.fstat(fd)
-    return found
 
 
 @contextlib.contextmanager
 def noting_handles() -> Iterator[None]:
-    """A reader's lock is dropped. It would last a moment longer than the call, and keep the caller from writing."""
-    before = _descriptors()
+    """A reader's lock is dropped, since the caller may write to the file while a submitted job runs."""
+    before = descriptors()
     try:
         yield
     finally:
-        new = {
-            fd: now for fd, now in _descriptors().items() if not (fd in before and os.path.samestat(before[fd], now))
-        }
-        mapped = {path for _, _, path in mappings()} if new else ()
-        for fd, status in new.items():
+        for handle in new_handles(before, descriptors()):
             with contextlib.suppress(OSError):
-                flags, path = fcntl.fcntl(fd, fcntl.F_GETFL), os.readlink(f"/proc/self/fd/{fd}")
-                is_a_file = stat.S_ISREG(status.st_mode) and status.st_nlink and not path.startswith(_NOT_DATA)
-                if is_a_file and flags & os.O_ACCMODE == os.O_RDONLY:
-                    fcntl.flock(fd, fcntl.LOCK_UN)
-                # A log and a memory map keep no other process from anything, and cannot go stale.
-                if stat.S_ISSOCK(status.st_mode) or (is_a_file and not flags & os.O_APPEND and path not in mapped):
-                    _handles[fd] = status
-
-
-_NOT_DATA = ("/proc/", "/sys/", "/dev/", f"{sys.prefix}/lib/")
+                if handle.is_a_file() and handle.only_reads():
+                    fcntl.flock(handle.fd, fcntl.LOCK_UN)
+            if not handle.is_a_log():
+                _handles.append(handle)
 
 
 class _ProcessState:

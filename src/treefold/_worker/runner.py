@@ -28,6 +28,7 @@ from treefold._partials.encoding import Encoded, encode
 from treefold._python import collector
 from treefold._supervision.protocol import Compute
 from treefold._values.compare import digest
+from treefold._worker.descriptors import OpenFiles
 from treefold._worker.inputs import FileRange, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
@@ -72,6 +73,7 @@ class Runner:
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
         self.looks = Looks(self._manifest.standpoint, ask)
+        self.open_files = OpenFiles()
         self._variables = variables
         self._replaced: ranges.Ranges = []
         """The items that the driver has found at fault."""
@@ -137,7 +139,7 @@ class Runner:
         return capture(error, self._jobs[0] if self._jobs else Originals())
 
     def close(self) -> bool:
-        """Unload the job. False if user code has kept a reference to one of its inputs."""
+        """Unload the job. False if user code has kept one of its inputs, or of its files."""
         self._guard = None
         while self._jobs:
             self._discard(self._jobs[-1])
@@ -148,7 +150,7 @@ class Runner:
         for step in (first, collector.collect, self._cut_leftovers):  # Each is needed less often.
             step()
             if not any(mapping.is_in_use() for mapping in self._mappings):
-                return True
+                return self.open_files.close()
         return False
 
     def _try_a_last_run(self, span: Span, job: LoadedJob) -> None:
