@@ -22,6 +22,10 @@ from treefold._threads import Threads
 MISSING, OUT_OF_REACH, FOLDER, SPECIAL = "", "out of reach", "a folder", "no file"
 LISTINGS = ("listed", "searched")
 """Of a folder that was searched for modules, only those count."""
+BLANK, FILLED = "blank", "filled"
+"""A file that an open would have made, and that was missing or empty. One that a task has then filled is an output."""
+IN_MEMORY = "in memory"
+"""Said of a file that was read, if a write through a map need not move its times."""
 BYTES, DATE = "bytes", "date"
 CONTENT_OF = {"read": BYTES, "looked": DATE, "dated": DATE}
 """What a way of using a file shows of it. If that is the same, its other times do not matter."""
@@ -31,8 +35,10 @@ _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
 
 class Use(NamedTuple):
     how: str
-    """One of `LISTINGS`, "read", "looked", "dated" (another process looked), "link", "variable", "library", and
-    "unwatched", whose name says why. With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
+    """One of `LISTINGS`, `BLANK`, `IN_MEMORY`, "read", "looked", "dated" (another process looked), "link", "variable",
+    "library", and "unwatched", whose name says why.
+
+    With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
     state: str
 
@@ -76,7 +82,7 @@ def inputs_among(events: Iterable[Event], written: set[str], *, is_complete: boo
     uses = []
     for how, name, state, real in used:
         is_a_look = how in ("looked", "dated")
-        if not (real in written and (is_a_look or state == MISSING)):
+        if how == BLANK or not (real in written and (is_a_look or state == MISSING)):
             uses.append(
                 Use("read" if how == "updating" or (is_a_look and not is_of_a_file(state)) else how, name, state)
             )
@@ -103,8 +109,6 @@ def look_at(path: str) -> tuple[str, str]:
         state = (
             times_of(status) if stat.S_ISREG(status.st_mode) else FOLDER if stat.S_ISDIR(status.st_mode) else SPECIAL
         )
-        if not status.st_size and is_beside_a_database(path, "-wal"):
-            return MISSING, real
     except OSError as error:
         state = MISSING if isinstance(error, FileNotFoundError | NotADirectoryError) else OUT_OF_REACH
         real = os.path.realpath(path)
@@ -114,8 +118,12 @@ def look_at(path: str) -> tuple[str, str]:
 
 
 def is_beside_a_database(path: str, suffix: str) -> bool:
-    """Even a reader of an SQLite file makes an empty log, "-wal", and an index of that, "-shm"."""
+    """Even a reader of an SQLite file makes and fills an index of its log, "-shm"."""
     return path.endswith(suffix) and os.path.isfile(path.removesuffix(suffix))
+
+
+def is_blank(state: str) -> bool:
+    return state == MISSING or state.startswith("0 ")
 
 
 def is_of_a_file(state: str) -> bool:
@@ -177,6 +185,8 @@ def state_of(how: str, name: str) -> str:
     with contextlib.suppress(OSError, ValueError):
         if how == "link":
             return os.path.realpath(name)
+        if how == BLANK:
+            return MISSING if is_blank(state := look_at(name)[0]) else state
         if how not in LISTINGS:
             return look_at(name)[0]
         names = {*os.listdir(name)} - {"__pycache__"}

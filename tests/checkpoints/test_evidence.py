@@ -6,6 +6,8 @@ import platform
 import signal
 import sqlite3
 import subprocess
+import sys
+import tempfile
 import textwrap
 import time
 import zlib
@@ -79,6 +81,15 @@ def database_with_a_log(folder, gain):
     connection = sqlite3.connect(folder / "line0.db")
     connection.execute("pragma journal_mode=wal")
     connection.close()
+
+
+def commit_in_the_log(folder, gain):
+    if gain == 1:
+        database_with_a_log(folder, gain)
+    else:
+        update = f"delete from t; insert into t values ({gain})"
+        code = f"import os, sqlite3; (held := sqlite3.connect('line0.db')).executescript({update!r}); os._exit(0)"
+        subprocess.run([sys.executable, "-c", code], cwd=folder, check=True)
 
 
 def switched_link(first):
@@ -160,6 +171,47 @@ INPUTS = {
     "a hard link in a run folder": (GAIN, IN_A_RUN_FOLDER.replace("LINKS", "1").replace("symlink", "link")),
     "a link in a run folder": (switched_link("version1"), IN_A_RUN_FOLDER.replace("LINKS", "1")),
     "a link that is made again": (GAIN, IN_A_RUN_FOLDER.replace("LINKS", "2")),
+    "two links in a run folder": (
+        switched_link("version1"),
+        IN_A_RUN_FOLDER.replace("LINKS", "1").replace(
+            'return int(np.loadtxt(f"{own}/input"))',
+            'os.symlink(f"../{os.path.basename(own)}/input", f"{own}/new"); os.rename(f"{own}/new", f"{own}/second")\n'
+            '            return int(np.loadtxt(f"{own}/second"))',
+        ),
+    ),
+    "a link that setup has made": (
+        switched_link("version1"),
+        """
+        link = lambda: os.environ["TMPDIR"] + "/input"
+        options = {"setup": lambda: os.symlink(os.path.abspath(f"gain{items[0]}"), link())}
+        fn = lambda i: int(np.loadtxt(link()))
+        """,
+    ),
+    "a file that the open makes": (
+        late("gain0"),
+        "fn = lambda i: int(os.read(os.open(f'gain{i * 0}', os.O_CREAT), 9) or 1)",
+    ),
+    "a file for each item that is made if need be": (
+        lambda folder, gain: [late(f"gain{item}")(folder, gain) for item in range(9)],
+        "fn = lambda i: open(f'gain{i}', 'a').close() or int(open(f'gain{i}').read() or 1)",
+    ),
+    "a cache that an earlier task has filled": (
+        late("gain0"),
+        """
+        options = {"setup": lambda: os.path.exists("gain0") or pathlib.Path("gain0").write_text("1")}
+        def fn(i):
+            return int(np.loadtxt(f"gain{i * 0}"))
+        treefold.map_reduce = treefold.Cluster.local(workers=1).map_reduce
+        """,
+    ),
+    "a commit in a database's log": (
+        commit_in_the_log,
+        """
+        def fn(i):
+            connection = sqlite3.connect(f"line{i * 0}.db")
+            return connection.execute("select * from t").fetchone()[0] + bool(connection.close())
+        """,
+    ),
     "a link to a device": (switched_link("/dev/null"), "fn = lambda i: int(open(f'gain{i * 0}').read() or 1)"),
     "a database with a log": (
         database_with_a_log,
@@ -273,6 +325,25 @@ def test_a_listing_of_a_folder_above_the_temporary_one(run, tmp_path):
     assert run(body, **variables) == (18, 0)
 
 
+def test_a_file_in_memory_that_is_changed_through_a_map(run):
+    body = "fn = lambda i: int(np.load(os.environ['MODEL'])[0])"
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        np.save(path := f"{folder}/model.npy", [1])
+        assert [run(body, MODEL=path), run(body, MODEL=path)] == [(9, 0), (9, 9)], run.said
+        model = np.load(path, "r+")
+        model[0] += 6
+        assert run(body, MODEL=path) == (63, 0)
+
+
+@pytest.mark.parametrize("top", ["share", "include"])
+def test_a_disk_at_the_root_is_not_the_systems(run, tmp_path, top):
+    body = f"fn = lambda i: os.path.exists(f'/{top}/mute{{i * 0}}')"
+    run(body)
+    assert any(
+        f"/{top}/mute0".encode() in each.read_bytes() for each in (tmp_path / "saved").rglob("*") if each.is_file()
+    )
+
+
 def test_a_file_that_an_earlier_calls_workers_have_read(run, tmp_path):
     pytest.importorskip("jax")
     body = """
@@ -320,6 +391,11 @@ OUTPUTS = {
     "beside another Python's modules": "subprocess.check_call([sys.executable, '-c', 'import colorsys'])",
     "a named semaphore": "lock = __import__('multiprocessing').get_context('spawn').Lock(); "
     "os.stat('/dev/shm/sem.' + lock._semlock.name[1:])",
+    "in a folder that is renamed": "os.mkdir(f'run{i}'); open(f'run{i}/out', 'w').close(); "
+    "os.rename(f'run{i}', f'done{i}'); open(f'done{i}/out').read(); __import__('shutil').rmtree(f'done{i}')",
+    "a log that stays open": "sys.log = getattr(sys, 'log', None) or open(f'log{os.getpid()}', 'a+'); "
+    "os.write(sys.log.fileno(), b'x' * (i > 3))",
+    "a log that only some items add to": "print(end='x' * (i == 8), file=open('warnings', 'a+'))",
     "by another program": "os.system(f'echo 1 >scratch{i}; cat scratch{i} >qc{i}; rm scratch{i}')",
 }
 
@@ -336,6 +412,20 @@ def test_an_output_is_no_input(run, tmp_path, how):
     write_all()
     (tmp_path / "slurm-2.out").touch()
     assert run(body) == (9, 9), run.said
+
+
+@pytest.mark.parametrize("write", ["open(own(), 'w').write('3')", "__import__('shutil').copy('gain0', own())"])
+def test_a_workers_own_file_is_no_input(run, tmp_path, write):
+    body = f"""
+        own = lambda: f"scratch-{{os.getpid()}}"
+        options, fn = {{"setup": lambda: {write}}}, lambda i: int(open(own()).read())
+        treefold.map_reduce = treefold.Cluster.local(workers=1).map_reduce
+    """
+    GAIN(tmp_path, 3)
+    assert run(body) == (27, 0)
+    for each in tmp_path.glob("scratch-*"):
+        each.unlink()
+    assert run(body) == (27, 9), run.said
 
 
 def test_an_attempt_that_failed_and_was_repeated_is_no_evidence(run, tmp_path):

@@ -4,14 +4,17 @@ import os
 import queue
 import weakref
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container, Iterable
 
 from treefold._checkpoint.contents import Contents, StatesOnNodes
 from treefold._evidence import (
+    BLANK,
     BYTES,
     CONTENT_OF,
     DATE,
+    FILLED,
     FOLDER,
+    IN_MEMORY,
     MISSING,
     OUT_OF_REACH,
     SPECIAL,
@@ -29,7 +32,7 @@ _States = dict[tuple[str, str], set[str]]
 
 _LEAST_SEALED = 10_000  # A job may have a file for each of a million items, so a long list is not written again.
 _WORDS = {
-    **dict.fromkeys(CONTENT_OF, "the file {}"),
+    **dict.fromkeys((*CONTENT_OF, BLANK), "the file {}"),
     "link": "the link {}",
     "listed": "the names in {}",
     "searched": "the modules in {}",
@@ -76,10 +79,13 @@ class DataFiles:
             return ""
         states, uses = defaultdict[tuple[str, str], set[str]](set), dict.fromkeys(_uses_in(lists))
         for how, name, state in uses:
-            if how not in (*_WORDS, BYTES, DATE):
+            if how not in (*_WORDS, BYTES, DATE, IN_MEMORY):
                 return f"inputs that nobody watched ({name}). If those are the same, pass same_inputs=True"
             if how in _WORDS and not (how == "looked" and ("read", name, state) in uses):  # Readers look first.
                 states[how, name].add(state)
+        for use in [use for use, then in states.items() if use[0] == BLANK and FILLED in then]:
+            if ("read", use[1]) not in states:
+                del states[use]
         # A job may have a million files. If the nodes see one as this machine does, it speaks for its neighbours.
         samples = {os.path.dirname(use[1]): use for use, then in states.items() if _is_here(*use, then)}
         answers = zip(samples.items(), self._states_on_nodes([*samples.values()]), strict=True)
@@ -88,7 +94,17 @@ class DataFiles:
         present = zip(doubted, self._states_on_nodes(doubted), strict=True)
         differing = {use: now for use, now in present if not _is_same(use[0], states[use], now)}
         changed = self._first_with_other_content(states, differing, {} if reads_times else _contents_among(uses))
+        changed = changed or self._first_changed_in_memory(uses, differing)
         return _WORDS[changed[0]].format(changed[1]) if changed else ""
+
+    def _first_changed_in_memory(self, uses: Collection[Use], differing: _States) -> tuple[str, str] | None:
+        """Of those that have the same times, which is no evidence there."""
+        marked = (use for use in uses if use.how == IN_MEMORY)
+        versions = [
+            Use(BYTES, name, state) for _, name, state in marked if state in differing.get(("read", name), {state})
+        ]
+        then, now = _contents_among(uses), self._contents.now(versions)
+        return next((("read", each.name) for each in versions if then.get(each) != {now.get(each)}), None)
 
     def _first_with_other_content(
         self, saved: _States, present: _States, contents: dict[Use, set[str]]

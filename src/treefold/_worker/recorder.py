@@ -13,20 +13,25 @@ from importlib.machinery import ModuleSpec
 from pathlib import PurePath
 
 from treefold._evidence import (
+    BLANK,
+    FILLED,
+    IN_MEMORY,
     LISTINGS,
     MISSING,
     SPECIAL,
     Event,
     contents_before_a_link,
     is_beside_a_database,
+    is_blank,
     is_of_a_file,
     look_at,
     state_of,
 )
-from treefold._file_stamps import with_any_ctime
+from treefold._file_stamps import is_in_memory, with_any_ctime
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._worker.child_pythons import ChildPythons
-from treefold._worker.tracer import bytes_at, text_at
+from treefold._worker.own_files import OwnFiles
+from treefold._worker.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
 
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""
@@ -42,8 +47,9 @@ _HOWS = {
     "moved": "rename renameat renameat2",
 }
 _HOW = {call: how for how, calls in _HOWS.items() for call in calls.split()}
-_HAVE_A_FOLDER = {call for call in _HOW if re.search("at2?$|statx", call)} - {"stat", "lstat", "creat"}
-_WORKING_FOLDER, _WAS_READ, _ONCE, _OVERFLOWED = -100, 0x1, 0x80000000, 0x4000
+_WAS_READ, _ONCE, _OVERFLOWED = 0x1, 0x80000000, 0x4000
+_MODE_OF_MKSTEMP = 0o600
+_OF_A_SYSTEM = ("bin", "sbin", "etc", "lib", "lib32", "lib64", "libexec")
 _NOTICE = struct.Struct("iIII")
 _IN_A_SITE = re.compile(r"(.*/(?:site|dist)-packages)/([^/]+)(/?)")
 _NO_DATA = re.compile(r"(/__pycache__|\.(dist|egg)-info)(/|$)|^/dev/(?!shm/(?!sem\.)|std)|^[^/]")
@@ -55,9 +61,9 @@ class Recorder:
         """Paths that begin with one of `temporary` are the workers' own."""
         self._log, self._worker, self._passing = log, worker, ("/proc/", "/dev/std", *temporary)
         self._sites = {*sys.path, *map(os.path.realpath, sys.path)}
-        tops = ("", "/usr", sys.prefix, sys.base_prefix)
-        folders = [f"{top}/{each}" for top in tops for each in ("bin", "sbin", "lib", "lib32", "lib64", "libexec")]
-        folders += [f"{top}/{each}" for top in tops for each in ("include", "share", "etc", "pyvenv.cfg")]
+        tops = {"", "/usr", sys.prefix.rstrip("/"), sys.base_prefix.rstrip("/")}
+        folders = [f"{top}/{each}" for top in tops for each in _OF_A_SYSTEM]
+        folders += [f"{top}/{each}" for top in tops if top for each in ("include", "share", "pyvenv.cfg")]
         folders += ["/sys", sysconfig.get_path("stdlib"), os.path.dirname(os.path.dirname(__file__))]
         self._system = tuple({f"{path}/" for each in folders for path in (each, os.path.realpath(each))})
         """These differ from one cluster to the next, and the versions of Python and treefold stand for them."""
@@ -66,8 +72,10 @@ class Recorder:
         self._importing: dict[int, int] = {}
         """By thread, for how many more paths a listing is the import system's."""
         self._pythons = ChildPythons()
-        self._own_links: dict[str, str] = {}
-        """The targets of those that this task has made."""
+        self._own = OwnFiles(worker, temporary)
+        self._blank: dict[str, str] = {}
+        """By real path, the files that this task would have made, had they not been there, and has found empty."""
+        self._devices: dict[int, bool] = {}
         self._inotify: int | None = None
         self._updating: dict[int, Event] = {}
         """By their inotify watch, the files that are open for updating and have not been read."""
@@ -78,15 +86,15 @@ class Recorder:
                 self._importing[thread] = left - 1
             self._named(thread, call, arguments)
         elif call == "mmap":
-            real = self._updating and _path_of(thread, arguments[4])
+            real = self._updating and path_of(thread, arguments[4])
             for watch in [watch for watch, each in self._updating.items() if each.real == real]:
                 self._was_read(watch)
         elif call.startswith("getdents"):
             if thread not in self._importing:
-                folder = _path_of(thread, arguments[0])
+                folder = path_of(thread, arguments[0])
                 self._note("searched" if self._pythons.is_importing(thread, folder) else "listed", folder)
         elif call.startswith("symlink"):
-            self._linked(_path_in(thread, arguments[1 : 2 + (call == "symlinkat")]), text_at(thread, arguments[0]))
+            self._own.add_link(path_in(thread, arguments[1 : 1 + width_of_a_path(call)]))
         else:
             self.lose_sight(f"fn used {call}")
 
@@ -102,52 +110,50 @@ class Recorder:
             self._write(Event("unwatched", why, SPECIAL))
 
     def _named(self, thread: int, call: str, arguments: Sequence[int]) -> None:
-        how, width = _HOW[call], 1 + (call in _HAVE_A_FOLDER)
-        path, rest = _path_in(thread, arguments[:width]), arguments[width:]
+        how, width = _HOW[call], width_of_a_path(call)
+        path, rest = path_in(thread, arguments[:width]), arguments[width:]
         self._pythons.named(thread, path)
         if path.startswith(SIGNS):
             self._heed(thread, path.removeprefix(SIGNS))
         elif how == "moved":
-            self._note("read", path)
-            self._removed(path)
-            self._removed(_path_in(thread, rest[:width]))
+            self._moved(path, path_in(thread, rest[:width]))
         elif how == "linked":
             self._note(how, path)
-            self._note("wrote", _path_in(thread, rest[:width]), may_create=True)
+            self._note("wrote", path_in(thread, rest[:width]), may_create=True)
         elif call.startswith("unlink"):
             self._removed(path)
         else:
             if how == "opened":
-                flags = int.from_bytes(bytes_at(thread, rest[0], 8), sys.byteorder) if call == "openat2" else rest[0]
+                flags = flags_of_an_open(thread, call, arguments)
+                takes_what_is_there = flags & (os.O_CREAT | os.O_EXCL | os.O_TRUNC) == os.O_CREAT
+                if flags & os.O_EXCL and rest[1] & 0o777 != _MODE_OF_MKSTEMP:
+                    self._note("looked", path)
                 how, may_create = _how_opened(flags), bool(flags & os.O_CREAT)
             else:
-                may_create = call.startswith("mkdir")
+                may_create, takes_what_is_there = call.startswith("mkdir"), False
             is_source = path.endswith(".py") and how in ("looked", "read")
             if is_source or how == "looked":
                 if os.path.exists(f"/proc/{self._worker}/task/{thread}"):
                     how = "source" if is_source else how
                 elif how == "looked":
                     how = "dated"  # As `make` does, it may go by the time of a file that it reads.
-            self._note(how, path, may_create)
-
-    def _linked(self, path: str, target: bytes) -> None:
-        if not os.path.lexists(path):
-            for name in _names_of(path):
-                self._own_links[name] = os.path.join(os.path.dirname(path), os.fsdecode(target))
+            self._note(how, path, may_create, takes_what_is_there)
 
     def _removed(self, path: str) -> None:
         """What a link leads to stays as it is."""
         if not os.path.islink(path):
+            self._tell_if_filled(os.path.realpath(path))
             self._note("emptied", path)
-        for name in _names_of(path) if self._own_links else ():
-            self._own_links.pop(name, None)
+        self._own.forget_link(path)
 
-    def _behind_own_link(self, path: str) -> str:
-        """The link may be gone by the next run. Any of the user's beyond it stays in the path."""
-        head = path
-        while self._own_links and head and head not in self._own_links:
-            head = head.rpartition("/")[0]
-        return self._own_links.get(head, head) + path[len(head) :]
+    def _moved(self, old: str, new: str) -> None:
+        self._note("read", old)
+        links, inside = self._own.beneath(old, new)
+        self._removed(old)
+        self._removed(new)
+        self._own.links |= links
+        for path in inside:
+            self._note("emptied", path)
 
     def _heed(self, thread: int, sign: str) -> None:
         if sign == IMPORT_LISTS:
@@ -157,11 +163,15 @@ class Recorder:
         else:
             self._take_reads()
             self._seen.clear()
-            self._own_links.clear()
+            descriptors = os.listdir(f"/proc/{thread}/fd") if self._blank else ()
+            still_open = {path_of(thread, int(each)) for each in descriptors}  # A later task may fill those.
+            blank = [real for real in self._blank if not self._tell_if_filled(real)]
+            self._blank = {real: self._blank[real] for real in blank if real in still_open}
+            self._own.end_task()
             self._write(Event("wrote", sign))
 
-    def _note(self, how: str, path: str, may_create: bool = False) -> None:
-        path = self._behind_own_link(path)
+    def _note(self, how: str, path: str, may_create: bool = False, takes_what_is_there: bool = False) -> None:
+        path = self._own.behind_links(path)
         if (how, path) in self._seen or not path.startswith("/") or ("/.." not in path and self._is_covered(how, path)):
             return
         self._seen.add((how, path))
@@ -175,8 +185,18 @@ class Recorder:
             if is_a_link and how not in ("emptied", "wrote") and not self._is_covered(how, plain):
                 self._write(Event("link", path, state_of("link", path), path))
             return
+        if is_blank(state) and ((takes_what_is_there and real not in self._own.of_the_task) or real in self._blank):
+            # What it would have read there is an input, although it has made the file.
+            self._blank.setdefault(real, "")
+            if how in ("read", "updating"):
+                self._blank[real] = path
+                self._write(Event(BLANK, path, MISSING))
+                if state != MISSING and how == "read":
+                    return
         if state == MISSING and may_create:
             how = "emptied"
+        if not self._own.is_news(how, real, state, is_sure=not takes_what_is_there):
+            return
         if how == "linked":
             how = "read"
             for kind, content in contents_before_a_link(path, with_any_ctime(state)) if is_of_a_file(state) else ():
@@ -186,6 +206,11 @@ class Recorder:
             self._take_reads()
             self._updating = {watch: each for watch, each in self._updating.items() if each.real != real}
         self._write(event._replace(how="read") if how == "updating" and not self._awaits_a_read(event) else event)
+
+    def _tell_if_filled(self, real: str) -> bool:
+        if is_filled := bool(self._blank.get(real)) and not is_blank(look_at(real)[0]):
+            self._write(Event(BLANK, self._blank[real], FILLED))
+        return is_filled
 
     def _is_covered(self, how: str, path: str) -> bool:
         """By another fact: a library's version, or the source of a cached module."""
@@ -224,6 +249,17 @@ class Recorder:
 
     def _write(self, event: Event) -> None:
         os.write(self._log, event.line())
+        if event.how == "read" and is_of_a_file(event.state) and self._is_in_memory(event.real):
+            self._write(event._replace(how=IN_MEMORY))
+
+    def _is_in_memory(self, path: str) -> bool:
+        try:
+            status = os.stat(path)
+        except OSError:
+            return False
+        if status.st_dev not in self._devices:
+            self._devices[status.st_dev] = is_in_memory(status)
+        return self._devices[status.st_dev]
 
 
 def _how_opened(flags: int) -> str:
@@ -232,28 +268,6 @@ def _how_opened(flags: int) -> str:
     if flags & os.O_TRUNC:
         return "emptied"
     return {os.O_RDONLY: "read", os.O_WRONLY: "wrote"}.get(flags & os.O_ACCMODE, "updating")
-
-
-def _names_of(link: str) -> tuple[str, str]:
-    folder, name = os.path.split(link)
-    return link, os.path.join(os.path.realpath(folder), name)
-
-
-def _path_in(thread: int, arguments: Sequence[int]) -> str:
-    """They are a path's address, after a folder's descriptor if the call takes one. Links and ".." stay in it."""
-    name = os.fsdecode(text_at(thread, arguments[-1]))
-    if name.startswith("/") or not name:
-        return re.sub(r"^/(proc/(thread-)?self|dev(?=/fd))/", f"/proc/{thread}/", name)
-    folder = _path_of(thread, arguments[0] if len(arguments) > 1 else _WORKING_FOLDER)
-    return folder and f"{folder.rstrip('/')}/{name.removeprefix('./')}"
-
-
-def _path_of(thread: int, descriptor: int) -> str:
-    descriptor = ctypes.c_int(descriptor).value
-    try:
-        return os.readlink(f"/proc/{thread}/" + ("cwd" if descriptor == _WORKING_FOLDER else f"fd/{descriptor}"))
-    except (FileNotFoundError, ProcessLookupError):  # The call will fail too.
-        return ""
 
 
 @functools.cache

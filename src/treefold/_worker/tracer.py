@@ -17,9 +17,7 @@ from typing import Any, NoReturn, Protocol
 
 from treefold._worker.damage import Damage
 from treefold._worker.interruptions import STOP_SIGNALS, Interruptions
-from treefold._worker.system_calls import MACHINES, names_of_calls, ptrace, put_bytes
-from treefold._worker.system_calls import bytes_at as bytes_at
-from treefold._worker.system_calls import text_at as text_at
+from treefold._worker.system_calls import MACHINES, bytes_at, names_of_calls, ptrace, put_bytes
 
 REQUEST, ANSWERED, MESSAGE_BYTES = 0x7F01D, b"!", 1 << 16
 """A traced thread asks by a `faccessat` with this descriptor, a buffer and a length. The answer replaces the pickle."""
