@@ -13,13 +13,11 @@ import pytest
 import treefold
 from tests.memory.gauge import MB, WatchedNode, wait_until
 from tests.memory.workloads import assorted_jobs, dense_job, distinct_model, own_add, promised_peak, streaming_job
-from treefold._core.node.ledger import DAEMON_BYTES, WORKER_BYTES
 
 either_op = pytest.mark.parametrize("op", [operator.add, own_add])
 
 
 @either_op
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known bug: a busy machine can pass this peak")
 def test_the_peak_is_the_model_and_three_partials_a_worker(op):
     with WatchedNode(workers=4, memory=20_000 * MB) as node, node.watching():
         dense_job(node.cluster, distinct_model(300 * MB), 100 * MB, 48, op)
@@ -27,7 +25,6 @@ def test_the_peak_is_the_model_and_three_partials_a_worker(op):
 
 
 @pytest.mark.parametrize("kept", [0, 1])
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known bug: a busy machine can pass this peak")
 def test_an_op_in_place_keeps_to_the_same_peak(kept):
     def op(*operands):
         if operands[0].size:  # so that nothing can be proved of it
@@ -40,34 +37,36 @@ def test_an_op_in_place_keeps_to_the_same_peak(kept):
     with WatchedNode(workers=4, memory=20_000 * MB) as node, node.watching():
         for _ in range(2):  # the second job finds full heaps and a full pool
             assert node.cluster.map_reduce(fn, op, range(48))[-1] == sum(range(48))
-    assert node.peak_bytes <= promised_peak(0, 100 * MB, 4, 48) + DAEMON_BYTES + 4 * WORKER_BYTES
+    assert node.peak_bytes <= promised_peak(0, 100 * MB, 4, 48)
 
 
 @either_op
-def test_partials_that_wait_for_stragglers_keep_to_that_peak_if_there_is_no_more_memory(op):
+@pytest.mark.parametrize("is_memory_short", [False, True])
+def test_partials_that_wait_for_stragglers_do_not_raise_the_peak(op, is_memory_short):
     def fn(item):
         time.sleep(3 if item % 16 == 5 else 0.01)
         return model[: 100 * MB // 8] * item
 
     model, peak = distinct_model(500 * MB), int(promised_peak(500 * MB, 100 * MB, 8, 96))
-    with WatchedNode(workers=8, memory=peak) as node, node.watching():
+    with WatchedNode(workers=8, memory=peak if is_memory_short else 20_000 * MB) as node, node.watching():
         assert node.cluster.map_reduce(fn, op, range(96))[1] == sum(range(96))
     assert node.peak_bytes <= peak
 
 
 @either_op
-@pytest.mark.parametrize("memory", [20_000 * MB, 2300 * MB])
-def test_stragglers_hold_up_no_item_and_keep_only_the_partials_beside_their_paths(op, memory, tmp_path):
+@pytest.mark.parametrize(
+    ("partial_bytes", "memory"), [(100 * MB, 20_000 * MB), (100 * MB, 2300 * MB), (64 * MB, 1500 * MB)]
+)
+def test_stragglers_hold_up_no_item(op, partial_bytes, memory, tmp_path):
     def fn(item):
         (tmp_path / str(item)).touch()
         while item % 16 == 13 and not (tmp_path / "95").exists():
             time.sleep(0.01)
-        return np.full(100 * MB // 8, float(item))
+        return np.full(partial_bytes // 8, float(item))
 
     with WatchedNode(workers=7, memory=memory) as node, node.watching():
         assert node.cluster.map_reduce(fn, op, range(96), timeout=100)[1] == sum(range(96))
-    waiting_bytes = 6 * 4 * 100 * MB  # Each of six stragglers has four siblings on its way up to 16 items.
-    assert node.peak_bytes <= min(promised_peak(0, 100 * MB, 7, 96) + waiting_bytes, memory)
+    assert node.peak_bytes <= min(promised_peak(0, partial_bytes, 7, 96), memory)
 
 
 @either_op

@@ -121,6 +121,16 @@ class MemoryBudget:
         if sum(map(self._ledger.in_memory, values)) >= (short := nbytes - self.free_bytes()):
             self._begin_spill(short, values, set(), job, is_last_resort=False)
 
+    def keeps_to_its_peak(self, job: NodeJob, kind: str, now: float) -> bool:
+        """Whether a task may start. If not, what waits for slow items goes to disk. With no disk, memory is used."""
+        spilling_bytes = self._spilling_bytes if self.spill and self.spill.job == job.id else 0
+        if job.has_met_a_full_disk or (surplus := job.folding.surplus_bytes(kind, spilling_bytes)) <= 0:
+            return True
+        if not (self.spill or job.folding.is_merging()):
+            values = job.folding.long_waiting_values(now if job.folding.running else inf)
+            self._begin_spill(surplus, values, set(), job, is_last_resort=False)
+        return not (job.folding.running or self.spill)
+
     def is_moving(self, values: Iterable[ValueId]) -> bool:
         """Whether a task would find any of these on its way to disk."""
         return self.spill is not None and not {value for _, value in self.spill.values}.isdisjoint(

@@ -150,6 +150,8 @@ class Dispatch:
             return self._start_add(job, step, silent, now)
         if job.most_workers and len(self._workers.working_for(job)) >= job.most_workers:
             return False
+        if not (step.for_round or self._budget.keeps_to_its_peak(job, step.kind, now)):
+            return False
         if (warm := self._workers.warm_for(job)) and job.folding.is_retry(step):  # a used worker may be the cause
             if not any(worker.ending and not worker.task for worker in self._workers.all.values()):
                 self._workers.end(warm)  # the new one takes its place

@@ -199,7 +199,10 @@ class Folding:
         is_adding = any(other.kind == step.kind for other in (*self.running.values(), *self._merges))
         is_ending = not self.backlog.queue and 2 * len(self.running) <= self.slots
         is_due = (
-            is_ending or not self.running or self._addable_bytes() > EARLY_SHARE * self.sizing.most_in_flight_bytes()
+            is_ending
+            or not self.running
+            or self._addable_bytes() > EARLY_SHARE * self.sizing.most_in_flight_bytes()
+            or self.surplus_bytes("map") > 0
         )
         if is_short_of_memory or (is_due and not is_adding):
             del self._unpaired[span]
@@ -212,6 +215,24 @@ class Folding:
         span = self.backlog.next_span(self.sizing.most_items(task_s, ranges.size(self.backlog.unstarted)))
         is_probe = span == self._probe and not ranges.contains(self.backlog.unstarted, span)
         return Step("map", span, is_probe=is_probe) if self._may_start(span) and not self.awaits_items() else None
+
+    def surplus_bytes(self, kind: str, spilling_bytes: int = 0) -> int:
+        """What has to be merged, or go to disk, before a further task keeps the job within its peak.
+
+        Maps leave room for a merge. As many partials may always wait as do in a serial fold.
+        """
+        each, merges = self.sizing.partial_bytes, sum(step.kind == "merge" for step in self.running.values())
+        for_a_merge = 2 * each  # its result, and the copy of an operand that `op` writes to
+        wanted = each + for_a_merge * (not (self.work.dense_bytes or merges)) if kind == "map" else for_a_merge
+        room = self.sizing.most_stored_bytes() - wanted - merges * each - spilling_bytes
+        if self._ledger.value_bytes + len(self.running) * each <= room:
+            return 0
+        steps = (*self.running.values(), *self._merges)
+        operands = (step.operands for step in steps if not step.for_round)
+        partials = chain(self.pieces.values(), *self._unpaired.values(), *operands)
+        waiting = sum(min(self._ledger.in_memory(one.value), each) for one in partials)  # however one has grown
+        surplus = waiting + sum(min(self.output_bytes(step), each) for step in self.running.values()) - room
+        return min(surplus, waiting + spilling_bytes - (self._count.bit_length() - (kind == "map")) * each)
 
     def is_retry(self, step: Step) -> bool:
         """Whether a failure would count against its work, or its node, beyond an earlier one."""

@@ -1,6 +1,6 @@
 """How many items go into one task, and how much memory its worker may hold, from what earlier ones took."""
 
-from math import ceil, inf, sqrt
+from math import ceil, inf, log2, sqrt
 
 from ..form import Checking, Form
 from ..messages import Admit, Work
@@ -84,13 +84,28 @@ class Sizing:
 
     def most_in_flight_bytes(self) -> int:
         """The maps may run ahead of the merges by one wave of results, or by less if workers hold leaves."""
-        partial_bytes = max(self._work.dense_bytes, self.mapped_bytes)
+        partial_bytes = self.partial_bytes
         waves = 1.25 if self.has_large_leaves() and self.most_held_bytes() > partial_bytes else 2
-        own_bytes = DAEMON_BYTES + self._slots * WORKER_BYTES if partial_bytes >= SMALL_PARTIAL_BYTES else 0
+        own_bytes = self._own_bytes() if partial_bytes >= SMALL_PARTIAL_BYTES else 0
         return max(int(waves * self._slots * partial_bytes) - own_bytes, min(PRIVATE_PARTIAL_BYTES, self._spare_bytes))
+
+    def most_stored_bytes(self) -> int:
+        """The manual's peak, less what the processes take of it. Workers hold small partials on top of it."""
+        peak = int((3 * self._slots + log2(self._admit.count)) * self.partial_bytes)
+        if self.partial_bytes < SMALL_PARTIAL_BYTES:
+            return max(peak, PRIVATE_PARTIAL_BYTES)
+        held_bytes = max(self.mapped_bytes, self.most_held_bytes() * self.has_large_leaves())
+        return peak - self._own_bytes() - self._slots * held_bytes
+
+    @property
+    def partial_bytes(self) -> int:
+        return max(self._work.dense_bytes, self.mapped_bytes)
 
     def has_large_leaves(self) -> bool:
         return bool(self.leaf_bytes) and self._work.dense_bytes >= SMALL_PARTIAL_BYTES
+
+    def _own_bytes(self) -> int:
+        return DAEMON_BYTES + self._slots * WORKER_BYTES
 
     def _items_for_a_look(self, unstarted: int) -> float:
         """Every task ends with one. So tasks are long enough to hide it, but for the last, which even out the end."""
