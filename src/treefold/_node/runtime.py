@@ -135,7 +135,11 @@ class Runtime:
 
     def _serve(self, job: JobTransfers, channel: Channel, request: PeersRequest) -> None:
         try:
-            job.serve(channel, request)
+            if isinstance(request, PullPiece):
+                with self._values.sending(request.job, request.span, channel):
+                    job.serve(channel, request)
+            else:
+                job.serve(channel, request)
         except OSError:  # the other end mends that
             raise
         except Exception as error:

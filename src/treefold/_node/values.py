@@ -1,16 +1,21 @@
 """The partials and pages that a node has stored, and what its own threads do to them: add them, and spill them."""
 
+import contextlib
 import functools
 import time
+from collections.abc import Iterator
 
 from .._core.form import NOT_CHECKED, Checking, Form
 from .._core.messages import Failure, JobId
 from .._core.node.commands import Spill, Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._core.stand_ins import StandIns
+from .._core.tree import Span
 from .._libc import prefault
 from .._partials.fused import SLICE_BYTES, FusedValue, stored_flat
 from .._threads import Threads
+from .._wire.channel import Channel
+from .._wire.pool import Scope
 from .arena import Segment, Storage, check_on_disk
 from .block_store import Block, BlockStore
 from .disk import NoRoom
@@ -24,6 +29,7 @@ class Values:
         self._adders = Threads(scheduler.cores, "treefold-add")
         self._slice_adders = Threads(scheduler.cores, "treefold-slice")
         self.segments: dict[ValueId, Segment] = {}
+        self._sending: dict[Scope, tuple[JobId, Span]] = {}
 
     def allocate(self, job: JobId, value: ValueId, nbytes: int, storage: Storage) -> Segment | None:
         """For another thread. While the system refuses, the job sheds workers. None if the value is not wanted."""
@@ -73,6 +79,23 @@ class Values:
         held = [(value, jobs[job].client.storage, self.segments[value]) for job, value in kept]
         self._chores.submit(self._spill, command, held, self._blocks.held(command.blocks))
 
+    @contextlib.contextmanager
+    def sending(self, job: JobId, piece: Span, channel: Channel) -> Iterator[None]:
+        """For the thread that sends a piece."""
+        self._sending[scope := Scope()] = job, piece
+        try:
+            with scope.using(channel):
+                yield
+        finally:
+            del self._sending[scope]
+
+    def _stop_sending(self, value: ValueId) -> None:
+        """A paused receiver would keep the memory that it has left. One that is there goes on from the disk's copy."""
+        for scope, (job_id, span) in self._sending.copy().items():
+            piece = (job := self._scheduler.jobs.get(job_id)) and job.admitted and job.folding.pieces.get(span)
+            if piece and value in self._scheduler.ledger.with_parts([piece.value]):
+                scope.cancel()
+
     def _add(self, task: Task, operands: dict[ValueId, Segment], storage: Storage) -> None:
         began = time.monotonic()
         check_on_disk(operands.values())
@@ -96,6 +119,7 @@ class Values:
             def replace() -> None:
                 if value in self.segments:
                     self.segments[value] = copy
+                    self._stop_sending(value)
 
             self._owners.post(None, replace)
 
