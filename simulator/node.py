@@ -99,6 +99,7 @@ class Node(NodeState):
                 for value in values:
                     self.values.pop(value, None)
                     self.memory.set(value, 0)
+                self.workers.check_unmapped(blocks)
                 for key in blocks:
                     del self.blocks[key]
                     self.memory.set(key, 0)
@@ -129,6 +130,7 @@ class Node(NodeState):
             case do.EndWorker(worker):
                 self.workers.kill(worker)
             case do.Spill(values, blocks):
+                self.workers.check_unmapped(blocks)
                 for user in [*(value for _, value in values), *blocks]:
                     self.memory.set(user, 0)
                 self.after(SPILL_S, self.on_thread, "spill", self.post, self.scheduler.spilled)

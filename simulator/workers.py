@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from dataclasses import dataclass, field
 
+from treefold._core.blocks import BlockKey
 from treefold._core.messages import JobId
 from treefold._core.node.commands import Task, WorkerId
 from treefold._core.node.ledger import WORKER_BYTES
@@ -27,6 +28,8 @@ class Worker:
     """Its share of each device that it sees."""
     task: Task | None = None
     loaded: dict[JobId, JobSpec] = field(default_factory=dict)
+    blocks: dict[JobId, set[BlockKey]] = field(default_factory=dict)
+    """Those of the loaded jobs."""
     killed: bool = False
     is_hung: bool = False
     hung_at: float = 0.0
@@ -85,6 +88,8 @@ class Workers:
         ):
             raise Violation(f"{node.id} tried {task} again in a used worker")
         worker.is_used, worker.replaced = True, {}
+        worker.blocks = {job: keys for job, keys in worker.blocks.items() if job in node.jobs}
+        worker.blocks[task.job] = {block.key for block in node.jobs[task.job].broadcast.blocks}
         node.world.overlaps.began(node, worker, task)
         operands = [node.values[operand] for operand in task.operands]
         if task.job in worker.loaded:
@@ -127,6 +132,16 @@ class Workers:
         if not worker.task and worker.loaded.keys() - self._node.jobs.keys():
             worker.loaded = {job: spec for job, spec in worker.loaded.items() if job in self._node.jobs}
             self._measure(worker)
+
+    def check_unmapped(self, blocks: list[BlockKey]) -> None:
+        """A block's pages stay for as long as a worker has it, and one that is in a task unloads nothing."""
+        for worker in self.processes.values() if blocks else ():
+            if (
+                worker.task
+                and not worker.killed
+                and not all(keys.isdisjoint(blocks) for keys in worker.blocks.values())
+            ):
+                raise Violation(f"memory: {self._node.id} counts on that of a block which {worker.task} has mapped")
 
     def release_hung(self) -> None:
         self.hanging.clear()

@@ -48,3 +48,13 @@ def test_a_node_whose_adds_hang_is_not_waited_for():
 def test_only_a_drained_node_waits_for_long_items(kind, mapped):
     members, _ = play(notice(1, 1, kind=kind), item_s=20)
     assert (members[1].outcome, members[1].work.items) == ("left", mapped)
+
+
+@pytest.mark.parametrize("kind", ["drain", "terminate"])
+def test_a_node_that_is_back_gives_up_the_items_that_a_leaving_one_has_begun(kind):
+    """The simulator raises if an item runs on two nodes that answer."""
+    scenario = healthy_job(2, 2, 4, 20, "even")
+    job = replace(scenario.jobs[0], elapsed_s=[0, 1, 2, 22, 42])
+    for paused in (0, 1):
+        faults = [Fault("pause", "map", 0.5, 8, (paused,), 0), notice(5, 1 - paused, kind=kind)]
+        World(replace(scenario, jobs=[job], faults=faults, heal_at=900)).play()

@@ -270,3 +270,68 @@ def test_a_head_start_starves_nobody_when_memory_allows_one_task():
     for _ in range(12):
         served.update(node.settle(1, alive=users).keys())
     assert min(served[user] for user in users) >= 3, served
+
+
+def test_a_lower_job_is_not_admitted_into_the_memory_of_a_higher_ones_items():
+    node = Node(4, memory=1500 * MB)
+    node.submit("high", "high", item_bytes=250 * MB, priority=5)
+    node.decide()
+    node.submit("low", "low", model_bytes=900 * MB, priority=-5)
+    node.submit("small", "small", priority=-5)
+    assert node.settle() == {"high": 4}
+    assert node.admitted() == {"high", "small"}
+    node.scheduler.heard("high", End("high"), node.now)
+    assert "low" in node.admitted()
+
+
+def test_lower_items_get_only_the_memory_that_a_higher_job_could_not_use():
+    node = Node(8, memory=10 * GB)
+    node.submit("low", "low", item_bytes=GB)
+    assert node.settle() == {"low": 8}
+    node.submit("high", "high", item_bytes=4 * GB, priority=1)
+    assert node.settle() == {"high": 2, "low": 1}
+
+
+def test_a_lower_job_that_waits_for_room_holds_up_no_higher_one():
+    node = Node(2, memory=10 * GB)
+    node.submit("high", "high", item_bytes=2 * GB, priority=1)
+    node.decide()
+    node.scheduler.measured(node.runs[0].worker, 7 * GB)
+    node.scheduler.jobs["high"].worker_bytes = 2 * GB
+    node.submit("low", "low", model_bytes=3 * GB)
+    node.decide()
+    node.finish(node.runs[1])
+    assert [run.task.job for run in node.runs] == ["high", "high"]
+
+
+def test_an_ended_jobs_inputs_count_until_the_worker_that_has_them_is_between_tasks():
+    node = Node(2, memory=10 * GB)
+    node.submit("first", "user", model_bytes=7 * GB, count=2)
+    node.decide()
+    node.submit("long", "user", count=1)
+    node.finish(node.runs[0])
+    node.scheduler.heard("user", End("first"), node.now)
+    node.submit("second", "user", model_bytes=7 * GB)
+    assert node.admitted() == {"long"}
+    node.settle(waves=1)
+    assert "second" in node.admitted()
+
+
+def test_a_silent_caller_keeps_no_memory_for_blocks_that_it_has_not_named():
+    node = Node(4, memory=10 * GB)
+    scheduler, blocks = node.scheduler, len(all_block_sizes([7 * GB]))
+    scheduler.heard("paused", Admit("paused", 4, [7 * GB], 0, 0, 0, b"", 1), 0.0)
+    scheduler.decide(0.0)
+    node.now += ABSENCE_S + 1
+    node.submit("other", "other", item_bytes=2 * GB)
+    scheduler.decide(node.now)
+    scheduler.inputs_ready("other", node.now)
+    runs = [command for command in scheduler.decide(node.now) if isinstance(command, StartTask)]
+    assert len(runs) == 4
+    digests = b"".join(b"%d" % block + bytes(DIGEST_BYTES - len(str(block))) for block in range(blocks))
+    scheduler.heard("paused", Names("paused", 0, digests), node.now)
+    for run in runs:
+        assert scheduler.budget.free_bytes() >= 0
+        scheduler.task_done(run.task, run.worker, Form(8, b"sum", 8), 1.0, node.now)
+        scheduler.decide(node.now)
+    assert scheduler.jobs["paused"].pinned == blocks

@@ -14,7 +14,7 @@ from tests.memory.gauge import MB, WatchedNode, own_growth_bytes, wait_until
 from tests.memory.workloads import distinct_model
 from tests.sharing.gates import Gates
 from treefold._core.job import coordinator
-from treefold._core.node.scheduler import JOBS_AT_EASE
+from treefold._core.node.reports import JOBS_AT_EASE
 from treefold._driver.job_queue import USUALLY_AT_ONCE
 
 

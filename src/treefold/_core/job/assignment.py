@@ -179,7 +179,9 @@ class Assignment:
         returned, self._roster.returned = [member for member in self._roster.returned if member.live], []
         offers, self._offers = self._offers, []
         for offer in offers:
-            is_void = not (offer.holder.live and offer.taker.live) or (returned and not offer.is_return)
+            # A leaving node finishes what it has begun, so one that is back has to give that up.
+            stands = offer.holder.holds if offer.is_return else offer.holder.live and not returned
+            is_void = not (stands and offer.taker.live)
             if not is_void and offer.holder.acknowledged <= offer.serial:
                 self._offers.append(offer)
             elif not is_void:
@@ -326,7 +328,7 @@ class Assignment:
         self._offers.append(_Offer(items, holder, taker, holder.serial, is_return, unit_s))
 
     def _offer_back(self, returned: list[Member]) -> None:
-        claims = {member: ranges.union(member.wanted, member.pieces) for member in self._roster.live}
+        claims = {member: ranges.union(member.wanted, member.pieces) for member in self._roster.holding}
         shared = ranges.overlaps(claims.values())
         holders = {member: items for member in claims if (items := ranges.intersect(member.outstanding, shared))}
         for member in returned:

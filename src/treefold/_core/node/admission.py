@@ -22,15 +22,20 @@ class Admission:
 
     def admit_in_turn(
         self, jobs: list[NodeJob], silent: list[NodeJob], admit: Callable[[NodeJob], None], now: float
-    ) -> bool:
-        """Admit those that fit. True if one only needs running tasks to give back their memory.
+    ) -> NodeJob | None:
+        """Admit those that fit. Gives the first that only needs running tasks to give back their memory.
 
         `silent` also has the jobs with nothing to run here. They may be waiting for a node that a queued job holds.
         """
+        for job in jobs:
+            if job.has_lost_its_promise and job.admitted and job not in silent:  # it has had its turn
+                if not self._budget.make(self._ledger.new_bytes(job.keys) + job.unnamed_bytes, job, silent):
+                    return job
+                admit(job)
         states = {job.state for job in jobs}
         is_due = now >= self._look_at or len(jobs) != self._job_count
         if not ("asked" in states or ("waiting" in states and is_due)):
-            return False
+            return None
         is_silent = set(silent)
         present = [job for job in jobs if job not in is_silent and job.state != "failed"]
         present.sort(key=lambda job: -job.admit.priority)
@@ -55,12 +60,12 @@ class Admission:
                 for_passers -= job.needed_bytes
             else:
                 self._look_at = now
-                return True
+                return job
             if job.state == "waiting" and for_passers == math.inf:
                 passers = (other for other in present[position:] if other.admitted)
                 for_passers = self._usable - sum(other.needed_bytes for other in (job, *passers))
         self._look_at, self._job_count = now + LOOK_AGAIN_S, len(jobs)
-        return False
+        return None
 
     def _fits(self, job: NodeJob, active: list[NodeJob], silent: list[NodeJob]) -> bool:
         """A job that is alone may always try. What a silent driver's job or a resting call holds can go to disk."""
@@ -69,7 +74,10 @@ class Admission:
         idle = sum(sum(other.admit.buffer_sizes) for other in silent if other.admitted)
         idle += self._ledger.pinned_only_by(self._holds.resting) if self._holds.resting else 0
         inputs = self._ledger.pinned_bytes - idle + own + sum(other.unnamed_bytes for other in active)
+        inputs += self._ledger.lingering_bytes(job.keys)
         promised = inputs + sum(each.working_bytes + each.buffer_bytes for each in (job, *active))
+        higher = (other for other in active if other.admit.priority > job.admit.priority)
+        promised += sum(max(other.wanted_bytes - other.working_bytes, 0) for other in higher)
         # Once the cores have enough to do, a further job is worth taking on only if it slows no other.
         # It waits so only for jobs that came before it, or a stream of later ones could keep it out for ever.
         earlier = sum(other.asked_at <= job.asked_at and other.admit.priority >= job.admit.priority for other in active)

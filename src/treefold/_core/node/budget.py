@@ -49,9 +49,13 @@ class MemoryBudget:
         promised = self._spilling_bytes + self.unnamed_bytes() + self.buffer_bytes() + in_workers
         return self._usable - self._ledger.used_bytes - promised
 
+    def unpinned_bytes(self) -> int:
+        """What the running jobs' inputs leave."""
+        return self._usable - self._ledger.pinned_bytes
+
     def unnamed_bytes(self) -> int:
         """What is promised to blocks whose names have yet to come."""
-        return sum(job.unnamed_bytes for job in self._jobs.values() if job.state == "fetching")
+        return sum(job.promised_bytes for job in self._jobs.values())
 
     def buffer_bytes(self) -> int:
         return sum(job.buffer_bytes for job in self._jobs.values())
@@ -111,6 +115,14 @@ class MemoryBudget:
         ]
         # With nothing running and nothing left to spill, only trying can tell.
         return not self._spill(nbytes - self.free_bytes(), resting, job, at_rest) and at_rest
+
+    def is_taken_by_lower_tasks(self, nbytes: int, job: NodeJob) -> bool:
+        """Whether it will have `nbytes` once the running tasks of lower priority have ended."""
+        lower = (w for w in self._workers.busy.values() if w.job and w.job.admit.priority < job.admit.priority)
+        taken = sum(
+            w.expected_bytes + self._shared_bytes(w.job, w.task) for w in lower if w.job and w.task and not w.ending
+        )
+        return nbytes <= self.free_bytes() + self._leaving_bytes() + taken
 
     def spill_for_a_task(self, nbytes: int, job: NodeJob, now: float) -> None:
         """A core would be idle. Partials that wait for slow items go to disk, if that is enough and nothing else is."""

@@ -26,6 +26,8 @@ class Dispatch:
     ) -> None:
         self._cores, self._gpus, self._workers, self._budget, self._commands = cores, gpus, workers, budget, commands
         self.recent = RecentUse(cores)
+        self._awaited_by = -inf
+        """The highest priority that waits, in this decision, for memory that is to come back."""
 
     def place_results(self, now: float) -> None:
         """A result that is larger than foreseen waits for other tasks to give back memory, before it goes to disk."""
@@ -57,7 +59,7 @@ class Dispatch:
 
         Gives the jobs that may start maps. If all went on, what a merge needs might never be free at once.
         """
-        is_short, starved = self._budget.is_short(), []
+        is_short, starved, self._awaited_by = self._budget.is_short(), [], -inf
         for job in ready:
             job.folding.add_early(is_short)
             while step := job.folding.next_merge():
@@ -97,6 +99,8 @@ class Dispatch:
                     job.served_at,
                 ),
             )
+            if job.admit.priority < self._awaited_by:
+                break
             step = job.folding.next_map(task_s) if self._gpus.has_room(job) else None
             fits = free - self._kept_cores(job, paused, of_user, now) >= job.cores
             if step and fits and self._start(job, step, silent, now):
@@ -163,6 +167,8 @@ class Dispatch:
         owed = sum(map(self._budget.owed_bytes, self._workers.busy.values()))
         if not self._budget.make(nbytes := owed + private + job.folding.output_bytes(step), job, silent, warm):
             self._budget.spill_for_a_task(nbytes, job, now)
+            if job not in silent and self._budget.is_taken_by_lower_tasks(nbytes, job):
+                self._awaited_by = max(self._awaited_by, job.admit.priority)
             return False
         task = job.folding.start(step, now)
         job.served_at = now

@@ -58,6 +58,8 @@ class NodeJob:
     """Those that it has items for and does not run, for want of memory, of the items, and of cores."""
     is_relaying: bool = False
     """Whether it holds buffers for other nodes that are fetching its inputs."""
+    has_lost_its_promise: bool = False
+    """Its driver went silent before it had named all its blocks, so the rest have to be admitted again."""
     has_prepared_workers: bool = False
     most_workers: int = 0
     """A limit, once the system has refused it something."""
@@ -117,6 +119,11 @@ class NodeJob:
         return sum(self.block_sizes[len(self.keys) :])
 
     @property
+    def promised_bytes(self) -> int:
+        """What is kept for the blocks whose names have yet to come."""
+        return self.unnamed_bytes if self.state == "fetching" and not self.has_lost_its_promise else 0
+
+    @property
     def buffer_bytes(self) -> int:
         return buffer_bytes(self.admit) if self.state == "fetching" or self.is_relaying else 0
 
@@ -148,6 +155,11 @@ class NodeJob:
     def all_tasks_bytes(self) -> int:
         """What its tasks take if it has all the cores."""
         return self.folding.slots * self.task_bytes
+
+    @property
+    def wanted_bytes(self) -> int:
+        """What its tasks take if it has all the cores that it has items for."""
+        return min(self.folding.slots, self.wanted_cores // self.cores) * self.task_bytes
 
     @property
     def waiting_bytes(self) -> int:

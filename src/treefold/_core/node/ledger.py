@@ -1,6 +1,6 @@
 """What a node keeps in shared memory: cached blocks, partials and pages of items."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -58,8 +58,9 @@ class _Value:
 
 
 class Ledger:
-    def __init__(self, usable: int, commands: list[Command]) -> None:
-        self._usable = usable
+    def __init__(self, usable: int, commands: list[Command], mapped: Callable[[], set[BlockKey]] = set) -> None:
+        """Blocks that are `mapped` stay where they are."""
+        self._usable, self._mapped = usable, mapped
         self._commands = commands
         self._blocks: dict[BlockKey, _BlockEntry] = {}
         self._cached: dict[BlockKey, None] = {}  # unpinned, least recently used first
@@ -84,6 +85,10 @@ class Ledger:
     def unpinned_bytes(self, keys: Iterable[BlockKey]) -> int:
         return sum(key[1] for key in set(keys) if key not in self._blocks or key in self._cached)
 
+    def lingering_bytes(self, keys: Iterable[BlockKey]) -> int:
+        """Of the cache, what workers have yet to let go of, beside these."""
+        return sum(key[1] for key in self._mapped().difference(keys) if key in self._cached)
+
     def pinned_only_by(self, jobs: set[JobId]) -> int:
         """The bytes in memory."""
         return sum(key[1] for key, each in self._blocks.items() if each.pins and each.pins <= jobs and not each.on_disk)
@@ -103,10 +108,11 @@ class Ledger:
         """Drop the least recently used unpinned blocks: `nbytes` of them, and any beyond `most_blocks`."""
         surplus = 0 if most_blocks is None else len(self._cached) - most_blocks
         evicted: list[BlockKey] = []
+        mapped = self._mapped() if self._cached and (nbytes > 0 or surplus > 0) else ()
         for key in self._cached:
             if nbytes <= 0 and len(evicted) >= surplus:
                 break
-            if key not in keep:
+            if key not in keep and key not in mapped:
                 evicted.append(key)
                 nbytes -= key[1]
         self._drop(evicted)
@@ -221,8 +227,10 @@ class Ledger:
             for part in filter(self.in_memory, self.with_parts([value])) if self.used_bytes > target else ():
                 self.resize(part, self._values[part].nbytes, on_disk=True)
                 spill.values.append((self._values[part].job, part))
+        mapped = self._mapped() if blocks_of else ()
         for key, block in self._blocks.items():
-            if self.used_bytes > target and block.pins and block.pins <= blocks_of and not block.on_disk:
+            is_resting = block.pins and block.pins <= blocks_of and key not in mapped
+            if self.used_bytes > target and is_resting and not block.on_disk:
                 block.on_disk = True
                 self.pinned_bytes -= key[1]
                 spill.blocks.append(key)

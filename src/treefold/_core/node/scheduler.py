@@ -1,8 +1,6 @@
 """A node as it serves many jobs. Tell it what happened, then call `decide` and carry out the commands."""
 
-from collections import Counter
 from itertools import count
-from math import inf
 
 from ..blocks import all_block_sizes
 from ..form import NOT_CHECKED, Checking, Form
@@ -18,12 +16,10 @@ from ..messages import (
     NodeId,
     Orders,
     Ping,
-    Running,
-    Status,
     ToNode,
 )
 from ..stand_ins import Makers, StandIns
-from ..timings import ABSENCE_S, FORGET_S, RECONNECT_S, WAITING_BEAT_S, YIELD_S
+from ..timings import ABSENCE_S, FORGET_S, RECONNECT_S, YIELD_S
 from .admission import Admission
 from .budget import MemoryBudget
 from .commands import (
@@ -35,7 +31,6 @@ from .commands import (
     ForgetDriver,
     Log,
     Open,
-    Report,
     Task,
     ValueId,
     WorkerId,
@@ -48,12 +43,10 @@ from .holds import Holds
 from .job import NodeJob
 from .ledger import Ledger, usable_bytes
 from .needs import KnownNeeds
-from .shares import CoreShares
+from .reports import Reports
 from .workers import WorkerTable
 
 LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
-COUNT_WAITING_S = 0.02  # idle slots are sampled, since a count at each event would slow short tasks
-JOBS_AT_EASE = 32  # with many more, a node's time goes on switching between them
 ANSWERS_SHARE = 1 / 64
 _RECENT_JOBS = 16
 
@@ -66,8 +59,8 @@ class Scheduler:
         self.usable = usable_bytes(memory)
         self.jobs: dict[JobId, NodeJob] = {}
         self._commands: list[Command] = []
-        self.ledger = Ledger(self.usable, self._commands)
         self.workers = WorkerTable(max(64, 8 * workers), self._commands)
+        self.ledger = Ledger(self.usable, self._commands, self.workers.mapped_blocks)
         self._holds = Holds(self.ledger)
         self.budget = MemoryBudget(self.usable, self.ledger, self.workers, self.jobs, self._holds)
         self._admission = Admission(workers, self.usable, self.ledger, self.budget, self._holds)
@@ -78,8 +71,16 @@ class Scheduler:
         self._heard_at: dict[DriverId, float] = {}
         self._forget_at: dict[DriverId, float] = {}
         self._lost_at: dict[DriverId, float] = {}
-        self._spilling_since = inf
-        self._counted_at = 0.0
+        self._reports = Reports(
+            workers,
+            self.jobs,
+            self._heard_at,
+            self.workers,
+            self.budget,
+            self._gpus,
+            self._dispatch.recent,
+            self._commands,
+        )
         self._broken_serials = count(1)
         self.departure: Departure | None = None
 
@@ -317,12 +318,13 @@ class Scheduler:
         if lost := {driver for driver, at in self._lost_at.items() if at <= now}:
             self.workers.end_all(lambda worker: worker.driver in lost)
         silent = [j for j in self.jobs.values() if j.driver in lost or now - self._heard_at[j.driver] > ABSENCE_S]
+        for job in silent:
+            job.has_lost_its_promise |= job.state == "fetching" and job.unnamed_bytes > 0
         if self.departure:
             self.departure.wind_down(self.jobs.values(), now)
         idle = [job for job in self.jobs.values() if job.state == "ready" and now - job.wanted_at > YIELD_S]
-        needs_room = not self.departure and self._admission.admit_in_turn(
-            list(self.jobs.values()), list(dict.fromkeys(silent + idle)), lambda job: self._admit(job, now), now
-        )
+        resting, admit = list(dict.fromkeys(silent + idle)), lambda job: self._admit(job, now)
+        first = None if self.departure else self._admission.admit_in_turn(list(self.jobs.values()), resting, admit, now)
         # A job that was forgotten and is back waits until its earlier tasks have stopped.
         stopping = {w.task.job for w in self.workers.busy.values() if w.task and w.job and not w.job.admitted}
         ready = [j for j in self.jobs.values() if j.state == "ready" and j.id not in stopping and j.driver not in lost]
@@ -330,17 +332,17 @@ class Scheduler:
         self._gpus.note_jobs(self.jobs.values(), ready, silent)
         may_map = self._dispatch.start_merges(ready, silent, now)
         self._gpus.take_back(now)
-        if not needs_room:
-            self._dispatch.share_cores(may_map, silent, now)
+        may_map = [job for job in may_map if not first or job.admit.priority > first.admit.priority]
+        self._dispatch.share_cores(may_map, silent, now)
+        if not first:
             self._dispatch.prepare_workers(list(self.jobs.values()), now)
         self._dispatch.stop_maps(ready, now)
         self._dispatch.end_waits_for(silent, self.jobs.values())
         self.budget.leave_room_for_reuse()
-        self._spilling_since = min(self._spilling_since, now) if self.budget.spill else inf
-        self._count_waiting(ready, now)
+        self._reports.count_waiting(ready, now)
         for job in self.jobs.values():
             self._keep_up(job, now)
-        self._report([job for job in self.jobs.values() if self._is_report_due(job, now)], now)
+        self._reports.send_due(now)
         if departure := self.departure:  # every job is asked, since its wait begins when it first is
             jobs = (job for job in self.jobs.values() if job.driver not in lost)
             if not sum(departure.is_needed_by(job, self._heard_at[job.driver], now) for job in jobs):
@@ -359,18 +361,6 @@ class Scheduler:
             return 0.0
         return min([jobs[0].reported_at + jobs[0].admit.beat_s, *(worker.stop_at for worker in busy)]) - now
 
-    def _count_waiting(self, ready: list[NodeJob], now: float) -> None:
-        if now < self._counted_at + COUNT_WAITING_S:
-            return
-        running = Counter(worker.job for worker in self.workers.busy.values())
-        cores = sum(job.cores * tasks for job, tasks in running.items() if job)
-        for job in ready:
-            others = self.cores if self._gpus.is_shared_by(job) else cores - job.cores * running[job]
-            job.count_waiting(now - self._counted_at, running[job], others)
-        users = len({job.user for job in self.jobs.values()})
-        self._dispatch.recent.update(Counter(w.user for w in self.workers.busy.values()), users, now)
-        self._counted_at = now
-
     def _keep_up(self, job: NodeJob, now: float) -> None:
         if job.admitted:
             job.folding.stream_items(job.state == "ready", lambda: self._room_ahead(job))
@@ -387,10 +377,6 @@ class Scheduler:
 
     def _room_ahead(self, job: NodeJob) -> int:
         return self.budget.free_bytes() + self.ledger.cached_bytes - job.task_bytes
-
-    def _is_report_due(self, job: NodeJob, now: float) -> bool:
-        beat_s = WAITING_BEAT_S if job.state == "waiting" else job.admit.beat_s
-        return now - job.reported_at >= beat_s or job.news() != job.reported
 
     # A job's life here
 
@@ -419,7 +405,7 @@ class Scheduler:
             job.reported = None
         elif isinstance(message, Names):
             job.learn(message)
-            if job.admitted:
+            if job.admitted and not job.has_lost_its_promise:
                 self._pin(job)
         elif not job.orders or message.serial > job.orders.serial:
             job.orders, job.padding = message, message.padding
@@ -427,8 +413,9 @@ class Scheduler:
                 self._obey(job)
 
     def _admit(self, job: NodeJob, now: float) -> None:
-        job.state, job.busy_at = "fetching", now
-        self._commands.append(Open(job.driver, job.admit, job.traffic))
+        if not job.admitted:
+            self._commands.append(Open(job.driver, job.admit, job.traffic))
+        job.state, job.busy_at, job.has_lost_its_promise = "fetching", now, False
         self._pin(job)
         self._obey(job)
 
@@ -472,7 +459,7 @@ class Scheduler:
         text = f"{outcome} after {now - job.asked_at:.1f} s; {work.items} of its {job.admit.count} items ran here{here}"
         self._commands.append(Log(job.id, job.driver, text))
         job.state = "ended"
-        self._report([job] if reports else [], now)
+        self._reports.send([job] if reports else [], now)
         del self.jobs[job.id]
 
     def _forget(self, driver: DriverId, now: float) -> None:
@@ -487,31 +474,3 @@ class Scheduler:
         self._needs.forget(driver)
         self.ledger.forget_cached(f"{driver} ".encode())
         self._commands.append(ForgetDriver(driver))
-
-    def _report(self, jobs: list[NodeJob], now: float) -> None:
-        if not jobs:
-            return
-        admitted = [job for job in self.jobs.values() if job.admitted]
-        shares, used_bytes = CoreShares(self.cores, admitted), self.budget.used_bytes()
-        for job in jobs:
-            job.folding.work.has_shared |= len(admitted) > 1
-            job.folding.work.peak_memory = max(job.folding.work.peak_memory, used_bytes)
-            for_tasks = self.usable - self.ledger.pinned_bytes
-            cores = min(shares.tasks(job), job.most_workers or job.folding.slots, max(for_tasks // job.task_bytes, 1))
-            self._commands.append(Report(job.driver, self._status(job, cores, now)))
-            job.padding, job.folding.timings = b"", []
-            job.reported, job.reported_at = job.news(), now
-
-    def _status(self, job: NodeJob, cores: float, now: float) -> Status:
-        running = [w.running(w.task, now) for w in self.workers.busy.values() if w.task and w.task.job == job.id]
-        if blocked := job.blocked_merge():  # to the driver it is as good as hung
-            running.append(Running(blocked, now - job.progress_at, is_map=False))
-        status = job.status(running, self._most_jobs(job.driver), cores, now - min(self._spilling_since, now), now)
-        status.dying_s = min((worker.stopping_s for worker in self.workers.busy.values()), default=0.0)
-        return status
-
-    def _most_jobs(self, driver: DriverId) -> int:
-        """Those that it has here, and its share of the vacancies, which all drivers may take up at once."""
-        vacancies = max(JOBS_AT_EASE, 4 * self.cores) - len(self.jobs)
-        own = sum(job.driver == driver for job in self.jobs.values())
-        return own + vacancies // len(self._heard_at) + (vacancies > 0)

@@ -1,10 +1,11 @@
 """A node's workers, and what each is doing."""
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import count
 from math import inf
 
+from ..blocks import BlockKey
 from ..messages import DriverId, Running
 from .commands import Command, EndWorker, PauseWorker, Task, WorkerId
 from .job import NodeJob
@@ -23,6 +24,8 @@ class WorkerState:
     """When its task began, or its last one ended."""
     task: Task | None = None
     job: NodeJob | None = None
+    loaded: list[NodeJob] = field(default_factory=list)
+    """It has their inputs mapped, and lets go of an ended job's only between tasks."""
     gpus: tuple[int, ...] = ()
     gpu_share: float = 0.0
     gpu_call: str = ""
@@ -88,6 +91,11 @@ class WorkerTable:
     def idle(self) -> Iterator[WorkerState]:
         return (worker for worker in self.all.values() if not worker.task and not worker.ending)
 
+    def mapped_blocks(self) -> set[BlockKey]:
+        """To drop or spill these would free nothing."""
+        jobs = {job for worker in self.all.values() for job in worker.loaded if worker.task or job.admitted}
+        return {key for job in jobs for key in job.keys}
+
     def idle_for(self, job: NodeJob) -> list[WorkerState]:
         own = (w for w in self.idle() if w.driver == job.driver and w.environment == job.admit.environment)
         return [worker for worker in own if worker.gpu_share == job.admit.gpus and worker.gpu_call in ("", job.call)]
@@ -106,6 +114,7 @@ class WorkerTable:
     def assign(self, worker: WorkerState, job: NodeJob, task: Task, now: float) -> None:
         if worker.gpus and worker.gpu_call != job.call:
             worker.gpu_call, worker.gpu_call_since = job.call, now
+        worker.loaded = [job, *(other for other in worker.loaded if other.admitted and other is not job)]
         worker.stop_at, worker.is_to_stop = now + job.folding.sizing.longest_s(task), False
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes, worker.is_asking = worker.expected_bytes, 0, False
