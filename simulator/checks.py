@@ -4,6 +4,7 @@ from collections import Counter
 
 from treefold import _errors as errors
 from treefold._core import ranges
+from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import NodeId
 from treefold._core.timings import LEAST_OVERDUE_S
@@ -26,11 +27,12 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
         _check_bad_items(world, run, outcome)
     elif outcome != {reference(world.salt(run.id), 0, run.spec.count)}:
         raise Violation(f"wrong bits: {run.id}")
-    elif _is_undisturbed(world, run) and _mapped_items_twice(run):
+    elif _is_undisturbed(world, run) and _mapped_items_twice(world, run):
         raise Violation(f"a healthy job mapped items twice: {run.id}")
     elif not run.spec.rebalance and _is_undisturbed(world, run):
         partials = Counter(run.coordinator.reduction.holders.values())
-        if max(partials.values()) > 1 and not _has_raced_a_merge(run):
+        has_lost_a_node = any(is_too_small(world, run, node) for node in run.coordinator.members)
+        if max(partials.values()) > 1 and not (has_lost_a_node or _has_raced_a_merge(run)):
             raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
 
 
@@ -64,16 +66,14 @@ def check_nothing_is_left(node: Node) -> None:
 
 
 def _is_undisturbed(world: Cluster, run: Run) -> bool:
-    """A node that is late, too small, or kept waiting by other jobs has its items done for it as if it had failed."""
+    """A node that is late, or kept waiting by other jobs has its items done for it as if it had failed."""
     scenario = world.scenario
-    if any(is_too_small(world, run, node) for node in run.coordinator.members):
-        return False
     return not scenario.faults and len(scenario.jobs) == 1 and not any(node.joins_at for node in scenario.nodes)
 
 
-def _mapped_items_twice(run: Run) -> bool:
-    """Racing a slow item does so on purpose."""
-    members = run.coordinator.members.values()
+def _mapped_items_twice(world: Cluster, run: Run) -> bool:
+    """Racing a slow item does so on purpose. What a node mapped before it proved too small is lost."""
+    members = [member for member in run.coordinator.members.values() if not is_too_small(world, run, member.id)]
     mapped = sum(member.status.work.items for member in members if member.status)
     return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
 
@@ -94,7 +94,12 @@ def _has_run_out_of_tries(world: Cluster, run: Run) -> bool:
     return len(mishaps) > run.spec.retries and _has_no_sound_node(world, run, mishaps)
 
 
-def _has_no_sound_node(world: Cluster, run: Run, mishaps: list[Mishap]) -> bool:
+def _has_no_sound_node(world: Cluster, run: Run, mishaps: list[Mishap], *, counts_small: bool = True) -> bool:
+    """A node that mapped items before it ran out of memory counts, since the error then has to be `OutOfMemory`."""
+
+    def may_pass_over(small: Member) -> bool:
+        return not (counts_small and small.work.returned)
+
     driver = world.drivers[run.spec.driver]
     since = world.clock.now - TRIED_WITHIN_S - 2 * world.scenario.latency_s
     lately = [mishap for mishap in world.mishaps[run.id] if mishap.at > since]
@@ -107,7 +112,7 @@ def _has_no_sound_node(world: Cluster, run: Run, mishaps: list[Mishap]) -> bool:
         and node.spec.gpus >= run.spec.gpus_per_worker
         and world.contacts.is_awaited(node.id, run.id)
         and node.id in run.coordinator.members
-        and not is_too_small(world, run, node.id)
+        and not (is_too_small(world, run, node.id) and may_pass_over(run.coordinator.members[node.id]))
         for node in (link.node for link in driver.links.values())
     )
 
@@ -146,7 +151,10 @@ def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:
         case errors.InputTooLarge() | errors.OutOfMemory():
             left = [member for member in run.coordinator.members.values() if Cause.GONE not in member.causes]
             left = [member for member in left if world.hosts[member.id].spec.gpus >= spec.gpus_per_worker]
-            return all(world.hosts[member.id].spec.memory < _enough_memory(world, run, member.id) for member in left)
+            small = [each for each in left if world.hosts[each.id].spec.memory < _enough_memory(world, run, each.id)]
+            if small and run.coordinator.attempts.fatal:  # the others are sick
+                return _has_no_sound_node(world, run, world.mishaps[run.id], counts_small=False)
+            return small == left
     return False
 
 

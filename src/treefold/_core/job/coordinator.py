@@ -317,10 +317,20 @@ class Coordinator:
         self._commands.append(command)
 
     def _blame(self, attempt: Attempt) -> None:
-        if attempt.failure.kind == "raised":
-            self._fail(Reraise(attempt.failure.exception, attempt.member.address))
+        """Nodes that lacked memory could not try the item, so the error may be only a sick node's."""
+        members = self.members.values()
+        small = [
+            each for each in members if each.status and each.status.failure and each.status.failure.kind == "memory"
+        ]
+        reasons = "; ".join(f"{member.address}: {member.reason}" for member in small[:3])
+        others = f" (other nodes sat the job out for lack of memory: {reasons})" * bool(small)
+        if attempt.member.is_failing and any(member.work.returned for member in small):
+            failing = f"{attempt.member.address} keeps failing: {attempt.summary}"
+            self._fail(Fail(errors.OutOfMemory(f"no node can run the job. {reasons}; {failing}")))
+        elif attempt.failure.kind == "raised":
+            self._fail(Reraise(attempt.failure.exception, attempt.member.address + others))
         else:
-            error = errors.WorkerCrashed(attempt.verdict.text)
+            error = errors.WorkerCrashed(attempt.verdict.text + others)
             error.item_index = attempt.first + attempt.failure.span[0] if attempt.failure.work == "item" else None
             self._fail(Fail(error))
 

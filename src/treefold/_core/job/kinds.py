@@ -96,9 +96,10 @@ class Kinds:
         if self._replaced:
             what = "failed on all" if self._replaced in self._failed else "lost all"
             return f"the job {what} its nodes ({self._replaced}), and started again on others ({self._chosen})"
-        others = Counter(kind for kind in self._of.values() if kind and kind != self._chosen)
+        fit = [self._of[node] for node, member in self._roster.members.items() if Cause.UNFIT not in member.causes]
+        others = Counter(kind for kind in fit if kind and kind != self._chosen)
         listed = "; ".join(f"{count} of kind {kind}" for kind, count in others.items())
-        remedy = _how_to_match({kind.processor for kind in self._of.values() if kind})
+        remedy = _how_to_match({kind.processor for kind in fit if kind})
         return listed and f"nodes sat the job out, since it ran on those of kind {self._chosen}: {listed}.{remedy}"
 
     def _choose(self, answering: list[Member], now: float) -> None:
