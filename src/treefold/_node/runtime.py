@@ -22,7 +22,7 @@ from .._threads import Threads
 from .._values.float_state import reset_float_state
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
-from .._wire.protocol import Later, PeersRequest, PullAnswer, PullChunks
+from .._wire.protocol import Later, PeersRequest, PullAnswer, PullChunks, PullPiece
 from .arena import Segment, Storage, most_shared_bytes
 from .block_store import BlockStore
 from .broadcast import STARVED_S
