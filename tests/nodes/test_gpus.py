@@ -124,6 +124,22 @@ def test_a_model_with_cycles_leaves_the_device_when_its_call_ends(start):
     assert [cluster.map_reduce(models_alive, max, [0], gpus_per_worker=1) for _ in range(4)] == [1] * 4
 
 
+def test_a_job_with_gpus_keeps_to_one_model_of_them(monkeypatch, tmp_path, start):
+    (program := tmp_path / "nvidia-smi").write_text('#!/bin/sh\necho "Model $CUDA_VISIBLE_DEVICES"\n')
+    program.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    cluster = start("0", "1", "", workers=1)
+
+    def seen(item):
+        time.sleep(0.05)
+        return {os.environ["CUDA_VISIBLE_DEVICES"]}
+
+    with pytest.warns(match=r"sat the job out.*: 1 of kind [^;]*GPU Model [01]\.[^;]*$"):
+        assert len(cluster.map_reduce(seen, operator.or_, range(12), gpus_per_worker=1)) == 1
+    assert cluster.map_reduce(abs, operator.add, range(12)) == 66
+    assert [node.outcome for node in cluster.last_report.nodes] == ["ok"] * 3
+
+
 def test_nodes_without_a_gpu_sit_out(start, tmp_path):
     cluster = start("", "3")
     assert what_workers_see(cluster, tmp_path, 1, gpus_per_worker=1) == ["3"]

@@ -25,6 +25,7 @@ from treefold._call.pages import ItemPages
 from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
 from treefold._errors import JobError, JobTimeout, WorkerCrashed
+from treefold._gpus import GPU
 from treefold._libraries.arithmetic import dispatch, for_a_job, processor
 from treefold._ops import joins
 from treefold._ops.bad_items import BadItems, warning_for
@@ -171,7 +172,7 @@ class PackedJob:
         """About how much each worker allocates to load the job."""
         self.folder = os.fsencode(current_folder() or "/")
         """The caller's working folder. Nodes that lack it sit out if another has it."""
-        self.libraries = frozenset(self.requirements)
+        self.libraries = frozenset([*self.requirements, *[GPU] * bool(options["gpus_per_worker"])])
         """Those that its nodes' kind covers."""
         self.processor = for_a_job(processor(), dispatch(), self.libraries)
         """Nodes that have it go before others."""

@@ -17,6 +17,7 @@ from .._core.messages import Peer
 from .._core.timings import DRIVER_UNUSED_S, PEER_UNUSED_S
 from .._evidence import state_of
 from .._file_stamps import stamp_at
+from .._gpus import GPU, gpu_models, visible_gpus
 from .._libraries.arithmetic import dispatch, processor
 from .._machine import installed_versions, raise_descriptor_limit
 from .._signals import BATCH_WARNINGS
@@ -142,6 +143,7 @@ class _Node:
         self._listener, self._workers, self._memory, self._rack = listener, workers, memory, rack
         self._keys = credentials(key)
         self._id, self._processor = secrets.token_hex(8), processor()
+        self._dispatch = dispatch() | ({GPU: gpu_models()} if visible_gpus() else {})
         self._runtime = Runtime(self._id, workers, memory, on_left)
         self._loop = asyncio.get_running_loop()
         self._lag, self._scanning = Lag(), threading.Lock()
@@ -220,7 +222,7 @@ class _Node:
             with self._scanning:  # or after an install every caller that dials would start a scan of its own
                 versions = installed_versions()
         facts = (self._reached_at(host), self._workers, self._memory, self._processor, versions)
-        return Welcome(secret, self._id, *facts, rack=self._rack, gpus=len(self._runtime.gpus), dispatch=dispatch())
+        return Welcome(secret, self._id, *facts, rack=self._rack, gpus=len(self._runtime.gpus), dispatch=self._dispatch)
 
     def _driver_dialled(self, connection: Connection, hello: Hello) -> None:
         if hello.role == "control":
