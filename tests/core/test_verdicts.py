@@ -6,11 +6,13 @@ import pytest
 
 from simulator.node import Node
 from simulator.scale import healthy_job
-from simulator.scenario import Fault
+from simulator.scenario import MB, Fault
 from simulator.values import reference
 from simulator.workers import Workers
 from simulator.world import World
+from treefold import OutOfMemory
 from treefold._core.job.standing import Cause
+from treefold._core.messages import Failure
 
 
 def play(scenario, *faults, heal_at=600, **job):
@@ -144,3 +146,18 @@ def test_a_job_whose_share_of_the_nodes_stalls_moves_to_others(monkeypatch):
     monkeypatch.setattr(Node, "_add", stall_on_the_first_two)
     ends = beside_a_crowd(monkeypatch, lambda host: False)
     assert ends["job0"][0] == {reference(0, 0, 24)} and 30 < ends["job0"][1] < 90
+
+
+@pytest.mark.parametrize("sickness", ["raise_always", "crash_always"])
+def test_where_only_a_sick_node_has_the_memory_the_error_names_both_causes(sickness):
+    scenario = healthy_job(2, 1, 64, 0.1, "even")
+    nodes = [replace(scenario.nodes[0], memory=500 * MB), scenario.nodes[1]]
+    job = replace(scenario.jobs[0], buffer_sizes=[MB], partial_bytes=150 * MB)
+    faults = [Fault(sickness, "start", 0.0, None, (1,), 0)]
+    world, outcomes = World(replace(scenario, nodes=nodes, jobs=[job], faults=faults, heal_at=600)), []
+    job_ended, failure = world.job_ended, Failure("memory", "a merge needs 1 GB")
+    world.job_ended = lambda run, outcome: (outcomes.append(outcome), job_ended(run, outcome))
+    world.clock.after(2, lambda: world.machines[0].host.scheduler.job_failed("job0", failure))
+    world.run_jobs()
+    assert isinstance(outcomes[0], OutOfMemory)
+    assert "a merge needs 1 GB" in str(outcomes[0]) and "keeps failing" in str(outcomes[0])

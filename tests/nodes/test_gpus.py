@@ -134,7 +134,7 @@ def test_a_job_with_gpus_keeps_to_one_model_of_them(monkeypatch, tmp_path, start
         time.sleep(0.05)
         return {os.environ["CUDA_VISIBLE_DEVICES"]}
 
-    with pytest.warns(match=r"sat the job out.*: 1 of kind [^;]*GPU Model [01]\.[^;]*$"):
+    with pytest.warns(match=r"sat the job out.*: 1 of kind [^;]*GPU Model [01], [^;]*$"):
         assert len(cluster.map_reduce(seen, operator.or_, range(12), gpus_per_worker=1)) == 1
     assert cluster.map_reduce(abs, operator.add, range(12)) == 66
     assert [node.outcome for node in cluster.last_report.nodes] == ["ok"] * 3
