@@ -237,6 +237,18 @@ def test_the_trial_leaves_a_librarys_indexes_alone(anywhere):
     assert ([*largest], best.to_numpy().tolist()) == ([39, 39], [[39, "P"]])
 
 
+@pytest.mark.parametrize(("number", "narrow", "wide"), [(1, "u1", "i8"), (10**17, "i8", "O"), (10**17, "i8", "f8")])
+def test_a_frames_columns_do_not_overflow_under_its_own_op(anywhere, number, narrow, wide):
+    pd = pytest.importorskip("pandas")
+    value, initial = (
+        pd.DataFrame({"fold": np.full(2, each, dtype), "rms": 0.5}) for each, dtype in ((number, narrow), (0, wide))
+    )
+    with pytest.raises(treefold.NotAssociative, match=r"result\['fold'\]"):
+        anywhere(lambda _: value, lambda a, b: a.add(b, fill_value=0), range(300), initial=initial)
+    largest = anywhere(lambda _: value, lambda a, b: np.maximum(a, b), range(300), initial=initial)
+    assert [*largest.fold] == [number] * 2
+
+
 @pytest.mark.parametrize("starts_from_a_frame", [False, True])
 def test_frames_with_two_columns_of_one_name(anywhere, starts_from_a_frame):
     pd = pytest.importorskip("pandas")

@@ -188,6 +188,13 @@ def leaves_of(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
         yield from leaves_of(part, f"{path}.{key}" if kind == "dataclass" else f"{path}[{key!r}]")
 
 
+def columns_and_leaves(value: Any) -> Iterator[tuple[str, Any]]:
+    """The leaves, with each frame taken apart."""
+    for path, leaf in leaves_of(value):
+        columns = itertools.islice(_columns_of(leaf).items(), _PARTS_COMPARED)
+        yield from [(f"{path}[{name!r}]", column) for name, column in columns] or [(path, leaf)]
+
+
 def numeric_parts(value: Any) -> Iterator[tuple[str, Any]]:
     """The leaves that are numbers or arrays of numbers."""
     return ((path, leaf) for path, leaf in leaves_of(value) if number_type(leaf) is not None)

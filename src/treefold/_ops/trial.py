@@ -12,7 +12,7 @@ from treefold._core.tree import Span, children, floor_power_of_two, length
 from treefold._errors import NotAssociative
 from treefold._libraries.torch import is_tensor
 from treefold._ops.file_writes import refusing_writes
-from treefold._ops.initial import NO_INITIAL, leaves_of, number_type, numeric_leaves, numeric_parts
+from treefold._ops.initial import NO_INITIAL, columns_and_leaves, number_type, numeric_parts
 from treefold._ops.variants import at_their_limit, counting, is_narrow, nudged, widened
 from treefold._python.objects import is_larger
 from treefold._values.compare import clear_differences, differences, distances, last_place, summarize
@@ -85,14 +85,19 @@ class Trial:
         if len(values) < (2 if self._initial else _FEWEST_VALUES):
             return
         with _only_a_difference_counts(), refusing_writes(self._op, values[0]()):
-            serial, narrow = _Described(self._loop(values)), dict[str, Any]()
+            result, narrow = self._loop(values), dict[str, Any]()
+            serial, types = _Described(result), _types_in(result)
+            del result
             self._compare(serial, lambda: self._loop(values), lambda: self._grouped(values, narrow), values)
-            for path, wide in serial.types.items():
+            for path, wide in types.items():
                 if not (_has_less_range(own := narrow.get(path), wide) and self._keeps_the_shape(values)):
                     continue
+                is_a_column = path not in dict(numeric_parts(values[0]()))
+                if is_a_column and not any(path in _types_in(each()) for each in self._initial):
+                    continue  # A frame's own alignment widens columns, as from an empty one. That was not asked for.
                 if (
                     self._may_overflow(values[0])
-                    if is_narrow(own)
+                    if is_narrow(own) and not is_a_column
                     else len(values) > 2 and self._outgrows(values, path, wide)
                 ):
                     raise _error(f"A loop would accumulate `result{path}` in {wide}, and the tree in {narrow[path]}")
@@ -195,14 +200,14 @@ class Trial:
 
     def _outgrows(self, values: list[Operand], path: str, loops_type: Any) -> bool:
         """Whether some millions of such values would overflow an int64 or a float32. A product's would."""
-        narrow = self._tree(values)
+        narrow, shape = self._tree(values), np.shape(dict(columns_and_leaves(values[0]()))[path])
         wide = self._tree([self.operand(widened(each(), is_exact=loops_type.kind == "O")) for each in values])
         with np.errstate(all="ignore"):
             for _ in range(_DOUBLINGS):
-                own, right = (_as_floats(dict(leaves_of(each))[path]) for each in (narrow, wide))
+                own, right = (_as_floats(dict(columns_and_leaves(each))[path]) for each in (narrow, wide))
                 if _has_left_its_range(own, right):
                     return True
-                if not np.isfinite(right).all() or np.shape(own) != np.shape(dict(numeric_parts(values[0]()))[path]):
+                if not np.isfinite(right).all() or np.shape(own) != shape:
                     break
                 narrow, wide = (self._tree([self.operand(each)] * 2) for each in (narrow, wide))
         return False
@@ -225,7 +230,7 @@ class Trial:
 
     def _grouped(self, values: list[Operand], types: dict[str, Any]) -> Any:
         """`types` gets those of the tree, before `initial` joins it."""
-        types.update(numeric_leaves(tree := self._tree(values)))
+        types.update(_types_in(tree := self._tree(values)))
         return self._apply(self._initial[0](), tree) if self._initial else tree
 
     def _tree(self, values: list[Operand]) -> Any:
@@ -250,7 +255,6 @@ class _Described:
 
     def __init__(self, value: Any) -> None:
         self.text, self.shape = reprlib.repr(value), _shape(value)
-        self.types = {path: np.dtype(object) for path, _ in leaves_of(value)} | dict(numeric_leaves(value))
         self.is_array = isinstance(value, np.ndarray)
         self.summary = summarize(value, in_order=False)  # The order of a heap or of `list(set(a + b))` is no promise.
         arrays = {path: part for path, part in numeric_parts(value) if type(part) is np.ndarray}
@@ -259,6 +263,12 @@ class _Described:
 
     def is_shaped_like(self, other: "_Described") -> bool:
         return self.shape == other.shape and self.summary.keys() == other.summary.keys()
+
+
+def _types_in(value: Any) -> dict[str, Any]:
+    """What is not of a type of numbers counts as an object, which cannot overflow."""
+    types = ((path, number_type(part)) for path, part in columns_and_leaves(value))
+    return {path: np.dtype(object) if each is None else each for path, each in types}
 
 
 def _shape(value: Any) -> Any:
@@ -278,7 +288,7 @@ def _has_left_its_range(own: Any, right: Any) -> bool:
 
 
 def _has_less_range(narrow: Any, wide: Any) -> bool:
-    if not (isinstance(narrow, np.dtype) and isinstance(wide, np.dtype)):
+    if not (isinstance(narrow, np.dtype) and isinstance(wide, np.dtype)) or narrow.kind == "O":
         return False
     return wide.itemsize > narrow.itemsize or (narrow.kind in "iu" and wide.kind in "fcO")
 
