@@ -383,6 +383,14 @@ def test_another_version_of_a_library(run, tmp_path):
     assert (resumed, "the version of rocks" in said) == (0, True)
 
 
+@pytest.mark.parametrize("text", ["'{BY}'.format(**os.environ)", "'%(BY)s' % dict(os.environ)"])
+def test_a_variable_that_only_a_template_names(run, text):
+    body = f"fn = lambda i: i / int({text})"
+    run(body, BY="5", UNUSED="1")
+    assert run(body, BY="5", UNUSED="2")[0] == 40
+    assert run(body, BY="7")[0] == 0
+
+
 def test_a_variable_from_the_shell(run):
     body = "fn = lambda i: i / int(os.environ.get('BY', 5))"
     run(body, UNUSED="1")

@@ -80,10 +80,11 @@ def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
     names, used, filled, imports = set(code.co_names), set(), set(), set()
     constants = (each for group in code.co_consts for each in (group if type(group) in (tuple, frozenset) else [group]))
     strings = {each for each in constants if isinstance(each, str) and each.replace(".", "").isidentifier()}
-    if not names.isdisjoint(
-        ("query", "eval", "evaluate")
-    ):  # pandas and numexpr look an expression's words up in the frame.
-        used.update(re.findall(r"\w+", " ".join(each for each in code.co_consts if isinstance(each, str))))
+    text = " ".join(each for each in code.co_consts if isinstance(each, str))
+    if not names.isdisjoint(("query", "eval", "evaluate")):  # pandas and numexpr look its words up in the frame.
+        used.update(re.findall(r"\w+", text))
+    if "environ" in names:  # A template may be filled from a copy, whose reads no worker sees.
+        strings.update(re.findall(r"(?:\{|%\(|\$)([A-Z_][A-Z_0-9]*)\b", text))
     steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
     loads = [each for each in steps if each.opname in ("LOAD_GLOBAL", "LOAD_ATTR")]
     read = strings | {each.argval for each in loads}
