@@ -196,7 +196,9 @@ class Cluster:
             updates.follow(job, sink)
             error, left_s = job.exception(), seconds_until(call.deadline)
             is_brief = isinstance(error, IMPATIENT) or (left_s is not None and left_s < BRIEF_S)
-            self._session.flush_output(BRIEF_S if is_brief else left_s)
+            if not isinstance(error, IMPATIENT):
+                self._session.links.wait_for_open_files(job.id, call.deadline)
+            self._session.flush_output(BRIEF_S if is_brief else seconds_until(call.deadline))
             return job.result()()
 
     @shows_options(progress=False)

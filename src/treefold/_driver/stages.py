@@ -408,6 +408,7 @@ class Stages:
 
     def _deliver(self, value: Any) -> Any:
         """For a blocking call, in the caller's thread."""
+        self._session.links.wait_for_open_files(self._job.id, self._deadline)
         result = self._packed.result(value)
         self._saver.note_delivery(not (self._packed.is_submitted and self._job.done()))
         return result
