@@ -4,6 +4,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 
 | Scripts | Cause | Lead |
 |---|---|---|
+| `untraced_import_empties_a_file`, `untraced_program_reads_a_stale_copy` | Only a tracer sees compiled code and other programs, and the node forbids `ptrace`. | None known. Landlock cannot be lifted, and a seccomp listener changes answers. |
+| `traced_recvmsg_is_cut_short` | The tracer cannot [go on with every call](bugs/tracing-cut-calls-short.md). | Keep ignored signals blocked, and hide that from the program. |
 | `returned_borg_has_its_own_state` | A value is copied, and its dict with it. | Let a result name a dict that is its class's attribute. An input cannot, since members are assigned last. |
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | None: `scratch=` may list what `fn` reads. |
