@@ -65,7 +65,7 @@ def accumulate(
     block: int | None = None,
     **options: Any,
 ) -> Any:
-    """The image that `kernel(item, image)` makes by adding each item in place, with the same bits on any cluster.
+    """The image that `kernel(item, image)` makes by adding each item in place, with the same bits on any layout.
 
     Each `block` of consecutive items is added, in order, into zeros of its own. Those images are summed in the tree.
 

@@ -102,7 +102,7 @@ def _add_cluster_options(parser: argparse.ArgumentParser) -> None:
     how = parser.add_mutually_exclusive_group()
     how.add_argument("--ssh", type=shlex.split, metavar="COMMAND", help='such as "ssh -i key"; default: ssh')
     how.add_argument(
-        "--launcher", type=shlex.split, metavar="COMMAND", help="ssh, mpirun, blaunch or qrsh, with any options"
+        "--launcher", type=shlex.split, metavar="COMMAND", help="ssh, mpirun, mpiexec, blaunch or qrsh, with options"
     )
     parser.add_argument("--ports", type=_ports, default="0", metavar="FIRST-LAST", help="for nodes; default: any")
     parser.add_argument("--python", metavar="PATH", help="Python on the other machines; default: this one's path")
@@ -110,7 +110,12 @@ def _add_cluster_options(parser: argparse.ArgumentParser) -> None:
 
 def _add_size_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--workers", type=_count, metavar="N", help="for each node; default: one for each core")
-    parser.add_argument("--memory", type=_size, metavar="SIZE", help="for each node, such as 8GB; default: all it has")
+    parser.add_argument(
+        "--memory",
+        type=_size,
+        metavar="SIZE",
+        help="for each node, such as 8GB; default: all that it may use",
+    )
 
 
 def _count(text: str) -> int:

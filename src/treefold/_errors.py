@@ -33,7 +33,7 @@ class NotAssociative(JobError):
 
 
 class InputChanged(JobError):
-    """An input was modified while it was being read: by another thread, or by the iterator of the items."""
+    """An input was seen to change while the job still needed it."""
 
 
 class InputTooLarge(JobError):

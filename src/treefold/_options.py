@@ -37,7 +37,7 @@ class CallOptions(TypedDict, total=False):
     memory_per_item: Annotated[
         int | str | None, None, 'what one item needs, in bytes or as in "30GB". A node runs no more at once than fit.'
     ]
-    rebalance: Annotated[bool, True, "False keeps to one partial a node, even if that leaves cores idle."]
+    rebalance: Annotated[bool, True, "False moves no item just to fill idle cores, so a node sends one partial."]
     costs: Annotated[
         Iterable[float] | None, None, "a hint of each item's cost, in any unit. By default, what the last call showed."
     ]

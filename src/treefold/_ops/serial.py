@@ -24,7 +24,7 @@ def serial_map_reduce(
     on_error: OnError | None = None,
     scratch: object = False,
 ) -> Any:
-    """Compute in this process the same bits that `map_reduce` gives on any cluster.
+    """Compute in this process the same bits that `map_reduce` gives on nodes of this machine's kind.
 
     Nothing is pickled, so a debugger can step into `fn` and `op`. It refuses no write, and so ignores `scratch`.
     """

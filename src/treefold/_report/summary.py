@@ -114,5 +114,5 @@ def _notes(report: ReportData) -> list[str]:
             addresses_by_processor[node.processor].append(node.address)
     if len(addresses_by_processor) > 1:
         kinds = "; ".join(f"{kind} on {first_few(addresses)}" for kind, addresses in addresses_by_processor.items())
-        notes.append(f"Processors differ, so fn's last bits can depend on where an item ran: {kinds}.")
+        notes.append(f"It started again on another kind of node, and only one kind counts: {kinds}.")
     return notes
