@@ -74,7 +74,7 @@ class Admission:
         idle = sum(sum(other.admit.buffer_sizes) for other in silent if other.admitted)
         idle += self._ledger.pinned_only_by(self._holds.resting) if self._holds.resting else 0
         inputs = self._ledger.pinned_bytes - idle + own + sum(other.unnamed_bytes for other in active)
-        inputs += self._ledger.lingering_bytes(job.keys)
+        inputs += self._budget.lingering_bytes(job)
         promised = inputs + sum(each.working_bytes + each.buffer_bytes for each in (job, *active))
         higher = (other for other in active if other.admit.priority > job.admit.priority)
         promised += sum(max(other.wanted_bytes - other.working_bytes, 0) for other in higher)

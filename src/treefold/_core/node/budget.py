@@ -53,6 +53,11 @@ class MemoryBudget:
         """What the running jobs' inputs leave."""
         return self._usable - self._ledger.pinned_bytes
 
+    def lingering_bytes(self, job: NodeJob) -> int:
+        """Of ended jobs' inputs, what stays until running tasks end and is of no use to this job."""
+        ended = {each for worker in self._workers.busy.values() for each in worker.loaded if not each.admitted}
+        return self._ledger.bytes_in_cache({key for each in ended for key in each.keys}.difference(job.keys))
+
     def unnamed_bytes(self) -> int:
         """What is promised to blocks whose names have yet to come."""
         return sum(job.promised_bytes for job in self._jobs.values())

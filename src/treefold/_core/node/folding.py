@@ -21,7 +21,7 @@ from .copies import Copies
 from .evidence import Evidence
 from .ledger import Ledger, least_bytes
 from .pages import Pages
-from .sizing import Sizing
+from .sizing import SMALL_PARTIAL_BYTES, Sizing
 from .steps import Partial, Step, are_numbers, combining, merges_of_pieces, side_bytes, with_makers_of
 
 FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
@@ -287,8 +287,14 @@ class Folding:
         self.pages.stream(self.backlog.queue, mapping, has_inputs, room)
 
     def most_pooled_bytes(self) -> float:
-        """Memory is kept for reuse only as far as results in flight could fill it."""
-        return self.sizing.most_in_flight_bytes() - self._addable_bytes() if self.sizing.has_large_leaves() else inf
+        """Memory is kept for reuse only as far as results in flight could fill it, and within the job's peak."""
+        sizing = self.sizing
+        if sizing.has_large_leaves():
+            return sizing.most_in_flight_bytes() - self._addable_bytes()
+        if sizing.mapped_bytes < SMALL_PARTIAL_BYTES:
+            return inf
+        copied_bytes = sizing.mapped_bytes * sum(step.kind == "merge" for step in self.running.values())
+        return max(sizing.most_stored_bytes() - self._ledger.value_bytes - copied_bytes, 0)
 
     def done(self) -> Ranges:
         """What it holds. A round's merge adds nothing until it ends, since it only borrows other nodes' pieces."""

@@ -92,8 +92,8 @@ class WorkerTable:
         return (worker for worker in self.all.values() if not worker.task and not worker.ending)
 
     def mapped_blocks(self) -> set[BlockKey]:
-        """To drop or spill these would free nothing."""
-        jobs = {job for worker in self.all.values() for job in worker.loaded if worker.task or job.admitted}
+        """To drop or spill these would free nothing. An idle worker keeps a stage that has ended, for the next."""
+        jobs = {job for w in self.all.values() for job in w.loaded if w.task or job.admitted or job.admit.stage}
         return {key for job in jobs for key in job.keys}
 
     def idle_for(self, job: NodeJob) -> list[WorkerState]:
