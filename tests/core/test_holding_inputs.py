@@ -3,8 +3,9 @@
 import pytest
 
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
+from treefold._core.form import Form
 from treefold._core.messages import Admit, End, Goodbye, Names, Orders, Ping, RetryPlan, Stage
-from treefold._core.node.commands import Discard, Spill
+from treefold._core.node.commands import Discard, Spill, StartTask
 from treefold._core.node.holds import BETWEEN_STAGES_S
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.timings import ABSENCE_S
@@ -112,3 +113,18 @@ def test_a_silent_callers_inputs_go_to_disk_and_serve_its_next_stage(node):
     node.hear("a", End("a1"))
     node.submit("a2", is_stage=True)
     assert (node.admitted(), node.dropped, node.spilled) == ({"a2", "b1"}, set(), {"a"})
+
+
+def test_an_ended_calls_inputs_count_until_the_idle_worker_that_kept_them_has_gone():
+    node = Node()
+    scheduler = node.scheduler
+    node.submit("a1", is_stage=True)
+    scheduler.heard("a", Orders("a1", 2, [(0, 1)], [], None, RetryPlan(), None), node.now)
+    (run,) = (command for command in scheduler.decide(node.now) if isinstance(command, StartTask))
+    scheduler.task_done(run.task, run.worker, Form(8), 1.0, node.now)
+    node.hear("a", End("a1"), Ping([]))
+    node.submit("b1")
+    assert scheduler.workers.all[run.worker].ending and not (node.admitted() or node.dropped)
+    scheduler.worker_exited(run.worker, None, "ended", node.now)
+    node.hear("b")
+    assert node.admitted() == {"b1"}

@@ -7,6 +7,7 @@ import gc
 import operator
 import os
 import secrets
+import signal
 import tempfile
 import time
 import weakref
@@ -16,8 +17,9 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.memory.gauge import wait_until
 from treefold import _gpus
-from treefold._launch.local import LocalNodes
+from treefold._launch.local import LocalNodes, NodeGroup, local_launches
 
 UUID = "GPU-8932f937-d72c-4106-c12f-20bd9faed9f"
 
@@ -138,6 +140,27 @@ def test_a_job_with_gpus_keeps_to_one_model_of_them(monkeypatch, tmp_path, start
         assert len(cluster.map_reduce(seen, operator.or_, range(12), gpus_per_worker=1)) == 1
     assert cluster.map_reduce(abs, operator.add, range(12)) == 66
     assert [node.outcome for node in cluster.last_report.nodes] == ["ok"] * 3
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_a_job_waits_for_the_only_node_with_a_gpu_while_that_restarts(monkeypatch, tmp_path, has_checkpoint):
+    key = secrets.token_hex(32)
+
+    def node(devices, port="0"):
+        monkeypatch.setenv("CUDA_VISIBLE_DEVICES", devices)
+        return contextlib.closing(NodeGroup(local_launches(1, 1, "1GB", port), key))
+
+    with (
+        node("") as plain,
+        node("3") as first,
+        treefold.Cluster([plain.address, first.address], min_nodes=2, key=key) as cluster,
+    ):
+        os.kill(*first.pids, signal.SIGKILL)
+        wait_until(lambda: len(cluster._session.links.by_node) == 1)
+        folder = tmp_path if has_checkpoint else None
+        job = cluster.submit(abs, operator.add, range(4), gpus_per_worker=1, checkpoint=folder)
+        with node("3", first.address.rpartition(":")[2]):
+            assert job.result() == 6
 
 
 def test_nodes_without_a_gpu_sit_out(start, tmp_path):

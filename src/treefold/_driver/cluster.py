@@ -23,6 +23,7 @@ from .._checkpoint.folder import Folder
 from .._core.blocks import digest
 from .._core.job.coordinator import ASSUMED_LINK_RATE, Coordinator
 from .._core.job.costs import ItemTimes
+from .._core.job.history import History
 from .._core.job.policy import Policy
 from .._core.job.refusals import refusal
 from .._core.messages import Admit, Names
@@ -304,7 +305,9 @@ class Cluster:
         if folder:
             folder.check_writable()  # before a generator is drawn or an item verified
         links = list(self._session.links.by_node.values())
-        gpus = given["gpus_per_worker"]
+        gpus, awaited = given["gpus_per_worker"], set[str]()
+        if gpus and all(link.facts.gpus < gpus for link in links):  # a node that has them may be restarting
+            awaited = {node.address for node in self._session.links.lately_gone() if node.gpus >= gpus}
         workers = max(sum(slots_of(link.facts.workers, link.facts.gpus, threads, gpus) for link in links), 1)
         memory = max((link.facts.memory for link in links), default=sys.maxsize)
         answering = list(links)
@@ -333,7 +336,8 @@ class Cluster:
             self._await(self._session.builds.wait_for(links, added_folders(), needed, call.deadline))
         else:  # its workers may yet import something
             self._loop.post(self._session.builds.ask, links, added_folders())
-        admit = _admit(packed, given, links, self._session.link_rate or ASSUMED_LINK_RATE)
+        admit = _admit(packed, given, links, self._session.link_rate or ASSUMED_LINK_RATE, awaits_gpus=bool(awaited))
+        policy = dataclasses.replace(policy, history=History(fit_addresses=awaited))
         admit.environment += b":%d" % self._session.builds.upgrades
         admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
         admit.kind = hash(kind_of_call(fn, None, 0))
@@ -436,7 +440,7 @@ class Cluster:
                 loop.post(session.named, names)
 
 
-def _admit(packed: PackedJob, given: CallOptions, links: list[Link], link_rate: float) -> Admit:
+def _admit(packed: PackedJob, given: CallOptions, links: list[Link], link_rate: float, *, awaits_gpus: bool) -> Admit:
     """Refuses, before any bytes move, a job that the nodes cannot run."""
     differences, fit = defaultdict(list), []
     for link in links:
@@ -467,7 +471,7 @@ def _admit(packed: PackedJob, given: CallOptions, links: list[Link], link_rate: 
         gpus=float(given["gpus_per_worker"]),
     )
     fit_chunks(admit, [link.facts.memory for link in fit])
-    if fit and (error := refusal(admit, [(link.facts.memory, link.facts.gpus) for link in fit])):
+    if fit and not awaits_gpus and (error := refusal(admit, [(link.facts.memory, link.facts.gpus) for link in fit])):
         raise error
     return admit
 

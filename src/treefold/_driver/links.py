@@ -19,7 +19,7 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from .._core.messages import Goodbye, Message, NodeId, Status
-from .._core.timings import CLOSING_S, DIAL_S, HANDSHAKE_S, LEAVE_OUT_S, REDIAL_S, SETTLE_S, patience_under
+from .._core.timings import CLOSING_S, DIAL_S, HANDSHAKE_S, LEAVE_OUT_S, NO_NODES_S, REDIAL_S, SETTLE_S, patience_under
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
 from .._libraries.arithmetic import for_a_job
 from .._under_run import note_caller
@@ -107,6 +107,7 @@ class Links:
     def __init__(self, seeds: list[str], keys: Credentials, listener: LinkObserver) -> None:
         self.driver = secrets.token_hex(8)
         self.by_node: dict[NodeId, Link] = {}
+        self._gone: list[tuple[Welcome, float]] = []
         self._left_out: dict[NodeId, Link] = {}
         """Those that new jobs go without. To running ones they are silent, and may yet come back."""
         self._seeds, self._keys, self._listener = seeds, keys, listener
@@ -129,6 +130,10 @@ class Links:
 
     def connected(self) -> list[Link]:
         return [link for link in self.by_node.values() if link.control]
+
+    def lately_gone(self) -> list[Welcome]:
+        """The nodes that have gone within the last minute, and may be restarting. For any thread."""
+        return [facts for facts, at in self._gone if self._loop.time() < at + NO_NODES_S]
 
     def unanswered(self) -> dict[str, str]:
         """The addresses that are being dialled and lead to no node, each with the cause."""
@@ -341,6 +346,8 @@ class Links:
 
     def _forget_nodes_at(self, address: str, but: NodeId | None) -> None:
         for node in [node for node, link in self.by_node.items() if link.dialled == address and node != but]:
+            now = self._loop.time()
+            self._gone = [*(each for each in self._gone if now < each[1] + NO_NODES_S), (self.by_node[node].facts, now)]
             self._listener.disconnected(self._drop(node), gone=True)
         for node in [node for node, link in self._left_out.items() if link.dialled == address and node != but]:
             self._listener.disconnected(self._left_out.pop(node), gone=True)

@@ -78,7 +78,7 @@ class Stages:
         launch: Launch,
     ) -> None:
         self._job, self._packed, self._saver, self._admit = job, packed, saver, admit
-        self._history = History(count=admit.count, left=admit.count)
+        self._history = dataclasses.replace(policy.history or History(), count=admit.count, left=admit.count)
         self._policy = dataclasses.replace(policy, history=self._history)
         self._processor = self._first_processor = saver.work.processor
         """That of the values so far, and the one that the call prefers."""

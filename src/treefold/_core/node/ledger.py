@@ -85,8 +85,9 @@ class Ledger:
     def unpinned_bytes(self, keys: Iterable[BlockKey]) -> int:
         return sum(key[1] for key in set(keys) if key not in self._blocks or key in self._cached)
 
-    def bytes_in_cache(self, keys: set[BlockKey]) -> int:
-        return sum(key[1] for key in keys if key in self._cached)
+    def lingering_bytes(self, keys: Iterable[BlockKey]) -> int:
+        """Of the cache, what workers have yet to let go of, beside these."""
+        return sum(key[1] for key in self._mapped().difference(keys) if key in self._cached)
 
     def pinned_only_by(self, jobs: set[JobId]) -> int:
         """The bytes in memory."""
