@@ -55,6 +55,6 @@ give the same bits, or what the downloads of several devices cost on one bus.
 
 ## What 100,000 seeds found
 
-A job is refused if every node with enough GPUs has died before it starts, since the caller then knows of none. One that is only silent is waited for.
+A job is refused if every node with enough GPUs had died before its `Cluster` connected, or over a minute ago. One that is only silent is waited for.
 One hang came up in a replay with GPUs, though its cause needs none: a node's add had stalled, and the others were all marked as failing and had run out of
 items with which to clear themselves. They now get a clean record when a stalled node cannot otherwise be spared.

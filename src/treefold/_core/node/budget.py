@@ -56,7 +56,8 @@ class MemoryBudget:
     def lingering_bytes(self, job: NodeJob) -> int:
         """Of ended jobs' inputs, what stays until running tasks end and is of no use to this job."""
         ended = {each for worker in self._workers.busy.values() for each in worker.loaded if not each.admitted}
-        return self._ledger.bytes_in_cache({key for each in ended for key in each.keys}.difference(job.keys))
+        keys = {key for each in ended for key in each.keys}.difference(job.keys)
+        return self._ledger.unpinned_bytes(keys) - self._ledger.new_bytes(keys)
 
     def unnamed_bytes(self) -> int:
         """What is promised to blocks whose names have yet to come."""
