@@ -12,7 +12,7 @@ from treefold._core.form import Form
 from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan
 from treefold._core.node.commands import EndWorker, Log, PauseWorker, Report, StartTask
 from treefold._core.node.scheduler import Scheduler
-from treefold._core.timings import ABSENCE_S, RECONNECT_S
+from treefold._core.timings import ABSENCE_S, NO_NODES_S, RECONNECT_S
 
 GB = 10**9
 
@@ -216,6 +216,23 @@ def test_a_lost_callers_job_stops_mapping_and_is_kept_for_as_long_as_it_took():
     node.scheduler.driver_closed("user", node.now)
     node.now *= 2
     assert node.admitted() == set()
+
+
+def test_a_lost_callers_inputs_stay_beside_the_caches_share_while_it_may_return():
+    node = Node(2, memory=10 * GB)
+    for job in "ab":
+        node.submit(job, "user", model_bytes=2 * GB)
+    assert node.admitted() == {"a", "b"}
+    node.scheduler.driver_closed("user", node.now)
+    node.now += RECONNECT_S + 1
+    assert node.admitted() == set()
+    node.submit("other", "other")
+    node.decide()
+    node.scheduler.heard("other", End("other", "succeeded"), node.now)
+    assert node.scheduler.ledger.cached_bytes >= 4 * GB
+    node.now += NO_NODES_S
+    node.decide()
+    assert node.scheduler.ledger.cached_bytes <= 2.5 * GB
 
 
 def test_a_worker_that_waits_for_a_silent_caller_gives_its_core_to_another_job():

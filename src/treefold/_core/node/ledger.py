@@ -67,6 +67,7 @@ class Ledger:
         self._cached_values: dict[bytes, tuple[ValueId, int]] = {}
         """Each is also among the cached blocks, with its name in the place of a digest."""
         self._oversized: set[BlockKey] = set()  # of the last job whose inputs exceeded the cache's share
+        self._awaited: list[tuple[float, set[BlockKey]]] = []
         self._values: dict[ValueId, _Value] = {}
         self._ids = count(1)
         self.pinned_bytes = self.cached_bytes = self.value_bytes = 0
@@ -208,15 +209,29 @@ class Ledger:
                 self._cached[key] = None
                 self.pinned_bytes -= key[1]
                 self.cached_bytes += key[1]
-        share, keep = int(CACHE_SHARE * self._usable), set(keys)
+        self._trim(set(keys), drivers)
+
+    def await_return(self, keys: Iterable[BlockKey], until: float) -> None:
+        """Their jobs may go on. Until then they stay beside the cache's share, unless their memory is needed."""
+        self._awaited.append((until, set(keys)))
+
+    def stop_awaiting(self, now: float, drivers: int) -> None:
+        while self._awaited and self._awaited[0][0] <= now:
+            self._awaited.pop(0)
+            self._trim(set(), drivers)
+
+    def _trim(self, keep: set[BlockKey], drivers: int) -> None:
+        share = int(CACHE_SHARE * self._usable)
         if sum(key[1] for key in keep) > share:
             self._oversized = keep
         else:
             self._oversized &= self._blocks.keys()
             share += sum(key[1] for key in self._oversized if key in self._cached)
+        awaited = {key for _, keys in self._awaited for key in keys if key in self._cached}
+        share += sum(key[1] for key in awaited - self._oversized)
         share += int(CACHE_SHARE * self._usable) * max(drivers - 1, 0)
         most_blocks = MOST_TINY_BLOCKS + self.cached_bytes // LEAST_MEAN_BLOCK_BYTES
-        self.evict(self.cached_bytes - share, keep | self._oversized, most_blocks)
+        self.evict(self.cached_bytes - share, keep | self._oversized | awaited, most_blocks)
 
     def spill(
         self, nbytes: int, values: Iterable[ValueId], blocks_of: set[JobId], needy: JobId, is_last_resort: bool = False

@@ -19,7 +19,7 @@ from ..messages import (
     ToNode,
 )
 from ..stand_ins import Makers, StandIns
-from ..timings import ABSENCE_S, FORGET_S, RECONNECT_S, YIELD_S
+from ..timings import ABSENCE_S, FORGET_S, NO_NODES_S, RECONNECT_S, YIELD_S
 from .admission import Admission
 from .budget import MemoryBudget
 from .commands import (
@@ -311,6 +311,7 @@ class Scheduler:
     def decide(self, now: float) -> list[Command]:
         for driver in [driver for driver, at in self._forget_at.items() if at <= now]:
             self._forget(driver, now)
+        self.ledger.stop_awaiting(now, len(self._heard_at))
         self._holds.note_resting(self.jobs.values(), now)
         if hopeless := self.budget.stop_overflow(now):
             self.job_failed(hopeless[0].id, Failure("memory", hopeless[1]))
@@ -464,6 +465,8 @@ class Scheduler:
 
     def _forget(self, driver: DriverId, now: float) -> None:
         for job in [job for job in self.jobs.values() if job.driver == driver]:
+            if driver in self._lost_at:  # a firewall may only be resetting it
+                self.ledger.await_return(job.keys[: job.pinned], now + NO_NODES_S)
             self._end(job, "lost its caller", now, reports=False)
         self.workers.end_all(lambda worker: worker.driver == driver)
         self._holds.release(lambda _, hold: hold.driver == driver, len(self._heard_at))
