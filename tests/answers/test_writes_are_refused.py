@@ -6,6 +6,7 @@ import pytest
 from program_tables import LAYOUTS, Check, Program, table
 
 import treefold
+from treefold._python.derived_fields import derived_fields
 
 
 @pytest.fixture
@@ -109,6 +110,24 @@ WRITES = {
         "kernel = kernel @ kernel\nfn = lambda i: [kernel @ np.arange(300.0) / kernel.max()]",
         "kernel`.*sum_duplicates",
         False,
+    ),
+    "model that is fitted": (
+        "# needs: sklearn\nimport sklearn.linear_model\nmodel = sklearn.linear_model.LinearRegression()\n"
+        "fn = lambda i: model.fit([[0], [1]], [0, i]).coef_",
+        "model`",
+        True,
+    ),
+    "frame that is sorted": (
+        "# needs: pandas\nimport pandas\nframe = pandas.DataFrame({'a': [2, 1]})\n"
+        "fn = lambda i: frame.sort_values('a', inplace=True) or i",
+        "frame`",
+        True,
+    ),
+    "small array of a library's object": (
+        "# needs: scipy\nimport scipy.optimize\nbounds = scipy.optimize.Bounds([0, 0], [1, 1])\n"
+        "fn = lambda i: bounds.lb.put(1, -1) or i",
+        "bounds`",
+        True,
     ),
     "op": ("log = []\nfn, op = int, lambda a, b: log.append(a) or a + b", "log`", None),
 }
@@ -256,6 +275,12 @@ NO_WRITES = {
     "vectorize": "square = np.vectorize(lambda t: t * t, otypes=[float])\nfn = lambda i: square([i])",
     "decimal context": "import decimal\ncontext = decimal.Context(prec=5)\nfn = lambda i: [context.divide(i, 7)]",
     "matcher": "import difflib\nmatcher = difflib.SequenceMatcher(None, 'ab', 'b')\nfn = lambda i: [matcher.ratio()]",
+    "view of work space in a library's object": """
+        import argparse
+        work = np.zeros((3, 3))
+        held, options = argparse.Namespace(column=work[:, 0]), dict(scratch=[work])
+        fn = lambda i: work.fill(i) or held.column.sum()
+    """,
     "flags": "import enum\nMode = enum.Flag('Mode', 'A B C')\nfn = lambda i: (Mode.A | Mode(i % 8)).value",
     "paths": "paths = [pathlib.Path('a/b.sgy')]\nfn = lambda i: [paths[0].name, str(paths[0])]",
 }
@@ -337,6 +362,7 @@ READS = {
                 torch.manual_seed(i)
                 return torch.rand(1).item() + torch.initial_seed()
         reads = [lambda i: net(x).sum().item() + memory(x)[0].sum().item() + law.log_prob(torch.tensor(i)), forked]
+        reads += [lambda i: torch.func.grad(lambda x: (x * x).sum())(x * i).sum()]  # It imports in its transform.
         try:
             treefold.map_reduce(lambda i: torch.initial_seed() + i, max, range(3))
             sys.exit("a worker's own seed was read")
@@ -385,6 +411,25 @@ READS = {
         diagonal = scipy.sparse.coo_matrix(([1.0, 2.0], ([0, 1], [0, 1])))
         reads = [lambda i: survey.offsets[i] + norm(i) + turn.inverted().transform([1, i])[1] + abs(diagonal).sum()]
     """,
+    "scipy sklearn": """
+        import scipy.optimize as so
+        from sklearn import feature_extraction, preprocessing
+        words = feature_extraction.text.TfidfVectorizer(stop_words=["cc"]).fit(["aa bb", "cc"])
+        x = np.random.default_rng(0).random((30, 3))
+        splines, bounds = preprocessing.SplineTransformer().fit(x), so.Bounds(0, 1)
+        ring = so.NonlinearConstraint(lambda x: x @ x, 0, 1)
+        reads = [
+            lambda i: words.transform(["aa"]).sum() + splines.transform(x)[i, 1],
+            lambda i: so.minimize(lambda x: ((x - i) ** 2).sum(), [0.5, 0.5], bounds=bounds).fun,
+            lambda i: so.minimize(lambda x: ((x - i) ** 2).sum(), [0.5, 0.5], constraints=ring).fun,
+        ]
+    """,
+    "xarray cftime": """
+        import xarray as xr
+        days = xr.date_range("2020", periods=30, calendar="noleap", use_cftime=True)
+        data = xr.DataArray(np.arange(30), coords={"t": days})
+        reads = [lambda i: data.t.dt.dayofyear[i]]
+    """,
     "jax": """
         reads = [lambda i: __import__("jax").numpy.ones(i).sum()]  # Its import draws a number.
     """,
@@ -402,3 +447,42 @@ EACH_READ = "program = lambda run: [run(lambda i: [float(read(i))], operator.add
 @pytest.mark.parametrize("libraries", READS)
 def test_libraries_lazy_fields_are_no_writes(script, libraries):
     script(Program(f"\n        # needs: {libraries}{READS[libraries]}    {EACH_READ}"))
+
+
+def test_scratch_covers_the_coordinates_of_a_devito_source(script):
+    text = """
+        # needs: devito
+        from devito import Grid, Operator, SparseTimeFunction, TimeFunction
+        grid = Grid(shape=(9, 9), extent=(8.0, 8.0))
+        u, source = TimeFunction(name="u", grid=grid), SparseTimeFunction(name="source", grid=grid, npoint=1, nt=3)
+        source.data[:] = 1
+        inject = Operator(source.inject(u.forward, source))
+        def shoot(x):
+            u.data[:], source.coordinates.data[:] = 0, [x, 4]
+            inject.apply(time_M=1)
+            return np.array(u.data[0])
+        program = lambda run: run(shoot, operator.add, range(2, 6), scratch=[u, source])
+    """
+    script(Program(text))
+
+
+def test_a_field_is_derived_only_if_a_question_without_arguments_fills_it():
+    class Regression:
+        def __init__(self, data):
+            self.data, self.inverse = data, None
+
+        def solve(self, method="pinv"):
+            self.inverse = self.weights = 1 / self.data
+            return [self.inverse]
+
+        def weigh(self, weights):
+            self.weights = weights
+
+        def run(self):
+            self.result = self.data
+            return self
+
+        def step(self):
+            self.last = self.data
+
+    assert derived_fields(Regression) == {"inverse"}

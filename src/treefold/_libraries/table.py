@@ -162,8 +162,16 @@ def _close_xarrays_files(_: Any) -> None:
 
 
 TABLE = {
-    "scipy": Library(lazy_fields=dict.fromkeys(("_coo_base", "coo_matrix"), ("has_canonical_format",))),
+    "scipy": Library(
+        lazy_fields=dict.fromkeys(("_coo_base", "coo_matrix"), ("has_canonical_format",))
+        | {"NonlinearConstraint": ["hess"]}  # Each `minimize` starts that estimate afresh.
+    ),
+    "pylops": Library(
+        lazy_fields={"LinearOperator": ["matvec_count", "rmatvec_count", "matmat_count", "rmatmat_count"]}
+    ),
+    "statsmodels": Library(lazy_fields={"ModelData": ["predict_start", "predict_end", "predict_dates"]}),
     "uncertainties": Library(lazy={"LinearCombination": never_written}, has_users_keys=True),
+    "cftime": Library(lazy={"datetime": never_written}),  # It keeps its day of the week and of the year.
     "numexpr": Library(on_import=adapt_numexpr),
     "decimal": Library(lazy={"Context": decimal_settings}),
     "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),
@@ -175,6 +183,7 @@ TABLE = {
         set_torch_in_thread,
         base_reducers={"Tensor": reduce_tensor},
         handles={"ScriptFunction": reload_script_function},
+        lazy={"_TorchDynamoContext": never_written},
         global_generator=torchs_generator,
         has_own_pool=True,
         gpu_mark=mark_of_tensor,

@@ -209,7 +209,10 @@ def is_torch_generator(kind: type) -> bool:
 def torchs_generator(torch: Any) -> GlobalGenerator:
     def state() -> object:
         """There are no generators of GPUs until CUDA has started, and this must not start it."""
-        return torch.get_rng_state().numpy().tobytes(), sum(each.get_offset() for each in torch.cuda.default_generators)
+        # Under a transform or a mode of the user's, such as `torch.func.grad`, `numpy` would give a wrapper's data.
+        with torch._C._DisableFuncTorch(), torch._C._DisableTorchDispatch(), torch._C.DisableTorchFunction():
+            on_cpu = torch.get_rng_state().numpy().tobytes()
+        return on_cpu, sum(each.get_offset() for each in torch.cuda.default_generators)
 
     return GlobalGenerator([torch, torch.random], "manual_seed", state, "set_rng_state", "initial_seed")
 

@@ -18,10 +18,14 @@ from treefold._pack.caches import CACHE, store_of
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.snapshot import Snapshot
 from treefold._python.containers import attributes
+from treefold._python.derived_fields import derived_fields
 from treefold._python.objects import CONSTANTS, referents, shows_all_its_state
+from treefold._values.arrays import Array
 
 PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
 _NAME_OF_A_CACHE = re.compile(r"cache|memo(?!ry)|lazy|reify", re.IGNORECASE)
+_SMALL_BYTES = 1 << 16
+_LOWEST_ADDRESS = 1 << 20
 
 
 @functools.lru_cache(maxsize=1024)
@@ -38,6 +42,12 @@ def cached_properties(kind: type) -> dict[str, Any]:
 
 def _is_set(value: Any) -> bool:
     return value is not None and value is not False
+
+
+def _is_an_address(name: str, value: Any) -> bool:
+    """A library keeps one to know an object again, and renews it in another process."""
+    is_named_so = name.startswith("_") and name.endswith("_id")
+    return is_named_so and type(value) is int and value >= _LOWEST_ADDRESS and not value % 8
 
 
 def _is_a_descriptor(member: Any) -> bool:
@@ -99,12 +109,16 @@ class LazyFields:
     """It learns which fields each object has when it is first marked.
 
     Of those that it lacked, a user's object may gain its cached properties. A library's may also gain private fields,
-    and what it calls a cache never counts.
+    and those that it derives from its others. What it calls a cache never counts, nor how it lays out its arrays.
     """
 
-    def __init__(self, tells_of_fills: Callable[[Any], bool] = lambda kind: kind is functools.cached_property) -> None:
+    def __init__(
+        self,
+        tells_of_fills: Callable[[Any], bool] = lambda kind: kind is functools.cached_property,
+        is_scratch: Callable[[Array], bool] = lambda array: False,
+    ) -> None:
         """`tells_of_fills` says whether what a class of descriptors computes is put into `filled`."""
-        self._thread = threading.local()
+        self._thread, self._is_scratch = threading.local(), is_scratch
         self._tells_of_fills: Callable[[Any], bool] = functools.cache(tells_of_fills)
         self.caches: dict[int, Any] = {}
         """The cached functions that it has met, by id."""
@@ -163,13 +177,24 @@ class LazyFields:
             if type(name) is not str or (name.endswith("__data") and issubclass(kind, Mapping)):
                 return False  # A mapping's entries count, though its class's name is part of their field's.
             if is_a_librarys:
-                is_new = not _is_set(value) or name not in had
-                return (is_new and (name.startswith("_") or name in properties)) or bool(_NAME_OF_A_CACHE.search(name))
+                if _NAME_OF_A_CACHE.search(name) or _is_an_address(name, value):
+                    return True
+                if _is_set(value) and name in had:
+                    return False
+                return name.startswith("_") or name in properties or name in derived_fields(kind)
             if name in had or name not in properties:
                 return False
             return name not in told or self.filled.get((id(obj), name), self) is value
 
-        return {name: each for name, each in fields.items() if not is_lazy(name, each)}
+        counted = {name: each for name, each in fields.items() if not is_lazy(name, each)}
+        return {name: self._values_of(each) for name, each in counted.items()} if is_a_librarys else counted
+
+    def _values_of(self, value: Any) -> Any:
+        """A library may broadcast an array of its own, or make it contiguous, when it first needs that."""
+        if type(value) is not np.ndarray or value.dtype.kind not in "biufc" or self._is_scratch(value):
+            return value
+        distinct = value[*(slice(None if stride else 1) for stride in value.strides), ...].squeeze()
+        return value if distinct.nbytes > _SMALL_BYTES else (distinct.dtype.str, distinct.shape, distinct.tobytes())
 
 
 class WithoutLazyFields(Snapshot):

@@ -1,6 +1,7 @@
 """Notices changes to one copy of a job's state."""
 
 import enum
+import functools
 import time
 import weakref
 from typing import Any
@@ -8,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import ImpureFunction
+from treefold._libraries.table import lazy_for
 from treefold._pack.arrays import extent_of
 from treefold._pack.bundles import arrays_in
 from treefold._pack.contents import Contents, all_containers, hide_nothing
@@ -41,8 +43,13 @@ class Watch:
 
     def __init__(self, job: LoadedJob) -> None:
         self._job, self._scratch = job, job.roots["scratch"]
-        arrays = Snapshot(self._scratch).arrays if self._scratch else []
-        self._scratch_arrays = [each for each, _ in arrays if isinstance(each, np.ndarray)]
+        self._scratch_arrays: list[Array] = []
+        if self._scratch:
+            held = Snapshot(self._scratch)
+            self._scratch_arrays = [each for each, _ in held.arrays if isinstance(each, np.ndarray)]
+            # These may have no array until it is first used.
+            self._scratch = [*{id(each): each for each in [*self._scratch, *_lazy_parts(held)]}.values()]
+        self._is_scratch = functools.partial(_lies_in_any, self._scratch_arrays)
         exempt = set(map(id, self._scratch))
         self._plain = [each for _, each in job.tables if not exempt or exempt.isdisjoint(map(id, each.containers))]
         exempt |= {id(each.containers[0]) for each in self._plain}
@@ -50,7 +57,7 @@ class Watch:
             is_long = type(value) in (list, tuple, dict) and len(value) >= _LONG and not arrays_in(value)
             if is_long and (containers := all_containers(value, hide_nothing, exempt)):
                 self._plain.append(Contents(containers, self._digests))
-        self._lazy, self._marks = LazyFields(tell_of_fills), dict[str, Mark]()
+        self._lazy, self._marks = LazyFields(tell_of_fills, self._is_scratch), dict[str, Mark]()
         own = weakref.proxy(self)  # A cycle would keep a cache's files open after the job.
         self.cached = CachedValues(self._lazy, lambda value, is_first: own._mark_of(value, is_first))
         self._bindings: dict[str, int] = {}
@@ -147,8 +154,16 @@ class Watch:
         return [*map(self._digest, arrays)] if self._scratch_arrays or not arrays else self._job.inputs.digests(arrays)
 
     def _digest(self, array: Array) -> bytes:
-        is_scratch = any(_lies_in(array, each) for each in self._scratch_arrays)
-        return b"" if is_scratch else self._job.inputs.digest(array)
+        return b"" if self._is_scratch(array) else self._job.inputs.digest(array)
+
+
+def _lazy_parts(snapshot: Snapshot) -> list[Any]:
+    kinds: list[tuple[Any, Any]] = [(type(each), each) for _, each in snapshot.memo.copy().values()]
+    return [each for kind, each in kinds if lazy_for(kind)]
+
+
+def _lies_in_any(others: list[Array], array: Array) -> bool:
+    return any(_lies_in(array, each) for each in others)
 
 
 def _lies_in(array: Array, other: Array) -> bool:

@@ -1,0 +1,36 @@
+"""Which fields a class works out from its others, to answer a question."""
+
+import dis
+import functools
+import inspect
+import itertools
+import types
+
+from treefold._python.mentions import mentions
+
+
+@functools.lru_cache(maxsize=1024)
+def derived_fields(kind: type) -> frozenset[str]:
+    """Those that a method which returns an answer assigns, and that no method which needs an argument does."""
+    members = (each for base in kind.__mro__ for name, each in vars(base).items() if name != "__init__")
+    functions = (each.fget if type(each) is property else each for each in members)
+    derived, given = set[str](), set[str]()
+    for function in (inspect.unwrap(each) for each in functions if type(each) is types.FunctionType):
+        if type(function) is types.FunctionType and (assigned := mentions(function.__code__).assigned):
+            if _needs_an_argument(function) or function.__name__ == "__next__":
+                given |= assigned
+            elif _returns_an_answer(function.__code__):
+                derived |= assigned
+    return frozenset(derived - given)
+
+
+def _needs_an_argument(function: types.FunctionType) -> bool:
+    code, defaults = function.__code__, [*(function.__defaults__ or ()), *(function.__kwdefaults__ or ())]
+    return code.co_argcount + code.co_kwonlyargcount > 1 + len(defaults)
+
+
+def _returns_an_answer(code: types.CodeType) -> bool:
+    """A method that is called for its effect returns nothing, or its object."""
+    steps = itertools.pairwise(dis.get_instructions(code))
+    returned = [step.argval for step, following in steps if following.opname == "RETURN_VALUE"]
+    return any(each not in (None, *code.co_varnames[:1]) for each in returned)
