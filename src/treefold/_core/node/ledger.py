@@ -86,10 +86,6 @@ class Ledger:
     def unpinned_bytes(self, keys: Iterable[BlockKey]) -> int:
         return sum(key[1] for key in set(keys) if key not in self._blocks or key in self._cached)
 
-    def lingering_bytes(self, keys: Iterable[BlockKey]) -> int:
-        """Of the cache, what workers have yet to let go of, beside these."""
-        return sum(key[1] for key in self._mapped().difference(keys) if key in self._cached)
-
     def pinned_only_by(self, jobs: set[JobId]) -> int:
         """The bytes in memory."""
         return sum(key[1] for key, each in self._blocks.items() if each.pins and each.pins <= jobs and not each.on_disk)
