@@ -3,11 +3,17 @@
 import operator
 import queue
 import time
+from types import SimpleNamespace
 
 import pytest
 
 import treefold
-from treefold._checkpoint import overruns, sizing
+from treefold._checkpoint import overruns, pace, sizing
+from treefold._checkpoint.folder import Folder
+from treefold._core import ranges
+from treefold._core.job.costs import Costs
+from treefold._core.tree import length
+from treefold._driver.stages import Stages
 
 
 @pytest.fixture
@@ -62,6 +68,40 @@ def test_a_stage_is_not_given_up_for_one_long_item(cluster, tmp_path, quick_cloc
 
     assert cluster.map_reduce(fn, operator.add, range(256), checkpoint=tmp_path / "saved") == 32640
     assert (tmp_path / "tries").read_text() == "."
+
+
+def test_a_stage_of_quick_items_among_long_ones_does_not_make_the_next_one_long(monkeypatch):
+    monkeypatch.setattr(pace, "running_maps", lambda job: [SimpleNamespace(item_s=29.0)] * 4)
+    monkeypatch.setattr(overruns.Overrun, "is_too_late", lambda *_: False)
+    learnt, sizes = pace.Pace(Costs(4096, None)), []
+    for now, item_s in enumerate([15, 15, 2, 15]):
+        stage = learnt.next_stage((1024 * now, 4096), 4, 0, is_hurried=False)
+        sizes.append(count := length(stage.span))
+        learnt.first_too_late([(stage, None)], now)
+        learnt.note_times(stage, SimpleNamespace(timed=count, total_s=count * item_s))
+    assert sizes[1:] == [4, 4, 4]
+
+
+def test_stages_are_saved_while_a_merge_waits_for_a_core(cluster, tmp_path, monkeypatch):
+    def start(stages, job, span, operands, policy, real=Stages._start):
+        if not operands:
+            return real(stages, job, span, operands, policy)
+        merges.append(span)
+        return SimpleNamespace(job=job, id="", coordinator=None, paced=None)  # It never gets one.
+
+    def saved():
+        indexes = (index for entry in Folder(tmp_path).entries() for _, index in entry.indexes([]))
+        return max((ranges.size(part.span for part in index.parts) for index in indexes), default=0)
+
+    merges, deadline = [], time.monotonic() + 100
+    monkeypatch.setattr(Stages, "_start", start)
+    job = cluster.submit(slowly, lambda a, b: (a + b).upper(), "A" * 256, checkpoint=tmp_path)
+    try:
+        while saved() < 32 and time.monotonic() < deadline:
+            time.sleep(0.05)
+        assert saved() >= 32 and len(merges) == 1
+    finally:
+        job.cancel()
 
 
 @pytest.fixture(scope="module")

@@ -472,6 +472,32 @@ def test_finished_calls_stay_until_their_script_has_ended(tmp_path):
     assert [*run(12)] == [0] * 8 + [100] * 4
 
 
+def test_a_short_run_leaves_the_calls_of_a_longer_one_that_was_interrupted(tmp_path):
+    def run(calls):
+        script.forget()
+        for number in range(calls):
+            driver = Driver(tmp_path, 8, str(number))
+            driver.finish_the_rest()
+            script.finished.add(driver.work.path)
+            yield ranges.size(driver.resumed)
+
+    assert [*run(9)] == [0] * 9
+    assert [*run(7)] == [8] * 7
+    script.end()
+    assert [*run(10)] == [8] * 9 + [0]
+    script.end()
+    assert len(Folder(tmp_path).entries()) == MOST_FINISHED
+
+
+def test_a_writer_whose_lock_was_purged_leaves_the_entry_to_its_next_holder(tmp_path):
+    first = Driver(tmp_path).finish((0, 8))
+    (first.work.path / "lock").unlink()
+    second = Driver(tmp_path).finish((8, 16), (16, 32), (32, 64))
+    first.finish((8, 12), (12, 16)).die()
+    second.die()
+    assert Driver(tmp_path).resumed == [(0, 64)]
+
+
 def test_a_call_does_not_read_the_entries_of_all_the_earlier_ones(tmp_path, monkeypatch):
     def count(entry, damage, real=work_module.Entry.indexes):
         reads[-1] += 1

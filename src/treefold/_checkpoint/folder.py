@@ -175,9 +175,10 @@ class Entry:
                     os.close(descriptor)
 
     def is_in_place(self) -> bool:
-        """Whether a later run would find it. It raises `OSError` if that is not known."""
+        """Whether a later run would find it, and find it locked. It raises `OSError` if that is not known."""
         try:
-            return self._claim is not None and os.path.samestat(os.lstat(self.path), os.fstat(self._claim[0]))
+            held = zip((self.path, self.path / _LOCK), self._claim or (), strict=False)
+            return bool(self._claim) and all(os.path.samestat(os.lstat(path), os.fstat(each)) for path, each in held)
         except OSError as error:
             if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ESTALE):
                 raise
@@ -264,6 +265,17 @@ class Folder:
             return [Entry(self.path / name) for name in sorted(os.listdir(self.path)) if _ENTRY.fullmatch(name)]
         except (FileNotFoundError, NotADirectoryError):
             return []
+
+    def still_needed(self, used: set[Path], before: float) -> set[Path]:
+        """Those of the `used` entries that an interrupted run may have passed on its way to a later one."""
+        times, latest = dict[Path, float](), 0.0
+        for entry in self.entries():
+            with _releasing(entry):
+                if save := _last_save(entry):
+                    times[entry.path] = saved_at = save.content.saved_at
+                    if entry.path not in used and saved_at < before and not _is_past(save):
+                        latest = max(latest, saved_at)
+        return {path for path in used if times.get(path, latest) < latest}
 
     def check_writable(self) -> None:
         try:

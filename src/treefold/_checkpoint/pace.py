@@ -15,6 +15,7 @@ from treefold._core.job.costs import Costs, ItemTimes
 from treefold._core.tree import Span, children, length
 
 SLOWER_YET = 3  # a stage may be given up before any of its slow items has ended
+_LOOKS_REMEMBERED = 120
 
 
 @dataclass(eq=False)
@@ -37,7 +38,7 @@ class _Slowdown(NamedTuple):
 
 class Pace:
     def __init__(self, costs: Costs) -> None:
-        self._costs, self._unit_s = costs, 0.0
+        self._costs, self._unit_s, self._last_unit_s = costs, 0.0, 0.0
         self._rounds_s = deque([0.0], maxlen=2)
         """One that was long may have met an outage."""
         self._begun = self._first_trusted = 0
@@ -45,6 +46,8 @@ class Pace:
         self._most_at_once = inf
         """The items that have run together since a stage was last given up."""
         self._look_at = 0.0
+        self._running_s = deque([0.0], maxlen=_LOOKS_REMEMBERED)
+        """At each of the last looks, how long the oldest item had run."""
 
     def next_stage(self, gap: Span, slots: float, save_s: float, *, is_hurried: bool) -> Paced:
         """The nodes are expected to run `slots` items at once."""
@@ -54,11 +57,14 @@ class Pace:
             gap = gap[0], min(gap[1], gap[0] + slowdown.most_items)
             self._unit_s, self._slowdown, self._first_trusted = slowdown.unit_s, None, self._begun
         slots = max(min(slots, self._most_at_once), 1)
+        if (longest_s := max(self._running_s)) > overruns.OVERDUE_S:  # A few quick items among long ones are luck.
+            self._unit_s = max(self._unit_s, self._last_unit_s / 2)
+        self._last_unit_s = self._unit_s
         rate = slots / self._unit_s if self._unit_s else 0.0
         job_s = self._costs.of((0, self._costs.count)) / rate if rate else 0.0
-        seconds = stage_seconds(job_s, min(self._rounds_s) + save_s, is_hurried=is_hurried)
+        seconds = stage_seconds(job_s, min(self._rounds_s) + save_s, longest_s, is_hurried=is_hurried)
         item_s = self._unit_s * self._costs.of((gap[0], gap[0] + 1))
-        span = next_stage(gap, self._costs.sums, rate * seconds, slots, item_s)
+        span = next_stage(gap, self._costs.sums, rate * seconds, slots, max(item_s, longest_s))
         self._begun += 1
         return Paced(span, Overrun(self._costs.of(span) / rate if rate else 0.0, seconds), self._begun)
 
@@ -74,7 +80,8 @@ class Pace:
         if now < self._look_at:
             return None
         self._look_at = now + overruns.LOOK_S
-        at_once = sum(len(running_maps(job)) for _, job in stages)
+        at_once = len(tasks := [task for _, job in stages for task in running_maps(job)])
+        self._running_s.append(max((task.item_s for task in tasks), default=0.0))
         self._most_at_once = max(self._most_at_once, at_once)
         for stage, job in stages:
             if not stage.overrun.is_too_late(job, at_once):

@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import os
 import sys
+import time
 from pathlib import Path
 
 from blake3 import blake3
@@ -28,7 +29,7 @@ class _Script:
         self.was_warned = False
         """Whether a batch system has told of its time limit."""
         self._main: MainFrame | None = None
-        self._command = b""
+        self._command, self._began = b"", time.time()
 
     def begin_call(self) -> None:
         self.is_cut_short, self._main = True, MainFrame()
@@ -38,14 +39,15 @@ class _Script:
     def end(self) -> None:
         if self.is_cut_short or self.was_warned or hasattr(sys, "last_value"):  # That is an uncaught exception.
             return
-        for path in self.finished:
-            self._mark(Entry(path), EXITED if self._main and not self._main.has_returned() else ENDED)
+        has_exited = self._main and not self._main.has_returned()
         for path in {path.parent for path in self.finished}:
             with contextlib.suppress(ValueError, OSError):
-                # Else a script that always ends with `sys.exit(main())` would fill the disk.
-                for entry in (folder := Folder(path)).entries():
-                    if self._command and entry.path not in self.finished and entry.was_left_long_ago_by(self._command):
-                        self._mark(entry, ENDED)
+                needed = (folder := Folder(path)).still_needed(self.finished, self._began)
+                for entry in folder.entries():
+                    if entry.path in self.finished:
+                        self._mark(entry, EXITED if has_exited or entry.path in needed else ENDED)
+                    elif self._command and entry.was_left_long_ago_by(self._command):
+                        self._mark(entry, ENDED)  # Else `sys.exit(main())` would in time fill the disk.
                 folder.prune()
 
     def _mark(self, entry: Entry, how: str) -> None:

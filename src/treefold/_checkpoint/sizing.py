@@ -13,9 +13,13 @@ SAVES_A_STAGE = 3
 """A stage takes so many times as long as the last round and save, so that those never queue up."""
 
 
-def stage_seconds(job_s: float, saving_s: float, *, is_hurried: bool) -> float:
-    """`job_s` is the whole job's expected time. It `is_hurried` once a time limit is near."""
-    return max(0 if is_hurried else min(job_s / LEAST_STAGES, LONGEST_S), SHORTEST_S, SAVES_A_STAGE * saving_s)
+def stage_seconds(job_s: float, saving_s: float, longest_item_s: float, *, is_hurried: bool) -> float:
+    """`job_s` is the whole job's expected time. It `is_hurried` once a time limit is near.
+
+    The longest item may be the last to begin, so it shortens the stage.
+    """
+    most_s = LONGEST_S - min(longest_item_s, LONGEST_S) / 2
+    return max(0 if is_hurried else min(job_s / LEAST_STAGES, most_s), SHORTEST_S, SAVES_A_STAGE * saving_s)
 
 
 def least_items(slots: float, item_s: float) -> int:

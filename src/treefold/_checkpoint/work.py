@@ -155,7 +155,8 @@ class Work:
         return [each for each in entries if each is last or each not in others]
 
     def _match(self, entry: Entry, processors: set[str]) -> _Match | None:
-        for readings_left in reversed(range(_MOST_READINGS)):
+        seen = None
+        for _ in range(_MOST_READINGS):
             damage: list[Damaged] = []
             saves, match = list(entry.indexes(damage)), None
             for skipped in range(len(saves)):
@@ -166,8 +167,9 @@ class Work:
                     damage.append(error)
                 except (ValueError, TypeError, LookupError) as error:  # Anybody can make a checksum.
                     damage.append(Unreadable(f"{entry.path / saves[skipped][0]} is not understood ({error!r})"))
-            if not (damage and readings_left and list(entry.indexes([])) != saves):
+            if not damage or (saves, [*map(str, damage)]) == seen:  # Else its owner may be replacing or removing it.
                 break
+            seen = saves, [*map(str, damage)]
         self._damage += damage
         return match
 
@@ -299,7 +301,7 @@ class Work:
         if self._is_saved or not self._parts:
             return
         try:
-            if not self._entry.is_in_place():  # It has been closed, or somebody has cleared the folder.
+            if not self._entry.is_in_place():  # It has been closed, or somebody has removed it or its lock.
                 self._entry.release()
                 self._entry, self._has_entry, self._inherited = Folder(self._folder.path).new_entry(), False, None
             self._entry.commit(self._store())

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, Self
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import Entry, Folder
 from .._checkpoint.script import script
-from .._checkpoint.work import Merge, Work
+from .._checkpoint.work import Work
 from .._core import ranges
 from .._core.tree import Span
 from .._errors import EnvironmentMismatch, ImpureFunction, NotAssociative
@@ -31,6 +31,8 @@ class OtherKind(NamedTuple):
 
 
 News = Finished | OtherKind | BaseException
+MergeOnAWorker = Callable[[Callable[[], None], dict[Span, Any], Span], list[Any]]
+"""A `Merge` that first takes what it is to call, again and again, while it waits."""
 
 
 class Saver:
@@ -42,6 +44,9 @@ class Saver:
         self.notes: list[str] = []
         packed.on_unwatched = self._warn_of_no_evidence
         self._inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
+        self._news: list[News] = []
+        """What has been taken from the inbox, and is yet to be dealt with."""
+        self._added = 0
         self.waiting = 0
         """How many stages' values have come and are not saved yet. Only the driver's loop changes it."""
         self.items_saved = 0
@@ -93,13 +98,14 @@ class Saver:
         """It first saves what it has been given."""
         self._inbox.put(error)
 
-    def run(self, merge_on_a_worker: Merge, on_saved: Callable[[int], None]) -> Any:
+    def run(self, merge_on_a_worker: MergeOnAWorker, on_saved: Callable[[int], None]) -> Any:
         """It gives the root's value. `on_saved` is told how much of what was `put` has been dealt with."""
         self._packed.take_callers_settings()
         try:
-            on_saved(self._take([], merge_on_a_worker))
+            self._take(merge_on_a_worker, on_saved)
             while not (result := self.work.result()):
-                on_saved(self._take([self._inbox.get()], merge_on_a_worker))
+                self._news = self._news or [self._inbox.get()]
+                self._take(merge_on_a_worker, on_saved)
         except (ImpureFunction, NotAssociative):
             self.work.void()
             raise
@@ -111,11 +117,35 @@ class Saver:
             self.work.close()
         return result[0]
 
-    def _take(self, news: list[News], merge_on_a_worker: Merge) -> int:
-        began, work = time.monotonic(), self.work
+    def _take(self, merge_on_a_worker: MergeOnAWorker, on_saved: Callable[[int], None]) -> None:
+        def save_meanwhile() -> None:
+            if self._read_inbox() and all(isinstance(each, Finished) for each in self._news):
+                self._add_news()
+                self._save()
+                on_saved(0)
+
+        began, work, self._added = time.monotonic(), self.work, 0
+        self._read_inbox()
+        error = self._add_news()
+        work.merge(functools.partial(self._packed.merge_here, work.processor))
+        self._save()
+        if error:
+            raise error
+        self.last_s = time.monotonic() - began
+        work.merge(functools.partial(merge_on_a_worker, save_meanwhile))  # Each merge may have to wait for a core.
+        self._save()
+        self.items_saved = ranges.size(work.saved)
+        on_saved(self._added)
+
+    def _read_inbox(self) -> bool:
         with contextlib.suppress(queue.Empty):
             while True:
-                news.append(self._inbox.get_nowait())
+                self._news.append(self._inbox.get_nowait())
+        return bool(self._news)
+
+    def _add_news(self) -> BaseException | None:
+        """It gives the error that is to end the call after a last save, if there is one."""
+        news, self._news, work = self._news, [], self.work
         stages = [each for each in news if not isinstance(each, BaseException)]
         error = next((each for each in news if isinstance(each, BaseException)), None)
         if isinstance(error, ImpureFunction | NotAssociative):
@@ -124,22 +154,14 @@ class Saver:
             if isinstance(each, OtherKind):
                 work.start_again(each.processor)
                 self._note_resumed()
-                began = time.monotonic()
             else:
                 work.add(each.span, self._packed.value_of(each.root, each.span), each.processor)
         if self.is_over() and not self._packed.is_submitted:  # The items may have changed before they were digested.
             raise CancelledError
         if stages:
             self._packed.check()  # A job that resumes would not know what these stages' workers have found.
-        work.merge(functools.partial(self._packed.merge_here, work.processor))
-        self._save()
-        if error:
-            raise error
-        self.last_s = time.monotonic() - began
-        work.merge(merge_on_a_worker)  # That may have to wait for a core, so the parts were saved first.
-        self._save()
-        self.items_saved = ranges.size(work.saved)
-        return len(stages)
+        self._added += len(stages)
+        return error
 
     def _save(self) -> None:
         before = self.work.failure

@@ -382,7 +382,9 @@ class Stages:
         if self._job.cancelled():
             self._saver.note_delivery(False)
 
-    def _merge(self, packed: CheckpointedJob, operands: dict[Span, Any], span: Span) -> list[Any]:
+    def _merge(
+        self, packed: CheckpointedJob, meanwhile: Callable[[], None], operands: dict[Span, Any], span: Span
+    ) -> list[Any]:
         processor = self._saver.work.processor
 
         def start() -> None:
@@ -400,6 +402,8 @@ class Stages:
             if self._is_stopping or self._job.done():
                 return []
             self._post(start)
+            while not (merged._ended.wait(TICK_S) or merged.done()):
+                meanwhile()
             return [packed.value_of(merged.result(), span)]
         except CancelledError:  # the reason is on its way
             return []
