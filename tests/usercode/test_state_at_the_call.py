@@ -518,8 +518,9 @@ def test_builds_of_a_package_that_no_code_names_are_compared(install, tmp_path, 
         if not is_the_callers:
             sys.path.remove(str(tmp_path))
         cluster = stack.enter_context(treefold.Cluster(addresses, min_nodes=2))
-        with pytest.raises(treefold.EnvironmentMismatch, match=r"gains is [78] there and [78]"):
-            cluster.map_reduce(fn, operator.add, [("_module", "gains")] * 8)
+        with pytest.warns(UserWarning, match=r"sat the job out.*gains is [78] there and [78]"):
+            total = cluster.map_reduce(fn, operator.add, [("_module", "gains")] * 8)
+        assert total == 64 * 10**8 or (total == 56 * 10**7 and not is_the_callers)
         if is_the_callers:
             with pytest.warns(UserWarning, match="sit the job out"):
                 assert cluster.map_reduce(fn, operator.add, [("_module", "gains")] * 8) == 64 * 10**8

@@ -6,12 +6,13 @@ import threading
 import time
 from typing import Any, NamedTuple
 
+from treefold._call.builds import CallsBuilds
 from treefold._call.globals_at_submit import LARGEST_UNNAMED_BYTES, GlobalsAtSubmit, left_out, own_spaces
 from treefold._call.late_files import LateFiles
 from treefold._pack.code import Part, Shipment
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.modules import catalogue
-from treefold._pack.packages import Builds, builds_for
+from treefold._pack.packages import Builds
 from treefold._pack.packet import Packet, to_message
 from treefold._pack.settings import capture_variables, differing_variables
 from treefold._pack.working_folder import find
@@ -54,6 +55,7 @@ class Answers:
         self.files = LateFiles(first_files)
         self._bundles: dict[str, list[int]] = {}
         self.at_submit: GlobalsAtSubmit | None = None
+        self.calls_builds = CallsBuilds()
         self._called_at = time.monotonic()
         self.lock = threading.RLock()
 
@@ -70,6 +72,11 @@ class Answers:
     def age(self, token: str) -> float:
         """The seconds since the call."""
         return time.monotonic() - self._called_at
+
+    def builds(self, workers: Builds, imported: list[str], has_failed: bool, is_shared: bool) -> str:
+        # Replacing a worker for what it may not use would cost its other job the build that it began with.
+        self.calls_builds.callers(imported if is_shared else (top for top in workers if workers[top]))
+        return self.calls_builds.compare(workers, imported, has_failed)
 
     def file(self, module: str) -> list[int]:
         """The numbers of the bundles that a worker needs in order to import it."""
@@ -110,7 +117,7 @@ class Answers:
             reach = self._shipment.reach
             self._known = len(reach.modules), len(reach.strings)
             files = self.files.numbers_for(catalogue.bundle(reach.modules))
-            extras = files, capture_variables(reach.strings), builds_for(reach.modules)
+            extras = files, capture_variables(reach.strings), self.calls_builds.callers(reach.modules)
             self._later_parts.append(
                 [memoryview(b"".join(to_message(lambda beside: LaterPart(Packet.of(*part, beside), *extras))))]
             )

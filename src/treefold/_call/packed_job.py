@@ -44,7 +44,7 @@ from treefold._pack.manifest import Imports, Manifest
 from treefold._pack.mapped_files import MappedFiles
 from treefold._pack.modules import catalogue
 from treefold._pack.moment import InThread, Moment
-from treefold._pack.packages import builds_for, installed, is_library_module, requirements
+from treefold._pack.packages import Builds, by_distribution, core_builds, is_library_module
 from treefold._pack.packet import Packet, copy_memory, payload_for, to_message
 from treefold._pack.reach import Owner
 from treefold._pack.settings import (
@@ -134,8 +134,7 @@ class PackedJob:
 
         threads = options["threads_per_worker"]
         setups_name = getattr(setup, "__qualname__", setup is not None)  # Nothing undoes what it has set.
-        builds = builds_for([*shipment.reach.modules, *self.imported.copy()])
-        self.environment = f"{threads}:{catalogue.edits()}:{installed.upgrades}:{setups_name}".encode()
+        self.environment = f"{threads}:{catalogue.edits()}:{setups_name}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
         self._variables = inherited_variables() | capture_variables(shipment.reach.strings)
         self.variables = pickle.dumps(self._variables)
@@ -151,7 +150,7 @@ class PackedJob:
             standpoint=standpoint(),
             parts=[Packet.of(*part, beside) for part in parts],
             inline_items=self._pages.inline,
-            builds=builds,
+            builds=core_builds() | self._callers_builds(),
             page_items=self._pages.page_items,
             item_count=self.count,
             check_op=options["check_op"],
@@ -181,7 +180,10 @@ class PackedJob:
     def requirements(self) -> dict[str, str]:
         """The builds that a node must have. What is pickled or imported during the job can add to them."""
         with self._answers.lock:
-            return requirements([*self._shipment.reach.modules, *self.imported.copy()])
+            return by_distribution(self._callers_builds())
+
+    def _callers_builds(self) -> Builds:
+        return self._answers.calls_builds.callers([*self._shipment.reach.modules, *self.imported.copy()])
 
     def detach(self, copies: Copies) -> None:
         """Copy what could change while the job runs, and map the items to verify. Call it once the job fits."""
@@ -237,8 +239,8 @@ class PackedJob:
                 return to_message(lambda _: self._judge_changed_items(span, {*places}))
             case ("wrote_to_a_file",):
                 return to_message(lambda _: self.add_warning(_LOST_WRITE))
-            case ("imported", packages):
-                return to_message(lambda _: self.imported.update(packages))
+            case ("builds", _, imported, *_):
+                self.imported.update(imported)
             case ("imports",):
                 names = [name for name in list(sys.modules) if name in self._loaded_modules and is_library_module(name)]
                 job, own = self._manifest, self._answers.files.first_names

@@ -239,6 +239,10 @@ class CheckpointedJob(PackedJob):
         self._earlier_bad_items |= bad_items
         self.identity.adopt(facts)
         self._data_files.adopt(files)
+        builds = {key.removeprefix("library "): facts[key] for key in facts if key.startswith("library ")}
+        if self.is_watched:
+            builds |= {name: build for each in files for name, build in each.get("library", ())}
+        self._answers.calls_builds.adopt(builds)
 
     def forget_values(self) -> None:
         """The call starts again, so what it knew of its values so far is not true of its result."""

@@ -7,8 +7,8 @@ from collections.abc import Iterable
 from .._core.messages import NodeId
 from .._core.timings import HANDSHAKE_S, QUESTION_S
 from .._errors import EnvironmentMismatch
-from .._machine import canonical, core_versions, is_same_build
-from .._pack.packages import differences, installed
+from .._machine import canonical, core_versions
+from .._pack.packages import differences
 from .._waiting import seconds_until
 from .._wire.protocol import AskVersions, Versions, checksum_of
 from .links import Link
@@ -16,21 +16,6 @@ from .links import Link
 
 def mismatches(link: Link, requirements: dict[str, str]) -> str:
     return differences(core_versions() | requirements, link.facts.versions)
-
-
-def check_nodes(nodes: list[Link], requirements: dict[str, str], imported: Iterable[str]) -> None:
-    """Those that have mapped items must have the caller's builds, and each other's of what the caller lacks."""
-    only_theirs = sorted({*map(canonical, imported)} - requirements.keys())
-    for link in nodes:
-        first = nodes[0].facts
-        builds = (
-            (name, link.facts.versions.get(name, "missing"), first.versions.get(name, "missing"))
-            for name in only_theirs
-        )
-        others = (f"{name} is {a} there and {b} on {first.address}" for name, a, b in builds if not is_same_build(a, b))
-        if difference := mismatches(link, requirements) or ", ".join(others):
-            installed.upgrades += 1  # A worker tells only once of what it has imported, so these must go.
-            raise EnvironmentMismatch(f"node {link.facts.address} ran the job on other software: {difference}")
 
 
 def check_kinds(nodes: list[Link], foreseen: frozenset[str], used: Iterable[str]) -> None:

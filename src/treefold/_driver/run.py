@@ -23,6 +23,7 @@ from .._core.timings import ANSWER_S, DIAL_S, PATIENCE_S
 from .._core.tree import shifted
 from .._errors import JobTimeout
 from .._pack.buffers import Buffer
+from .._pack.packages import OTHER_SOFTWARE
 from .._python.frames import without_our_frames
 from .._report.model import Progress
 from .._wire.channel import Channel
@@ -32,7 +33,7 @@ from .._wire.protocol import AskStamp, Elsewhere, PullAnswer, PullChunks, PullPa
 from .._wire.streams import saying_later, send_value
 from . import reporting
 from .answer_relays import AnswerRelays
-from .builds import check_kinds, check_nodes, mismatches
+from .builds import check_kinds, mismatches
 from .chunking import serve_chunks
 from .collector import Collector
 from .job import Job, describe_error, fail
@@ -191,7 +192,7 @@ class Run:
                             parts = [] if request.have and request.have == digest(*parts) else parts
                         else:
                             parts = packed.moment.run(packed.answer, request.question)
-                            self._check_builds(packed)
+                            self._check_kinds(packed)
                 except Exception as error:
                     self.settle(functools.partial(_raise, error))
                     raise Cancelled from None
@@ -238,6 +239,9 @@ class Run:
                 packed.note_bad_items(shifted((0, admit.count), admit.first), errors)
             self.tally.result_bytes, self.tally.bad_items = len(root), packed.bad_items()
             packed.add_warning(self._kinds_warning)
+            for member in list(self.coordinator.members.values()):
+                if (reason := member.causes.get(Cause.FAILED, "")).startswith(OTHER_SOFTWARE):
+                    packed.add_warning(f"node {member.address} sat the job out, because {reason}")
             if packed.is_submitted:  # its last step may take long, and the round would seem to stand still
                 with contextlib.suppress(RuntimeError):  # the cluster has been closed
                     self._loop.call_soon_threadsafe(self._free_the_nodes, "succeeded")
@@ -251,18 +255,16 @@ class Run:
             self._free_the_nodes()
 
     def _deliver(self, packed: PackedJob, root: memoryview) -> Any:
-        self._check_builds(packed)
+        self._check_kinds(packed)
         if packed.is_submitted and not self.coordinator.admit.stage:  # a caller that waits does it
             self._links.wait_for_open_files(self.id, self._deadline)
         return packed.deliver(root)
 
-    def _check_builds(self, packed: PackedJob) -> None:
-        """A late page or global, or a worker's import, may have added to those that the job was admitted with."""
-        if (requirements := packed.requirements) != self._requirements or packed.imported:
+    def _check_kinds(self, packed: PackedJob) -> None:
+        """A late page or global, or a worker's import, may have added to the libraries that the job began with."""
+        if not self._libraries.issuperset(used := packed.requirements.keys() | packed.imported.copy()):
             members = [each for each in list(self.coordinator.members.values()) if each.work.items]
-            nodes, imported = [self._known_links[each.id] for each in members], packed.imported.copy()
-            check_nodes(nodes, requirements, imported)
-            check_kinds(nodes, self._libraries, [*requirements, *imported])
+            check_kinds([self._known_links[each.id] for each in members], self._libraries, used)
 
     def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed

@@ -19,15 +19,16 @@ from typing import Any
 import cloudpickle
 
 from treefold._environment import STARTED_AT_NS
-from treefold._errors import EnvironmentMismatch
-from treefold._machine import ALWAYS_COMPARED, Installs, build_of, canonical, installs, is_same_build
+from treefold._machine import ALWAYS_COMPARED, Installs, build_of, canonical, core_versions, installs, is_same_build
 
-Builds = dict[str, tuple[str, str]]
-"""By distribution: a module that it provides, and its build."""
+Builds = dict[str, dict[str, str]]
+"""By top-level module: the distributions that provide it, and their builds."""
+OTHER_SOFTWARE = "it has other software"
 SCRIPT = "__main__"
 SCRIPT_NAMES = (SCRIPT, "__mp_main__")
 """The second is its name in a process that `multiprocessing` has spawned."""
 _INSIDE_A_PACKAGE = re.compile(r"/(site|dist)-packages/[^/.]+/.")
+_TOP_OF_A_FILE = re.compile(r"^\w+(?=[/.])", re.MULTILINE)
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 
 
@@ -94,7 +95,7 @@ def _is_user_path(name: str, path: str) -> bool:
 def _installed_in(folder: str, *, own: bool) -> set[str]:
     """The top-level modules of the user's own distributions there, or of the others."""
     chosen = (each for each in importlib.metadata.distributions(path=[folder]) if _is_own(each) == own)
-    lines = (line for each in chosen for line in (each.read_text("RECORD") or "").splitlines())
+    lines = (line for each in chosen for line in _record(each).splitlines())
     return {top_of(Path(line.partition(",")[0]).parts[0]) for line in lines if line}
 
 
@@ -110,7 +111,16 @@ def _is_own(distribution: importlib.metadata.Distribution) -> bool:
 
 def requirements(modules: Iterable[str]) -> dict[str, str]:
     """The builds of the distributions that provide these modules, and of the loaded ones that those depend on."""
-    return {name: build for name, (_, build) in builds_for(modules).items()}
+    return by_distribution(builds_for(modules))
+
+
+def by_distribution(builds: Builds) -> dict[str, str]:
+    return {name: build for each in builds.values() for name, build in each.items()}
+
+
+def core_builds() -> Builds:
+    """Every job uses these."""
+    return {top: installed.builds(top) for top in ALWAYS_COMPARED[1:]}
 
 
 def builds_for(modules: Iterable[str]) -> Builds:
@@ -124,39 +134,46 @@ def builds_for(modules: Iterable[str]) -> Builds:
 @functools.lru_cache(maxsize=64)
 def _builds_for(tops: frozenset[str], modules_loaded: int) -> Builds:
     found: Builds = {}
-    pending = [(name, top) for top in sorted(tops) for name in _providers(top)]
+    pending = sorted(tops)
     while pending:
-        name, top = pending.pop()
-        if name not in found:
-            if (build := installed.build(name, top)) == "missing":  # Only a vendored copy has that name.
-                continue
-            found[name] = top, build
-            needs = ((need, need.replace("-", "_")) for need in _needs(name))
-            pending += (each for each in needs if is_library_module(each[1]) and _providers(each[0]))
+        if (top := pending.pop()) not in found and is_installed(top) and (builds := installed.builds(top)):
+            found[top] = builds
+            pending += filter(is_library_module, (need.replace("-", "_") for name in builds for need in _needs(name)))
     return found
+
+
+def is_installed(top: str) -> bool:
+    """Whether it is a library's module, and not a copy that another library keeps."""
+    spec = getattr(sys.modules[top], "__spec__", None) if top in sys.modules else importlib.util.find_spec(top)
+    return not (spec is None or is_user_spec(spec) or (spec.origin or "").startswith(installed.vendored))
 
 
 @functools.cache
 def _providers(top: str) -> list[str]:
-    top = top.replace("-", "_")
-    spec = getattr(sys.modules[top], "__spec__", None) if top in sys.modules else importlib.util.find_spec(top)
-    if spec is None or is_user_spec(spec) or (spec.origin or "").startswith(installed.vendored):
-        return []
     # Most distributions are named after their package, and the full search reads every installed file list.
-    with contextlib.suppress(importlib.metadata.PackageNotFoundError):
-        return [canonical(importlib.metadata.distribution(top).name)]
-    return [*map(canonical, _distributions().get(top, ()))]
+    found = [*importlib.metadata.distributions(name=top)][:1] or [each for each, tops in _modules() if top in tops]
+    return [canonical(entry["Name"]) for each in found if "Name" in (entry := each.metadata)]
+
+
+@functools.cache
+def _modules() -> list[tuple[importlib.metadata.Distribution, set[str]]]:
+    """`packages_distributions` takes too long for every new worker."""
+    return [
+        (each, {*(each.read_text("top_level.txt") or "").split()} or {*_TOP_OF_A_FILE.findall(_record(each))})
+        for each in importlib.metadata.distributions()
+    ]
+
+
+def _record(distribution: importlib.metadata.Distribution) -> str:
+    return distribution.read_text("RECORD") or ""
 
 
 @functools.cache
 def _needs(name: str) -> list[str]:
     """Its dependencies that are installed and not optional."""
-    requires = importlib.metadata.distribution(name).requires or ()
+    requires = next((each.requires for each in importlib.metadata.distributions(name=name)), None) or ()
     needs = [canonical(re.split(r"[^\w.-]", need)[0]) for need in requires if "extra" not in need]
     return [need for need in needs if any(importlib.metadata.distributions(name=need))]
-
-
-_distributions = functools.cache(importlib.metadata.packages_distributions)
 
 
 def added_folders() -> list[str]:
@@ -174,36 +191,42 @@ class _Installed:
         self.vendored: tuple[str, ...] = ()
         """Folders in which a package, such as ray, keeps copies of others. They are part of its own build."""
         self._on_disk: dict[str, str] = {}
-        self._loaded: dict[str, tuple[object, str]] = {}
-        """By distribution, with its module's spec, which a reload replaces."""
-        self.upgrades = 0
-        """How often a build has turned out to be another than before."""
-        self._last: dict[str, str] = {}
+        self._loaded: dict[str, tuple[object, dict[str, str]]] = {}
+        """By module, with its spec, which a reload replaces."""
 
     def look_again(self) -> None:
         if (now := installs([entry or "." for entry in sys.path])) != self._installs:
             self.vendored = tuple(os.path.join(folder, "") for folder, _ in now if _INSIDE_A_PACKAGE.search(folder))
             self._on_disk = {}
-            for cache in (_builds_for, _providers, _needs, _distributions, _installed_in, _is_user_path):
+            for cache in (_builds_for, _providers, _needs, _modules, _installed_in, _is_user_path):
                 cache.cache_clear()
             importlib.invalidate_caches()
             self._installs = now
 
-    def build(self, name: str, top: str) -> str:
-        """That of a distribution, which provides the module `top`."""
+    def builds(self, top: str) -> dict[str, str]:
+        """Those of the distributions that provide the module, as it was loaded or would be now."""
+        if top in ALWAYS_COMPARED:
+            return {top: core_versions()[top]} if top in ALWAYS_COMPARED[1:] else {}
         spec = getattr(sys.modules.get(top), "__spec__", None)
-        if spec is None or self._loaded.get(name, (None,))[0] is not spec:
-            self._loaded[name] = spec, self._read(name, top)
-        build = self._loaded[name][1]
-        self.upgrades += self._last.get(name, build) != build
-        self._last[name] = build
+        known_spec, builds = self._loaded.get(top, (None, {}))
+        if spec is None or spec is not known_spec or not builds:
+            builds = {name: self._in_use(name, top, build) for name, build in self.on_disk(top).items()}
+            self._loaded[top] = spec, builds
+        return builds
+
+    def on_disk(self, top: str) -> dict[str, str]:
+        return {name: build for name in _providers(top) if (build := self._read(name))}
+
+    def _read(self, name: str) -> str:
+        """It is empty if only a vendored copy has that name."""
+        if (build := self._on_disk.get(name)) is None:
+            path = [entry for entry in sys.path if not _INSIDE_A_PACKAGE.search(str(entry))]
+            found = importlib.metadata.distributions(name=name, path=path)
+            build = self._on_disk[name] = next(map(build_of, found), "")
         return build
 
-    def _read(self, name: str, top: str) -> str:
-        if name not in self._on_disk:
-            path = [entry for entry in sys.path if not _INSIDE_A_PACKAGE.search(str(entry))]
-            self._on_disk[name] = next(map(build_of, importlib.metadata.distributions(name=name, path=path)), "missing")
-        on_disk, own = self._on_disk[name], getattr(sys.modules.get(top), "__dict__", {}).get("__version__")
+    def _in_use(self, name: str, top: str, on_disk: str) -> str:
+        own = getattr(sys.modules.get(top), "__dict__", {}).get("__version__")
         # It may have been loaded before anything looked, and replaced since. Otherwise `__version__` is no guide.
         is_other = isinstance(own, str) and not on_disk.startswith(own.partition("+")[0])
         return str(own) if is_other and self._installed_at(name) > STARTED_AT_NS else on_disk
@@ -216,21 +239,10 @@ class _Installed:
 installed = _Installed()
 
 
-def differences(ours: Mapping[str, str], theirs: Mapping[str, str]) -> str:
-    """Between the caller's builds and a node's."""
+def differences(ours: Mapping[str, str], theirs: Mapping[str, str], where: str = "here") -> str:
+    """Between a job's builds and a node's."""
     return ", ".join(
-        f"{name} is {theirs.get(name, 'missing')} there and {build} here"
+        f"{name} is {theirs.get(name, 'missing')} there and {build} {where}"
         for name, build in ours.items()
         if not is_same_build(build, theirs.get(name, ""))
     )
-
-
-def check_builds(callers: Builds) -> None:
-    """In a worker, which has the last word: it may have loaded a build that its node no longer has."""
-    if callers:
-        installed.look_again()
-    own = {name: installed.build(name, top) for name, (top, _) in callers.items()}
-    if difference := differences({name: build for name, (_, build) in callers.items()}, own):
-        raise EnvironmentMismatch(
-            f"a worker has other software than the caller: {difference}. If that was installed just now, call again."
-        )

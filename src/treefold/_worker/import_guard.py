@@ -51,7 +51,8 @@ def current() -> "Guard | None":
     if guard is None or getattr(_passing, "is_on", False):
         return None
     tops = (name for name, function in callers() if function == "<module>")
-    return None if is_library_module(next(tops, "")) else guard
+    with _unguarded():  # Finding out may open files, which would lead here again.
+        return None if is_library_module(next(tops, "")) else guard
 
 
 def under_way() -> "Guard | None":

@@ -21,7 +21,7 @@ from treefold._pack.packages import is_user_spec, top_of
 from treefold._pack.settings import LIBRARIES, Settings, apply_settings
 from treefold._python.import_hooks import call_after_import, find_elsewhere
 from treefold._python.mentions import mentions
-from treefold._worker import files, generators, import_guard, leftovers, namespaces
+from treefold._worker import builds, files, generators, import_guard, leftovers, namespaces
 from treefold._worker.callers_folders import CallersFolders
 
 
@@ -124,12 +124,16 @@ class _Finder(importlib.abc.MetaPathFinder):
         if name not in self._files and (may_be_the_users or import_guard.is_traced()):
             spec = find_elsewhere(name, path, self)
             if spec and not is_user_spec(spec):
+                if not parent and name not in sys.stdlib_module_names:
+                    builds.note_import(name)
                 if name in _SET_UP and may_be_the_users:
                     return call_after_import(spec, functools.partial(self._set_up, name), _setting_up)
                 is_traced = import_guard.is_traced() and top_of(name) not in sys.stdlib_module_names
                 return call_after_import(spec, lambda: None, import_guard.in_a_librarys_import) if is_traced else spec
             if may_be_the_users:
                 self.fetch(name)
+            if not (spec or parent or name in self._files):
+                builds.note_failed_import(name)
         return self._spec(name, self._files[name], path) if name in self._files else None
 
     def _spec(self, name: str, file: ModuleFile, path: Any) -> ModuleSpec:

@@ -29,7 +29,6 @@ from treefold._pack.identity import Originals, Space, globals_of
 from treefold._pack.keys import KeyCheck
 from treefold._pack.left_behind import Unavailable
 from treefold._pack.manifest import Manifest
-from treefold._pack.packages import check_builds, is_library_module, top_of
 from treefold._pack.packet import Packet, Page, Payload, copy_memory, from_message
 from treefold._pack.pickling import Loader, complete_classes
 from treefold._pack.reach import Setting, label
@@ -44,6 +43,7 @@ from treefold._pack.tables import KeptTables
 from treefold._pack.variables import Variables, leaves
 from treefold._python.notes import note_place
 from treefold._values.arrays import Array
+from treefold._worker.builds import BuildCheck
 from treefold._worker.caches import KeptCaches, State
 from treefold._worker.environ import reads
 from treefold._worker.handles import Handles
@@ -65,16 +65,15 @@ _FORKED = "No code names it, and only the worker can fetch it, so use it once be
 
 kept_caches, _kept_tables = KeptCaches(), KeptTables()
 
-packages_told = set(sys.stdlib_module_names)
-"""Those that the caller has been told of, or that every worker has."""
-
 
 class LoadedJob(Originals):
     _in_force: ClassVar[Manifest | None] = None
     """The job whose settings the process has."""
     _undo_variables: ClassVar[dict[str, str | None]] = {}
 
-    def __init__(self, manifest: Manifest, variables: bytes, buffers: list[list[FileRange]], ask: Ask) -> None:
+    def __init__(
+        self, manifest: Manifest, variables: bytes, buffers: list[list[FileRange]], ask: Ask, builds: BuildCheck
+    ) -> None:
         super().__init__()
         self.manifest, self.inputs, self._ask = manifest, Inputs(buffers), ask
         self.on_new_variables: Callable[[Variables], None] = lambda variables: None
@@ -95,7 +94,7 @@ class LoadedJob(Originals):
         self.tables: list[tuple[bytes, Contents]] = []
         self.environment = with_absences(pickle.loads(variables) if variables else {})
         self._settled, self._other_variables = set(self.environment), set[str]()
-        self._builds, self._modules_checked = dict(manifest.builds), 0
+        self._builds = builds
         self._handles = Handles(EnvironmentMismatch if manifest.verified else NotSerializable)
         self._regions: list[memoryview] = []
         self._state = State()
@@ -116,8 +115,8 @@ class LoadedJob(Originals):
         try:
             size_thread_pools(manifest.threads)
             finder.callers_folders.add_to_search_path(manifest.search_path)
-            self._check_builds()
             finder.add(bytes(self._payload(manifest.files, self.inputs.read)))
+            self._builds.check()
             with self.namespaces.loading():
                 self.enter(with_warnings=False)
                 modules = len(sys.modules)
@@ -176,16 +175,6 @@ class LoadedJob(Originals):
             swap_variables(cls._undo_variables)
             cls._in_force, cls._undo_variables, reads.callers = None, {}, {}
 
-    def _check_builds(self, *, with_imports: bool = False) -> None:
-        """The caller compares the nodes' builds of what they turn out to import."""
-        if self._modules_checked != (count := len(sys.modules)):
-            check_builds(self._builds)
-            if with_imports:
-                if new := sorted(filter(is_library_module, {*map(top_of, list(sys.modules))} - packages_told)):
-                    self._ask("imported", new)
-                packages_told.update(new)
-                self._modules_checked = count
-
     def close(self) -> tuple[Inputs, list[Any]]:
         """Its inputs, and the cells and namespaces through which a function that something has kept could hold them."""
         # Its classes must still have their members.
@@ -222,7 +211,6 @@ class LoadedJob(Originals):
             self._handles.check(has_setup=bool(self.roots["setup"]))
             value = fold(items)
             self._made_up.check()
-            self._check_builds(with_imports=True)
             self._handles.check(has_setup=bool(self.roots["setup"]))
             if changed := contents.changes() + shared.changes():
                 self._ask("changed", span, changed)
@@ -379,7 +367,7 @@ class LoadedJob(Originals):
             (packet, bundles, variables, builds), beside = self._ask("part", self._parts)
             self._add_bundles(bundles)
             self._add_variables(variables)
-            self._builds, self._modules_checked = self._builds | builds, 0
+            self._builds.add_named(builds)
             known = {name for name, _ in self.namespaces.variables()}
             self._load_part(packet, beside.__getitem__, beside.__getitem__)
             self._note_state()

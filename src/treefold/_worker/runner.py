@@ -28,6 +28,7 @@ from treefold._partials.encoding import Encoded, encode
 from treefold._python import collector
 from treefold._supervision.protocol import Compute
 from treefold._values.compare import digest
+from treefold._worker.builds import BuildCheck
 from treefold._worker.descriptors import OpenFiles
 from treefold._worker.inputs import FileRange, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
@@ -74,6 +75,7 @@ class Runner:
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
         self.looks = Looks(self._manifest.standpoint, ask)
         self.open_files = OpenFiles()
+        self.builds = BuildCheck(self._manifest.builds, ask)
         self._variables = variables
         self._replaced: ranges.Ranges = []
         """The items that the driver has found at fault."""
@@ -204,7 +206,7 @@ class Runner:
             raise error
 
     def _load(self) -> LoadedJob:
-        self._jobs.append(job := LoadedJob(self._manifest, self._variables, self._buffers, self._ask))
+        self._jobs.append(job := LoadedJob(self._manifest, self._variables, self._buffers, self._ask, self.builds))
         job.start(self._position, check_op=self._manifest.check_op)
         if job.bad_items:
             job.bad_items.verdict = functools.partial(self._verdict, job)

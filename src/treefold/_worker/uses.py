@@ -15,10 +15,11 @@ from typing import Any
 from treefold._core.position import POSITION_BYTES, item_at
 from treefold._evidence import FOLDER, MISSING, SPECIAL, Use, events_in, inputs_among, state_of
 from treefold._libc import punch_hole
-from treefold._pack.packages import is_library_module, requirements, top_of
+from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import LIBRARIES, missing_folder
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
+from treefold._worker.builds import builds_of
 from treefold._worker.environ import reads
 from treefold._worker.importer import finder
 from treefold._worker.loaded import Ask
@@ -111,7 +112,7 @@ class Uses:
             return []
         specs = (getattr(module, "__spec__", None) for name, module in [*sys.modules.items()] if top_of(name) == top)
         paths = [spec.origin for spec in specs if spec and spec.has_location]
-        if all(path.startswith(self._first_path) for path in paths) and (builds := requirements([top])):
+        if all(path.startswith(self._first_path) for path in paths) and (builds := builds_of(top)):
             return [Use("library", *each) for each in builds.items()]
         return [Use("read", path, state_of("read", path)) for path in paths]
 

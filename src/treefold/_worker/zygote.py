@@ -18,6 +18,7 @@ from .._gpus import VISIBLE_GPUS
 from .._libc import adopt_orphans, die_with_parent
 from .._libraries import gpu_arrays
 from .._libraries.table import gpu_variables
+from .._machine import core_versions
 from .._python.collector import exempt_all_objects
 from .._signals import ignore_batch_warnings
 from .._supervision.orphans import end_all_children, end_orphans, mark_descendants
@@ -44,6 +45,7 @@ class Zygote:
         ignore_batch_warnings()
         adopt_orphans()
         ignore_binding()
+        core_versions()  # Workers have those that are loaded now, whatever pip does later.
         exempt_all_objects()
         try:
             with contextlib.suppress(ConnectionError):

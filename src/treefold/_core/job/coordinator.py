@@ -291,8 +291,12 @@ class Coordinator:
         if left:
             self._somebody_at = awake_now
         elif awake_now - self._somebody_at >= NO_NODES_S:
-            lost = ", ".join(sorted({member.address for member in self._fit()} | self._fit_earlier)[:10])
-            return errors.NoNodesLeft(f"every node has refused connections for {NO_NODES_S:.0f} s: {lost}")
+            lost = {member.address for member in self._fit()} | self._fit_earlier
+            newest = {member.address: member for member in self.members.values() if member.address in lost}
+            # Those that were started again, and cannot run the job any more.
+            if not (left := [each for each in newest.values() if each.causes.keys() == {Cause.UNFIT}]):
+                addresses = ", ".join(sorted(lost)[:10])
+                return errors.NoNodesLeft(f"every node has refused connections for {NO_NODES_S:.0f} s: {addresses}")
         if left and all(member.cause in (Cause.UNFIT, Cause.FAILED) for member in left) and not self._may_restart(now):
             reasons = "; ".join(f"{member.address}: {member.reason}" for member in left[:3])
             kinds = {member.status.failure.kind for member in left if member.status and member.status.failure}

@@ -1,0 +1,43 @@
+"""A call computes with one build of each distribution: the caller's, or else the first that a worker has loaded."""
+
+from collections.abc import Iterable
+
+from treefold._errors import EnvironmentMismatch
+from treefold._pack.packages import Builds, builds_for, by_distribution, core_builds, differences
+
+
+class CallsBuilds:
+    """It keeps the first that it hears of each, since pip may replace any while the call runs."""
+
+    def __init__(self) -> None:
+        core = core_builds()
+        self._builds = by_distribution(core)
+        self._providers = {top: [*builds] for top, builds in core.items()}
+        """The distributions of each top-level module. One that workers do without has none."""
+        self._callers = {*core}
+
+    def adopt(self, builds: dict[str, str]) -> None:
+        """Those that have made a checkpoint's values."""
+        self._builds = builds | self._builds
+
+    def callers(self, modules: Iterable[str]) -> Builds:
+        """Those of the modules that the caller has, and of what they depend on."""
+        self._callers.update(found := builds_for(modules))
+        return {top: self._first(top, builds) for top, builds in found.items()}
+
+    def compare(self, workers: Builds, imported: list[str], has_failed: bool) -> str:
+        """How a worker's differ. A task that has failed for want of a module does not make the others do without."""
+        found = []
+        for top, theirs in workers.items():
+            if theirs or top in self._providers or not has_failed:
+                ours = self._first(top, theirs)
+                if theirs and not ours:
+                    if top in self._callers and top in imported:
+                        raise EnvironmentMismatch(f"some nodes ran the job without {top}. They sit out the next call.")
+                    ours = dict.fromkeys(theirs, "missing")
+                found.append(differences(ours, theirs, "here" if top in self._callers else "where the job began"))
+        return ", ".join(dict.fromkeys(filter(None, found)))
+
+    def _first(self, top: str, builds: dict[str, str]) -> dict[str, str]:
+        self._builds = builds | self._builds
+        return {name: self._builds[name] for name in self._providers.setdefault(top, [*builds])}

@@ -1,0 +1,171 @@
+"""A call computes with one build of each package, whatever is installed while it runs."""
+
+import collections
+import contextlib
+import fcntl
+import operator
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+import treefold
+
+
+def install(site, version):
+    site.mkdir(exist_ok=True)
+    for old in site.glob("solver-*"):
+        shutil.rmtree(old)
+    (site / "solver.py").write_text(f"BUILD = {version}")
+    (info := site / f"solver-{version}.dist-info").mkdir()
+    (info / "METADATA").write_text(f"Metadata-Version: 2.1\nName: solver\nVersion: {version}\n")
+    (info / "RECORD").write_text("solver.py,,\n")
+    os.utime(site, ns=(version * 10**9,) * 2)  # The file system's clock may not have moved.
+
+
+@pytest.fixture
+def start_node(monkeypatch):
+    """It has one worker, and `site` first on its path."""
+    monkeypatch.setenv("TREEFOLD_KEY", secrets.token_hex(32))
+    with contextlib.ExitStack() as stack:
+
+        def start(site, listen="127.0.0.1:0"):
+            site.mkdir(exist_ok=True)
+            path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
+            variables = os.environ | {"PYTHONPATH": path, "PYTHONDONTWRITEBYTECODE": "1"}
+            command = [sys.executable, "-m", "treefold", "node", "--listen", listen, "--workers=1"]
+            node = stack.enter_context(subprocess.Popen(command, env=variables, stdout=subprocess.PIPE, text=True))
+            stack.callback(node.send_signal, signal.SIGINT)
+            node.address = node.stdout.readline().split()[-1]
+            return node
+
+        yield start
+
+
+def pausing_at(item, folder):
+    """An `fn` that waits in that item, after its import, until the gate is closed."""
+
+    def fn(i):
+        import solver
+
+        if i == item:
+            with open(folder / "pid", "w") as file:
+                print(os.getpid(), file=file)
+            with open(folder / "gate") as gate:  # A checkpoint sees no change in it.
+                fcntl.flock(gate, fcntl.LOCK_SH)
+        return collections.Counter([solver.BUILD])
+
+    return fn
+
+
+def paused_worker(job, folder):
+    while not ((folder / "pid").exists() and (pid := (folder / "pid").read_text())):
+        assert not job.done(), job.result()
+        time.sleep(0.01)
+    return int(pid)
+
+
+@pytest.fixture
+def gate(tmp_path):
+    with open(tmp_path / "gate", "w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield file
+
+
+@pytest.mark.parametrize("item", [0, 5])
+@pytest.mark.parametrize("is_the_callers", [True, False])
+@pytest.mark.parametrize("has_checkpoint", [True, False])
+def test_a_job_whose_workers_have_loaded_the_old_build_finishes(
+    start_node, gate, tmp_path, monkeypatch, item, is_the_callers, has_checkpoint
+):
+    install(site := tmp_path / "site", 1)
+    if is_the_callers:
+        monkeypatch.syspath_prepend(site)
+    with treefold.Cluster(start_node(site).address) as cluster:
+        checkpoint = tmp_path / "saved" if has_checkpoint else None
+        job = cluster.submit(fn := pausing_at(item, tmp_path), operator.add, range(16), checkpoint=checkpoint)
+        paused_worker(job, tmp_path)
+        install(site, 2)
+        gate.close()
+        assert job.result() == {1: 16}
+        assert cluster.map_reduce(fn, operator.add, range(16), checkpoint=checkpoint) == {2: 16}
+
+
+@pytest.mark.parametrize("fault", ["worker", "node"])
+def test_a_new_worker_with_the_new_build_adds_nothing_to_the_sum(start_node, gate, tmp_path, fault):
+    install(site := tmp_path / "site", 1)
+    node = start_node(site)
+    with treefold.Cluster(node.address) as cluster:
+        checkpoint = tmp_path / "saved" if fault == "node" else None
+        job = cluster.submit(pausing_at(8, tmp_path), operator.add, range(16), checkpoint=checkpoint)
+        worker = paused_worker(job, tmp_path)
+        install(site, 2)
+        if fault == "node":
+            node.send_signal(signal.SIGINT)
+            node.wait()
+            start_node(site, node.address)
+        else:
+            os.kill(worker, signal.SIGKILL)
+        gate.close()
+        with pytest.raises(treefold.EnvironmentMismatch, match="solver is 2 there and 1 where the job began"):
+            job.result()
+
+
+def test_a_node_that_is_upgraded_during_a_job_sits_out(start_node, tmp_path, monkeypatch):
+    def fn(_):
+        import solver
+
+        Path(solver.__file__).with_name("pid").write_text(str(os.getpid()))
+        while not os.path.exists(tmp_path / "go") and solver.BUILD == 1:
+            time.sleep(0.01)
+        return solver.BUILD
+
+    for name in "kept", "upgraded":
+        install(tmp_path / name, 1)
+    monkeypatch.syspath_prepend(tmp_path / "kept")
+    addresses = [start_node(tmp_path / name).address for name in ("kept", "upgraded")]
+    with treefold.Cluster(addresses, min_nodes=2) as cluster, pytest.warns(UserWarning, match="solver is 2 there"):
+        job = cluster.submit(fn, operator.add, range(16))
+        worker = paused_worker(job, tmp_path / "upgraded")
+        install(tmp_path / "upgraded", 2)
+        os.kill(worker, signal.SIGKILL)
+        while not (job.done() or (job._progress and job._progress.nodes == 1)):
+            time.sleep(0.01)
+        (tmp_path / "go").touch()
+        assert job.result() == 16
+
+
+def test_nodes_with_and_without_an_optional_package_do_not_mix(start_node, tmp_path):
+    def fn(_):
+        os.makedirs(tmp_path / "begun" / str(os.getpid()), exist_ok=True)
+        while len(os.listdir(tmp_path / "begun")) < 2:
+            time.sleep(0.01)
+        try:
+            import solver
+        except ImportError:
+            return collections.Counter([0])
+        return collections.Counter([solver.BUILD])
+
+    install(tmp_path / "with", 1)
+    addresses = [start_node(tmp_path / name).address for name in ("with", "without")]
+    with treefold.Cluster(addresses, min_nodes=2) as cluster, pytest.warns(UserWarning, match="solver is"):
+        assert cluster.map_reduce(fn, operator.add, range(8)) in ({0: 8}, {1: 8})
+
+
+@pytest.mark.parametrize("name", ["numpy", "cloudpickle", "treefold"])
+def test_a_new_zygote_with_another_build_is_refused(start_node, tmp_path, name):
+    node = start_node(tmp_path)
+    with treefold.Cluster(node.address) as cluster:
+        zygote = cluster.map_reduce(lambda _: os.getppid(), max, range(1))
+        (info := tmp_path / f"{name}-99.dist-info").mkdir()
+        (info / "METADATA").write_text(f"Metadata-Version: 2.1\nName: {name}\nVersion: 99\n")
+        assert cluster.map_reduce(abs, max, range(3)) == 2
+        os.kill(zygote, signal.SIGKILL)
+        with pytest.raises(treefold.EnvironmentMismatch, match=f"{name} is 99 there"):
+            cluster.map_reduce(abs, max, range(3))
