@@ -22,6 +22,12 @@ def mark_descendants(worker: int) -> None:
         resource.setrlimit(_RLIMIT_LOCKS, (_FIRST_MARK + worker, resource.getrlimit(_RLIMIT_LOCKS)[1]))
 
 
+def unmark(pid: int) -> None:
+    """Its orphans then count for no worker, and end with their process group."""
+    with contextlib.suppress(OSError):
+        resource.prlimit(pid, _RLIMIT_LOCKS, (0, resource.getrlimit(_RLIMIT_LOCKS)[1]))
+
+
 def end_orphans(dead: Collection[int], spared: Collection[int]) -> set[int]:
     """Reap orphans, and kill those of `dead` workers. Returns the workers that still have some."""
     while True:

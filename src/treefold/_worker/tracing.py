@@ -12,12 +12,15 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._environment import VARIABLES_AT_START
+from treefold._supervision.orphans import unmark
 from treefold._worker.system_calls import MACHINES, install_filter, names_of_calls
 from treefold._worker.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
 
 _PR_SET_PTRACER, _LEAKS = 0x59616D61, "LSAN_OPTIONS"
 _PROGRAM = """
-import sys
+import posix, sys
+if posix.fork():  # Before it grows, since a child counts as the worker's memory.
+    posix._exit(0)
 package = sys.modules["treefold"] = type(sys)("treefold")  # Its own text would import numpy.
 package.__path__ = [sys.argv[1]]
 from treefold._worker.tracer import become_the_tracer
@@ -147,7 +150,9 @@ def _check_the_machine() -> None:
 def _spawn(arrivals: int, replies: int) -> int:
     """A fork would run the libraries' hooks, and keep the job's memory in use."""
     actions = [(os.POSIX_SPAWN_DUP2, arrivals, 0), (os.POSIX_SPAWN_DUP2, replies, 1)]
-    return os.posix_spawn(_COMMAND[0], _COMMAND, VARIABLES_AT_START, file_actions=actions)
+    child = os.posix_spawn(_COMMAND[0], _COMMAND, VARIABLES_AT_START, file_actions=actions)
+    unmark(child)  # It is small and mostly brief, and no job is to fail for its memory.
+    return child
 
 
 def _send(request: tuple[Any, ...]) -> list[Any]:
