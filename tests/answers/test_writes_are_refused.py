@@ -1,6 +1,7 @@
 """A write to captured state ends the job with advice that fits it. A read never does, whatever it fills."""
 
 import operator
+import textwrap
 
 import pytest
 from program_tables import LAYOUTS, Check, Program, table
@@ -37,6 +38,11 @@ def last(i):
 def fn(i):
     last(i)[:] += i + 1
     return float(last(i).sum())
+"""
+NUMBA = """
+# needs: numba
+import numba
+seed, draw = numba.njit(lambda i: np.random.seed(i)), numba.njit(lambda: np.random.random())
 """
 
 # Each has the words of its message, and whether that may offer scratch=.
@@ -84,6 +90,9 @@ WRITES = {
         "`numpy.random`",
         False,
     ),
+    "draw under numba": (NUMBA + "fn = lambda i: draw()", "`numpy.random` under numba", False),
+    "the same after a seed outside": (NUMBA + "fn = lambda i: np.random.seed(i) or draw()", "under numba", False),
+    "the same before a seed": (NUMBA + "fn = lambda i: [draw(), seed(i)]", "under numba", False),
     "another item's seed": (
         "def fn(i):\n    if i != 701:\n        random.seed(0), random.seed(i)\n    return random.random()\n"
         "items = range(1000)",
@@ -252,6 +261,18 @@ NO_WRITES = {
     + " or {late.Mode(3).value}\nfn = lambda i: sum(seen())",
     "cached factory": "make = functools.cache(lambda n: lambda x, w=[n]: x * w[0])\nfn = lambda i: make(i % 3)(i)",
     "some items seed": "fn, items = lambda i: i % 3 and (random.seed(i) or random.randrange(9)), range(1000)",
+    "seeded under numba": NUMBA + "fn = lambda i: [seed(i % 2), draw()]",
+    "seeded in a parallel loop": NUMBA
+    + textwrap.dedent("""
+        @numba.njit(parallel=True)
+        def walks(i):
+            steps = np.empty(4)
+            for k in numba.prange(4):
+                random.seed(i + k)
+                steps[k] = random.random()
+            return steps
+        fn = lambda i: [walks(i)]
+    """),
     "state that is set": "one = random.Random(1).getstate()\nfn = lambda i: [random.setstate(one), random.random()]",
     "seeded and put back": """
         def fn(i):

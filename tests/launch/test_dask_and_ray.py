@@ -1,5 +1,6 @@
 """`from_dask` and `from_ray` on real clusters of a head and two hosts of four cores, which have no route out."""
 
+import concurrent.futures
 import contextlib
 import functools
 import operator
@@ -170,6 +171,20 @@ def test_dask_gives_what_is_free_to_one_caller_at_a_time():
 
         site.bed.pause(2)
         assert callers[0].run(open_cluster, system, workers=1, connect_timeout=10) == [1]
+
+
+def take_turns_from_two_threads(system):
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        return [*pool.map(take_a_turn, [system] * 2)]
+
+
+def test_ray_gives_what_is_free_to_one_caller_at_a_time():
+    pytest.importorskip("ray")
+    with fresh_site(3) as site:
+        (system := Ray()).start(site)
+        (caller := site.driver()).run(system.join)
+        for _ in range(3):
+            assert caller.run(take_turns_from_two_threads, system) == [45, 45]
 
 
 def queue_long_tasks():

@@ -84,6 +84,8 @@ KINDS = {
         ("hdf5", lambda file: file, lambda file, i: file["line/shots"][i] * file["line"].attrs["gain"]),
         ("hdf5", lambda file: file["line"], lambda group, i: group["shots"][i]),
         ("hdf5", lambda file: file["line/shots"].astype("i2"), lambda shots, i: shots[i] // 2),
+        ("hdf5", lambda file: file["line"].attrs, lambda header, i: header["gain"] * i),
+        ("hdf5", lambda file: [file.attrs, file["line/shots"].attrs], lambda headers, i: len(headers[i % 2])),
         ("netcdf", lambda file: file["line"], lambda group, i: group["shots"][i]),
         ("netcdf", lambda file: file.set_auto_scale(False) or file["line/shots"], lambda shots, i: shots[i]),
         ("segy", lambda file: file, lambda file, i: file.iline[file.ilines[i]] * file.header[i][193]),
@@ -96,6 +98,35 @@ def test_a_read_only_file_and_its_parts(cluster, tmp_path, kind, part_of, read):
     with opened(write(tmp_path / "a")) as file:
         part = part_of(file)
         same_as_the_loop(cluster, lambda i: read(part, i))
+
+
+def test_a_part_of_an_hdf5_file_that_cannot_be_opened_again(cluster, tmp_path):
+    with open_hdf5(write_hdf5(tmp_path / "a")) as file:
+        axes = file["line/shots"].dims
+        with pytest.raises(treefold.NotSerializable, match="axes"):
+            cluster.map_reduce(lambda i: len(axes), max, range(4))
+
+
+@pytest.mark.parametrize("old_name", [None, "kept.nc"])
+def test_xarray_never_reads_the_file_that_replaced_its_own(cluster, tmp_path, old_name):
+    xr, path = pytest.importorskip("xarray"), tmp_path / "model.nc"
+    pytest.importorskip("netCDF4")
+    xr.Dataset({"v": ("x", np.arange(4.0))}).to_netcdf(path)
+    xr.Dataset({"v": ("x", np.arange(4.0) + 10)}).to_netcdf(tmp_path / "next.nc")
+    with xr.open_dataset(path) as old:
+        same_as_the_loop(cluster, lambda i: old["v"][i])
+        if old_name:
+            os.rename(path, tmp_path / old_name)
+        os.replace(tmp_path / "next.nc", path)
+        with pytest.raises(treefold.NotSerializable, match="replaced"):
+            same_as_the_loop(cluster, lambda i: old["v"][i])
+        with xr.open_dataset(path) as new:
+            same_as_the_loop(cluster, lambda i: new["v"][i])
+            if not old_name:
+                with pytest.raises(treefold.NotSerializable, match="replaced"):
+                    same_as_the_loop(cluster, lambda i: old["v"][i])
+            old.load()
+            same_as_the_loop(cluster, lambda i: new["v"][i] - old["v"][i])
 
 
 OPEN_TWICE = """

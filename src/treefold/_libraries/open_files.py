@@ -5,6 +5,7 @@ import contextlib
 import importlib
 import operator
 import os
+import pickle
 import re
 import sys
 import weakref
@@ -44,6 +45,24 @@ def reopen_hdf5(group_or_dataset: Any, _: InstancesOf) -> Any:
         path = real_path
     whole = _open_file(path, os.fstat(descriptor), _open_hdf5, file.id.get_access_plist().get_cache()[1:])
     return operator.getitem, ((whole,), 0) if type(group_or_dataset) is type(file) else (whole, group_or_dataset.name)
+
+
+def refuse_hdf5_identifier(_: Any) -> Any:
+    """Its own pickle cannot be loaded."""
+    raise pickle.PicklingError("it is a part of an open HDF5 file. Capture the file, group or dataset instead.")
+
+
+def reopen_hdf5_attributes(attributes: Any, instances_of: InstancesOf) -> Any:
+    h5py = sys.modules["h5py"]
+    if not attributes._id.valid:
+        raise TypeError(_UNKNOWN)
+    kind = {h5py.h5d.DatasetID: h5py.Dataset, h5py.h5g.GroupID: h5py.Group}.get(type(attributes._id), h5py.Datatype)
+    _, (whole, name) = reopen_hdf5(kind(attributes._id), instances_of)
+    return _attributes_at, (whole, name)
+
+
+def _attributes_at(file: Any, name: str) -> Any:
+    return file[name].attrs
 
 
 def _open_hdf5(path: str, slots: int, nbytes: int, w0: float) -> Any:

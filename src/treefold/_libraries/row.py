@@ -1,6 +1,6 @@
 """What can be known about a library. Each field has the value for one that needs nothing."""
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Set
 from typing import Any, NamedTuple
 
 Reducer = Callable[[Any], Any]
@@ -39,7 +39,7 @@ class GlobalGenerator(NamedTuple):
     """Those that offer the function that seeds it."""
     function: str
     read_state: Callable[[], object]
-    restore: str
+    restore: str = ""
     """Their function that sets its whole state."""
     tell_seed: str = ""
 
@@ -75,13 +75,18 @@ class Library(NamedTuple):
     """For a class and its subclasses: the fields that a read changes, though they were set or are public."""
     after_job: Callable[[Any], None] | None = None
     """It makes the library let go of a job's files and memory."""
+    forget: Callable[[Any], None] | None = None
+    """It empties the library's caches of what the user's code and files gave, so that no other job gets that."""
+    extensions: Callable[[Any, Set[str], Set[str]], Iterable[str]] = lambda module, names, modules: ()
+    """Given the names and modules in a job's code: the modules that have registered something that it uses."""
     readers: Collection[str] = ()
     """Its generators that change nothing and never refill what they have yielded, so their items need no copies."""
     on_import: Callable[[Any, WorkerFacts], None] | None = None
     """It adapts the module to a worker."""
     guard_files: Callable[[Any, FileGuard], None] | None = None
     """For one that opens files in compiled code: it makes the module ask first."""
-    global_generator: Callable[[Any], GlobalGenerator] | None = None
+    global_generator: Callable[[Any], Mapping[str, GlobalGenerator]] | None = None
+    """Its global generators, by the name of the module that a user draws from."""
     has_own_pool: bool = False
     """Whether it has a thread pool that threadpoolctl cannot see, with `get_num_threads` and `set_num_threads`."""
     is_compiler: bool = False

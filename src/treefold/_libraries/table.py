@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 from typing import Any
 
 import numpy as np
@@ -15,6 +15,7 @@ from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array
 from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series
 from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
 from treefold._libraries.expressions import adapt_numexpr, adapt_pandas
+from treefold._libraries.extensions import accessors, hdf5_filters
 from treefold._libraries.file_events import adapt_h5py, adapt_segyio
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
 from treefold._libraries.lazy import decimal_settings, devito_data, devito_parameters, never_written, unread_xarray_data
@@ -26,7 +27,14 @@ from treefold._libraries.numba import (
     reduce_typed_dict,
     reduce_typed_list,
 )
-from treefold._libraries.open_files import reopen_hdf5, reopen_netcdf, reopen_segy
+from treefold._libraries.numba_generators import numbas_generators
+from treefold._libraries.open_files import (
+    refuse_hdf5_identifier,
+    reopen_hdf5,
+    reopen_hdf5_attributes,
+    reopen_netcdf,
+    reopen_segy,
+)
 from treefold._libraries.row import Library, Recipe
 from treefold._libraries.torch import (
     get_torch,
@@ -37,6 +45,7 @@ from treefold._libraries.torch import (
     set_torch_in_thread,
     torchs_generator,
 )
+from treefold._libraries.xarray_files import close_xarrays_files, reduce_file_manager
 
 _PLAIN = Library()
 
@@ -100,6 +109,22 @@ def let_go() -> None:
             row.after_job(module)
 
 
+def forget() -> None:
+    """Call it before a job's code runs after another's."""
+    for module, row in imported():
+        if row.forget:
+            row.forget(module)
+
+
+def extensions_in_use(names: Set[str], modules: Set[str]) -> list[str]:
+    """The modules that code with these names and modules needs for what they register."""
+    found = []
+    for module, row in imported():
+        with contextlib.suppress(AttributeError):  # Another release may keep them otherwise.
+            found += [each for each in row.extensions(module, names, modules) if row_of(each) is not row]
+    return found
+
+
 def gpu_mark(obj: Any) -> Any:
     mark_of = row_of(type(obj).__module__).gpu_mark
     return mark_of and mark_of(obj)
@@ -154,11 +179,11 @@ _JAX = (
 _DEVITO = ("language", "opt", "safe-math", "log-level")
 
 
-def _close_xarrays_files(_: Any) -> None:
-    """xarray would keep them open, and so locked against the caller."""
-    if manager := sys.modules.get("xarray.backends.file_manager"):
-        while manager.FILE_CACHE:
-            manager.FILE_CACHE.popitem()[1].close()
+def _forget_lines(linecache: Any) -> None:
+    """An entry without a time is not from a file."""
+    for path, entry in list(linecache.cache.items()):
+        if len(entry) > 1 and entry[1] is not None:
+            linecache.cache.pop(path, None)
 
 
 TABLE = {
@@ -172,6 +197,8 @@ TABLE = {
     "statsmodels": Library(lazy_fields={"ModelData": ["predict_start", "predict_end", "predict_dates"]}),
     "uncertainties": Library(lazy={"LinearCombination": never_written}, has_users_keys=True),
     "cftime": Library(lazy={"datetime": never_written}),  # It keeps its day of the week and of the year.
+    "sympy": Library(forget=lambda sympy: sympy.core.cache.clear_cache()),
+    "linecache": Library(forget=_forget_lines),
     "numexpr": Library(on_import=adapt_numexpr),
     "decimal": Library(lazy={"Context": decimal_settings}),
     "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),
@@ -190,7 +217,7 @@ TABLE = {
     ),
     "cupy": Library(reducers={"ndarray": reduce_cupy_array}, gpu_mark=mark_of_cupy_array),
     "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value))._replace(
-        readers=("DataFrame.iterrows",), on_import=adapt_pandas
+        readers=("DataFrame.iterrows",), on_import=adapt_pandas, extensions=accessors
     ),
     "sklearn": Library(
         lambda sklearn: sklearn.get_config(),
@@ -201,8 +228,10 @@ TABLE = {
     "xarray": Library(
         lambda xr: dict(xr.get_options()),
         lambda xr, options: xr.core.options.OPTIONS.update(options),
-        lazy={"MemoryCachedArray": unread_xarray_data},
-        after_job=_close_xarrays_files,
+        reducers={"CachingFileManager": reduce_file_manager},
+        lazy={"MemoryCachedArray": unread_xarray_data, "CachingFileManager": never_written},
+        after_job=close_xarrays_files,
+        extensions=accessors,
     ),
     "jax": _options(
         lambda jax: ((name, getattr(jax.config, name, None)) for name in (f"jax_{each}" for each in _JAX.split("|"))),
@@ -252,6 +281,7 @@ TABLE = {
     "numba": Library(
         reducers={"List": reduce_typed_list, "Dict": reduce_typed_dict},
         on_import=adapt_numba,
+        global_generator=numbas_generators,
         has_own_pool=True,
         is_compiler=True,
         recipe_of=recipe_of_numba_kernel,
@@ -260,7 +290,11 @@ TABLE = {
         only_peeks_at_modules=True,
     ),
     "h5py": Library(
-        handles=dict.fromkeys(("File", "Group", "Dataset"), reopen_hdf5), on_import=adapt_h5py, guard_files=guard_h5py
+        base_reducers={"ObjectID": refuse_hdf5_identifier},
+        handles=dict.fromkeys(("File", "Group", "Dataset"), reopen_hdf5) | {"AttributeManager": reopen_hdf5_attributes},
+        on_import=adapt_h5py,
+        guard_files=guard_h5py,
+        extensions=hdf5_filters,
     ),
     "segyio": Library(lazy={"SegyFile": never_written}, on_import=adapt_segyio, guard_files=guard_segyio),
     "_segyio": Library(handles={"segyfd": reopen_segy}),

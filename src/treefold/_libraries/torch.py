@@ -206,7 +206,7 @@ def is_torch_generator(kind: type) -> bool:
     return kind is getattr(sys.modules.get("torch"), "Generator", None)
 
 
-def torchs_generator(torch: Any) -> GlobalGenerator:
+def torchs_generator(torch: Any) -> dict[str, GlobalGenerator]:
     def state() -> object:
         """There are no generators of GPUs until CUDA has started, and this must not start it."""
         # Under a transform or a mode of the user's, such as `torch.func.grad`, `numpy` would give a wrapper's data.
@@ -214,7 +214,7 @@ def torchs_generator(torch: Any) -> GlobalGenerator:
             on_cpu = torch.get_rng_state().numpy().tobytes()
         return on_cpu, sum(each.get_offset() for each in torch.cuda.default_generators)
 
-    return GlobalGenerator([torch, torch.random], "manual_seed", state, "set_rng_state", "initial_seed")
+    return {"torch": GlobalGenerator([torch, torch.random], "manual_seed", state, "set_rng_state", "initial_seed")}
 
 
 def reload_script_function(function: Any, _: object) -> Any:

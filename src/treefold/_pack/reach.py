@@ -11,6 +11,7 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from treefold._libraries.table import extensions_in_use
 from treefold._pack.arrays import LARGE_BYTES
 from treefold._pack.identity import Space, globals_of, module_space
 from treefold._pack.left_behind import Unavailable
@@ -188,6 +189,10 @@ class Reach:
                 yield from ((None, name, value) for _, name, value in self.unsent(space, submodules))
             elif not is_user_module(space) or can_be_emptied(sys.modules[str(space)]):
                 yield from self.unsent(space, names)
+        for name in extensions_in_use(self.names, self.modules):
+            if name not in self.loaded_modules and name != SCRIPT and name in sys.modules:
+                self.add_module(name)
+                yield None, "", sys.modules[name]
         for kind in list(self.classes) if "__subclasses__" in self.names else ():
             if kind not in self._ordered and not issubclass(kind, type):
                 self._ordered.add(kind)

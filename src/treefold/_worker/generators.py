@@ -5,7 +5,7 @@ import ctypes
 import functools
 import pickle
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -74,12 +74,13 @@ _seeded: set[_Generator] = set()
 
 
 def install() -> None:
-    add("random", GlobalGenerator([random], "seed", random.getstate, "setstate"))
-    add("numpy.random", GlobalGenerator([np.random], "seed", _numpy_state, "set_state"))
+    add("random", {"random": GlobalGenerator([random], "seed", random.getstate, "setstate")})
+    add("numpy.random", {"numpy.random": GlobalGenerator([np.random], "seed", _numpy_state, "set_state")})
 
 
-def add(library: str, generator: GlobalGenerator) -> None:
-    _generators[library] = _Generator(generator)
+def add(library: str, generators: Mapping[str, GlobalGenerator]) -> None:
+    for name, each in generators.items():
+        _generators[f"`{name}`" if name == library else f"`{name}` under {library}"] = _Generator(each)
 
 
 def watching(fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
@@ -116,4 +117,4 @@ def not_counted() -> Iterator[None]:
 
 def unseeded_draws() -> list[str]:
     """The generators that have had any since `begin_task`."""
-    return [f"{GLOBAL}`{name}`" for name, each in _generators.items() if each.look()]
+    return [GLOBAL + name for name, each in _generators.items() if each.look()]

@@ -1,0 +1,67 @@
+"""The files that xarray has open. It pickles only their paths, which may have come to mean other files."""
+
+import contextlib
+import functools
+import os
+import sys
+from typing import Any
+
+from treefold._errors import NotSerializable
+
+_KEEP_A_DESCRIPTOR = ("netCDF4", "h5netcdf")
+
+
+def close_xarrays_files(_: Any) -> None:
+    """xarray would keep them open, and so locked against the caller."""
+    if manager := sys.modules.get("xarray.backends.file_manager"):
+        while manager.FILE_CACHE:
+            manager.FILE_CACHE.popitem()[1].close()
+
+
+def reduce_file_manager(manager: Any) -> Any:
+    """A replaced file is refused only when it is read, since the values may have been loaded."""
+    if not _has_a_replaced_file_open(manager):
+        return NotImplemented
+    _, *rest = manager.__getstate__()
+    return object.__new__, (type(manager),), (_refuse, *rest)
+
+
+def _refuse(path: Any, *_: Any, **__: Any) -> None:
+    raise NotSerializable(
+        f"{path} has been replaced or removed while xarray had it open, so a worker cannot read the same file. "
+        "Call `load()` on the dataset before the job, or close it so that it reads the new file."
+    )
+
+
+def _has_a_replaced_file_open(manager: Any) -> bool:
+    if manager._key not in manager._cache or not (path := _path_in(manager._key)) or not os.path.isdir("/proc/self/fd"):
+        return False
+    links = _descriptors()
+    has_the_old = f"{path} (deleted)" in links.values()
+    if path not in links.values():
+        is_on_disk = os.path.isfile(path) and not manager._kwargs.get("diskless")
+        keeps_one = str(getattr(manager._opener, "__module__", "")).startswith(_KEEP_A_DESCRIPTOR)
+        return has_the_old or (is_on_disk and keeps_one and not any(map(functools.partial(_is_at, path), links)))
+    # The old file and the new are both open. Only the latest handle is sure to have the new one.
+    in_order = list(manager._ref_counter._counts) if has_the_old else []
+    return [key for key in in_order if key in manager._cache and _path_in(key) == path][-1:] not in ([], [manager._key])
+
+
+def _path_in(key: Any) -> str:
+    source = next(iter(key[1]), None)
+    return os.path.realpath(source) if isinstance(source, str | os.PathLike) else ""
+
+
+def _descriptors() -> dict[str, str]:
+    links = {}
+    for each in (f"/proc/self/fd/{number}" for number in os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            links[each] = os.readlink(each)
+    return links
+
+
+def _is_at(path: str, descriptor: str) -> bool:
+    """It may have been opened by another hard link."""
+    with contextlib.suppress(OSError):
+        return os.path.samefile(path, descriptor)
+    return False
