@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import operator
 import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -26,7 +27,7 @@ from treefold._ops.initial import (
 )
 from treefold._ops.mixed_types import may_mix_types, refuse_mixed_types
 from treefold._ops.plan import OpPlan
-from treefold._ops.thread_pools import one_thread
+from treefold._ops.thread_pools import in_one_thread
 from treefold._ops.trial import (
     LARGEST_TRIAL_BYTES,
     REMEDY,
@@ -257,8 +258,9 @@ class Folder:
             left = [initial]
             self.ownership.settle(left, undo=False)
             try:
-                with default_float_state(), contextlib.nullcontext() if self.plan.listed else one_thread():
-                    stack = [self.plan.on_owned(left.pop(), root)]
+                with default_float_state():
+                    run = operator.call if self.plan.listed else in_one_thread
+                    stack = [run(lambda: self.plan.on_owned(left.pop(), root))]
             except BaseException as error:
                 note_place(error, "op on `initial` and the value of all the items")
                 raise

@@ -8,7 +8,7 @@ from typing import Any
 from treefold._ops.bad_items import BadItems, OnError, warning_for
 from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL, empty_result
-from treefold._ops.thread_pools import one_thread
+from treefold._ops.thread_pools import in_one_thread
 from treefold._python.notes import show_place
 from treefold._values.float_state import default_float_state
 
@@ -35,12 +35,17 @@ def serial_map_reduce(
         return empty_result(initial)
     bad_items = BadItems(on_error) if on_error is not None else None
     folder = Folder(fn, op, initial, check_op, bad_items)
+
+    def fold() -> Any:
+        if setup:
+            setup()
+        root = folder.fold(itertools.chain(first, rest), 0)
+        folder.try_op()
+        return root
+
     try:
-        with default_float_state(), one_thread():
-            if setup:
-                setup()
-            root = folder.fold(itertools.chain(first, rest), 0)
-            folder.try_op()
+        with default_float_state():
+            root = in_one_thread(fold)
         if bad_items and bad_items.found:
             warnings.warn(warning_for(bad_items.found), stacklevel=2)
         last_step = Folder(fn, op)

@@ -1,0 +1,9 @@
+# Workers read the file that had replaced xarray's
+
+- **Found by:** an independent model tester (`xarray_dataset_reads_the_file_that_replaced_it`).
+- **How it showed:** 46 for 6, with no error.
+- **Cause:** xarray pickles an open file as its path.
+- **Fix:** If the caller's descriptors show that the open file is no longer at that path, a worker that reads it raises `NotSerializable`. Loaded values still travel.
+- **Attempts that failed:** None.
+- **Cost:** A listing of the descriptors for each open file. While a replaced file is open, only the latest handle of that path may be read. An old file that was renamed is not noticed once the new one is open too.
+- **Test:** `tests/usercode/test_handles.py::test_xarray_never_reads_the_file_that_replaced_its_own`
