@@ -174,6 +174,11 @@ def test_dask_gives_what_is_free_to_one_caller_at_a_time():
 
 
 def take_turns_from_two_threads(system):
+    """Each asks for another machine first, and is slow to ask for the second."""
+    machines = sorted(kept()["ray"].nodes(), key=operator.itemgetter("NodeID"))
+    orders, on = [machines, machines[::-1]], NodeRequest.on
+    NodeRequest.on = lambda *arguments: time.sleep(1) or on(*arguments)
+    kept()["ray"].nodes = orders.pop
     with concurrent.futures.ThreadPoolExecutor(2) as pool:
         return [*pool.map(take_a_turn, [system] * 2)]
 
@@ -183,8 +188,7 @@ def test_ray_gives_what_is_free_to_one_caller_at_a_time():
     with fresh_site(3) as site:
         (system := Ray()).start(site)
         (caller := site.driver()).run(system.join)
-        for _ in range(3):
-            assert caller.run(take_turns_from_two_threads, system) == [45, 45]
+        assert caller.run(take_turns_from_two_threads, system) == [45, 45]
 
 
 def queue_long_tasks():

@@ -33,7 +33,7 @@ from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL, sketch_of
 from treefold._ops.plan import OpPlan
 from treefold._ops.serial import check_arguments
-from treefold._ops.thread_pools import one_thread
+from treefold._ops.thread_pools import in_one_thread
 from treefold._ops.trial import LARGEST_TRIAL_BYTES
 from treefold._options import CallOptions
 from treefold._pack.buffers import Buffer
@@ -208,16 +208,21 @@ class PackedJob:
         return set(inner.reach.sent)
 
     def _map_here(self) -> None:
-        def expect(value: Any) -> None:  # It sees the value as a worker does, before shared parts are copied.
+        def expect(index: int, value: Any) -> None:
+            """It sees the value as a worker does, before shared parts are copied."""
             self._expected[index] = digest(value), reprlib.repr(value)
 
-        bad_items = BadItems(self._on_error) if self._on_error is not None else None
-        with default_float_state(), one_thread():
+        def map_all() -> None:
+            bad_items = BadItems(self._on_error) if self._on_error is not None else None
             for index in self._manifest.verified:
                 if self.deadline is not None and time.monotonic() > self.deadline:
                     raise JobTimeout("the job timed out before it began, while the caller mapped items for verify=")
                 folder = Folder(self._fn, self._op, self._initial, bad_items=bad_items)
-                call_here(folder.fold, [Ownership().copy(self.items[index])], index, {index: expect})
+                observers = {index: functools.partial(expect, index)}
+                call_here(folder.fold, [Ownership().copy(self.items[index])], index, observers)
+
+        with default_float_state():
+            in_one_thread(map_all)
 
     def release(self) -> None:
         """Drop every reference to the inputs, once nothing uses this any more."""

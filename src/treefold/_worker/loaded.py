@@ -18,6 +18,7 @@ from threadpoolctl import ThreadpoolController
 from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._errors import EnvironmentMismatch, NotSerializable
+from treefold._libraries import table as libraries
 from treefold._libraries.row import OpenFile
 from treefold._machine import THREAD_VARIABLES
 from treefold._ops.bad_items import MAY_BE_THE_NODES, BadItems
@@ -159,6 +160,7 @@ class LoadedJob(Originals):
         finder.before_fork = self._before_fork
         reads.fetch, reads.settled, reads.callers = self._fetch_variable, self._settled, self.environment
         if LoadedJob._in_force is not self.manifest:
+            libraries.forget()
             swap_variables(LoadedJob._undo_variables)
             LoadedJob._in_force, LoadedJob._undo_variables = self.manifest, swap_variables(self.environment)
             apply_settings(self.manifest.settings, [name for name in LIBRARIES if with_warnings or name != "warnings"])
