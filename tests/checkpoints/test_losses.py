@@ -17,6 +17,7 @@ import pytest
 
 import treefold
 from treefold._checkpoint.folder import Entry
+from treefold._checkpoint.script import script
 from treefold._checkpoint.work import Work
 from treefold._driver.saver import Saver
 from treefold._launch.local import LocalNodes
@@ -52,7 +53,7 @@ class Gated:
 
 @pytest.fixture
 def start_node(monkeypatch):
-    """It gives the node's address, and a function that kills it."""
+    """It gives the node's address, and a function that kills it or sends it another signal."""
     with contextlib.ExitStack() as stack:
 
         def start(**variables):
@@ -62,7 +63,7 @@ def start_node(monkeypatch):
                     patches.setenv(name, value)
                 node = stack.enter_context(contextlib.closing(LocalNodes(1, 2, "1GB", start.key)))
             (process,) = (each for each in psutil.Process().children() if each not in before)
-            return node.address, lambda: process.send_signal(signal.SIGKILL)
+            return node.address, lambda number=signal.SIGKILL: process.send_signal(number)
 
         start.key = secrets.token_hex(32)
         yield start
@@ -290,3 +291,46 @@ def test_the_report_counts_what_a_merge_on_a_worker_moves(cluster, tmp_path):
     cluster.map_reduce(noise, lambda a, b: np.where(a > b, a, b), range(16), checkpoint=tmp_path)
     report = cluster.last_report
     assert report.driver_item_bytes_sent >= 2 * 2_000_000 and sum(node.items_mapped for node in report.nodes) == 16
+
+
+@pytest.mark.parametrize("ending", ["result", "timeout", "callback's error"])
+def test_progress_and_the_timeout_go_on_while_a_resuming_call_waits_for_a_node(tmp_path, start_node, ending):
+    (first, _), (second, send) = start_node(), start_node()
+    (shots := tmp_path / "shots").write_text("7")
+    waits = []
+
+    def note(progress):
+        if "checkpoint" in progress.waiting_for:
+            waits.append(progress)
+            if len(waits) == 5:
+                send(signal.SIGCONT)
+                if ending == "callback's error":
+                    raise ValueError("from the callback")
+
+    def call(cluster, **options):
+        def fn(item):
+            return item * int(shots.read_text())
+
+        return cluster.map_reduce(fn, operator.add, range(4), checkpoint=tmp_path / "saved", **options)
+
+    def resume(cluster, **options):
+        script.finished.clear()  # as in a new process
+        return call(cluster, **options)
+
+    with treefold.Cluster([first, second], min_nodes=2, key=start_node.key) as cluster:
+        assert call(cluster) == 42
+        send(signal.SIGSTOP)
+        try:
+            if ending == "timeout":
+                with pytest.raises(treefold.JobTimeout, match="waiting for the nodes"):
+                    resume(cluster, timeout=1)
+            elif ending == "callback's error":
+                with pytest.raises(ValueError, match="from the callback"):
+                    resume(cluster, progress=note)
+            else:
+                assert resume(cluster, progress=note) == 42
+                assert len(waits) >= 5
+        finally:
+            send(signal.SIGCONT)
+        assert resume(cluster) == 42
+        assert cluster.last_report.items_resumed == 4

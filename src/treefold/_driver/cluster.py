@@ -41,7 +41,7 @@ from .._pack.packages import added_folders
 from .._pack.settings import note_inheritance
 from .._report.notebook import text_html
 from .._report.output import logging_levels
-from .._report.progress import progress_sink
+from .._report.progress import Sink, progress_sink
 from .._report.report import Report
 from .._report.status import format_status
 from .._report.words import count, first_few
@@ -57,6 +57,7 @@ from .known_costs import KnownCosts, checked_costs, kind_of_call
 from .links import Link
 from .loop import CLOSED, LoopThread
 from .naming import name_blocks
+from .preflight import Preflight
 from .printing import BRIEF_S, IMPATIENT
 from .reporting import Tally, empty_report
 from .run import Run
@@ -193,7 +194,7 @@ class Cluster:
             call.in_callers_thread = functools.partial(updates.ask, job)
             if sink is None:
                 job.add_done_callback(lambda _: updates.put(None))
-            self._start(call, fn, op, items, with_defaults(options), None if sink is None else updates)
+            self._start(call, fn, op, items, with_defaults(options), None if sink is None else updates, sink)
             updates.follow(job, sink)
             error, left_s = job.exception(), seconds_until(call.deadline)
             is_brief = isinstance(error, IMPATIENT) or (left_s is not None and left_s < BRIEF_S)
@@ -276,8 +277,10 @@ class Cluster:
     def __reduce__(self) -> NoReturn:
         raise NotSerializable("a Cluster cannot be sent to workers; inside fn, call treefold.map_reduce without one")
 
-    def _states_on_nodes(self, uses: Sequence[tuple[str, str]], most_nodes: int | None = None) -> list[set[str]]:
-        return self._await(self._session.node_states.of(uses, most_nodes))
+    def _states_on_nodes(
+        self, meanwhile: Callable[[], None], uses: Sequence[tuple[str, str]], most_nodes: int | None = None
+    ) -> list[set[str]]:
+        return self._await(self._session.node_states.of(uses, most_nodes), meanwhile)
 
     def _check_open(self) -> None:
         if not self._finalizer.alive:
@@ -293,6 +296,7 @@ class Cluster:
         items: Iterable[Any],
         given: CallOptions,
         updates: Updates | None,
+        sink: Sink | None = None,
     ) -> None:
         job, tally, is_submitted, threads = call.job, call.tally, call.is_submitted, given["threads_per_worker"]
         policy = Policy(given["rebalance"], given["speculate"], given["retries"], checked_costs(given["costs"]))
@@ -311,7 +315,9 @@ class Cluster:
         workers = max(sum(slots_of(link.facts.workers, link.facts.gpus, threads, gpus) for link in links), 1)
         memory = max((link.facts.memory for link in links), default=sys.maxsize)
         answering = list(links)
-        packed = (functools.partial(CheckpointedJob, states_on_nodes=self._states_on_nodes) if folder else PackedJob)(
+        preflight = Preflight(call, sink)
+        states_on_nodes = functools.partial(self._states_on_nodes, preflight.tick)
+        packed = (functools.partial(CheckpointedJob, states_on_nodes=states_on_nodes) if folder else PackedJob)(
             fn,
             op,
             items,
@@ -333,7 +339,9 @@ class Cluster:
             _finish_here(call, empty_result(given["initial"]), updates)
             return
         if needed := packed.requirements:
-            self._await(self._session.builds.wait_for(links, added_folders(), needed, call.deadline))
+            with preflight.waiting_for("the nodes to list their libraries", packed.count, len(links)):
+                listing = self._session.builds.wait_for(links, added_folders(), needed, call.deadline)
+                self._await(listing, preflight.tick)
         else:  # its workers may yet import something
             self._loop.post(self._session.builds.ask, links, added_folders())
         admit = _admit(packed, given, links, self._session.link_rate or ASSUMED_LINK_RATE, awaits_gpus=bool(awaited))
@@ -353,8 +361,9 @@ class Cluster:
             each.begin(job._reporter)
         call.stop = functools.partial(self._loop.call, self._session.end, admit.job)
         if folder and isinstance(packed, CheckpointedJob):
-            saver = Saver.resuming(folder, packed, {link.processor_for(packed.libraries) for link in links})
-            call.unless_launched = saver.work.close
+            with preflight.waiting_for("the nodes to check the checkpoint's inputs", packed.count, len(links)):
+                saver = Saver.resuming(folder, packed, {link.processor_for(packed.libraries) for link in links})
+                call.unless_launched = saver.work.close
             save_before_signals(self._session, job)
             self._launch_in_stages(call, packed, saver, admit, updates, policy)
         else:

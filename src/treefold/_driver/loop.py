@@ -12,7 +12,7 @@ from .outcome import Outcome
 
 Result = TypeVar("Result")
 CLOSED = "this cluster has been closed"
-_LOOK_S = 0.2  # a loop that stops drops what is posted to it at that moment
+_LOOK_S = 0.05  # a loop that stops drops what is posted to it at that moment
 
 
 class LoopThread:
@@ -30,7 +30,8 @@ class LoopThread:
         self.post(outcome.settle, function, *arguments)
         return self._wait_for(outcome)
 
-    def run(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+    def run(self, coroutine: Coroutine[Any, Any, Result], meanwhile: Callable[[], None] = lambda: None) -> Result:
+        """`meanwhile` is called at once, and again and again during the wait."""
         outcome = Outcome[Result]()
 
         def start() -> None:
@@ -41,17 +42,19 @@ class LoopThread:
             )
 
         self.post(start)
-        return self._wait_for(outcome)
+        meanwhile()
+        return self._wait_for(outcome, meanwhile)
 
     def close(self) -> None:
         self.post(self._loop.stop)
         if self._thread is not threading.current_thread():
             self._thread.join()
 
-    def _wait_for(self, outcome: Outcome[Result]) -> Result:
+    def _wait_for(self, outcome: Outcome[Result], meanwhile: Callable[[], None] = lambda: None) -> Result:
         while not outcome._ended.wait(_LOOK_S):
             if self._loop.is_closed() and not outcome.done():
                 raise RuntimeError(CLOSED)
+            meanwhile()
         return outcome.result()
 
     def _run_then_close(self) -> None:

@@ -1,0 +1,46 @@
+"""A call's waits for the nodes before it has a job on them."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Iterator
+
+from .._errors import JobTimeout
+from .._report.model import Progress
+from .._report.progress import Sink
+from .call import Call
+from .run import PROGRESS_S
+
+_QUIET_S = 0.5  # nodes nearly always answer sooner
+
+
+class Preflight:
+    """It keeps up the call's progress and its timeout, which are the job's business afterwards."""
+
+    def __init__(self, call: Call, sink: Sink | None) -> None:
+        self._called_at, self._deadline, self._sink = call.tally.called_at, call.deadline, sink
+        self._thread: int | None = None
+        self._error: Exception | None = None
+
+    @contextlib.contextmanager
+    def waiting_for(self, what: str, items: int, nodes: int) -> Iterator[None]:
+        self._what, self._items, self._nodes = what, items, nodes
+        self._thread, self._due_at = threading.get_ident(), time.monotonic() + _QUIET_S
+        try:
+            yield
+        finally:
+            self._thread = None
+        if self._error is not None:
+            raise self._error
+
+    def tick(self) -> None:
+        if self._thread != threading.get_ident() or (now := time.monotonic()) < self._due_at:
+            return
+        if self._deadline is not None and now >= self._deadline:
+            raise JobTimeout(f"the job timed out with 0 of {self._items} items mapped, waiting for {self._what}")
+        self._due_at = now + PROGRESS_S
+        try:
+            if self._sink and self._error is None:
+                self._sink(Progress("waiting", 0, self._items, now - self._called_at, None, self._nodes, 0, self._what))
+        except Exception as error:  # Raised here, it could pass for damage to the save that is being read.
+            self._error = error
