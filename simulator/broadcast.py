@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable
 
 from treefold._core.blocks import TREES, BlockKey, all_block_sizes, half
-from treefold._core.messages import DRIVER, Peer
+from treefold._core.messages import DRIVER, Peer, Sources
 from treefold._core.timings import MOST_PATIENCE_S, PATIENCE_S
 
 from .clock import Steps
@@ -32,7 +32,7 @@ class Broadcast:
         self._block_count = len(all_block_sizes(job.admit.buffer_sizes))
         self.blocks: list[Block] = []
         self._lacking: tuple[deque[int], deque[int]] = (deque(), deque())
-        self._sources: tuple[Peer | None, Peer | None] = (None, None)
+        self._sources: Sources = (None, None)
         self._pulling: set[tuple[int, Peer]] = set()
 
     def add(self, blocks: list[Block]) -> None:
@@ -44,7 +44,7 @@ class Broadcast:
         self._node.blocks_changed.notify()
         self.advance()
 
-    def pull_from(self, sources: tuple[Peer, Peer]) -> None:
+    def pull_from(self, sources: Sources) -> None:
         self._sources = sources
         self.advance()
 

@@ -352,3 +352,12 @@ def test_a_silent_caller_keeps_no_memory_for_blocks_that_it_has_not_named():
         scheduler.task_done(run.task, run.worker, Form(8, b"sum", 8), 1.0, node.now)
         scheduler.decide(node.now)
     assert scheduler.jobs["paused"].pinned == blocks
+
+
+def test_the_cache_keeps_to_a_quarter_however_many_callers_there_are():
+    node = Node(2, memory=10 * GB)
+    for user in "abcdef":
+        node.submit(user, user, model_bytes=GB)
+        assert node.admitted() == {user}
+        node.scheduler.heard(user, End(user, "succeeded"), node.now)
+    assert 2 * GB <= node.scheduler.ledger.cached_bytes <= 2.5 * GB

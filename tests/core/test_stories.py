@@ -1,16 +1,19 @@
 """Chosen scenarios in the simulator, for costs that the promises do not bound and for cases that seeds seldom draw."""
 
 import itertools
+from collections import Counter
 from dataclasses import replace
 
 import pytest
 
+from simulator.broadcast import Broadcast, tree_bytes
 from simulator.scale import healthy_job
 from simulator.scenario import MB, Fault
 from simulator.values import Violation
 from simulator.world import World
 from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
+from treefold._core.messages import DRIVER
 from treefold._core.node.scheduler import Scheduler
 from treefold._driver.reporting import Tally, report
 
@@ -187,3 +190,22 @@ def test_a_link_that_loses_large_packets_is_found_in_a_long_map_and_not_by_the_r
     assert [member.outcome for member in coordinator.members.values()].count("lost") == 1
     assert coordinator.reduction.rounds == 1
     assert max(mapped(coordinator)) < 50
+
+
+@pytest.mark.parametrize("gap_s", [0.05, 0.7])
+def test_nodes_that_first_turn_a_job_away_cost_its_driver_no_second_model(monkeypatch, gap_s):
+    sent, has = Counter(), Broadcast._has
+
+    def count(self, route, source, number, tree):
+        sent[self._job.id] += tree_bytes(self.blocks[number].key[1], tree) * (source.id == DRIVER)
+        return has(self, route, source, number, tree)
+
+    monkeypatch.setattr(Broadcast, "_has", count)
+    scenario = healthy_job(8, 2, 64, 0.5, "even")
+    job = replace(scenario.jobs[0], buffer_sizes=[20 * MB], partial_bytes=8)
+    jobs = [replace(job, driver=k, model=k, starts_at=0.05 + k * gap_s) for k in range(6)]
+    world = World(replace(scenario, jobs=jobs, link_rate=25e6))
+    world.run_jobs()
+    members = [member for run in world.ended.values() for member in run.coordinator.members.values()]
+    assert any(Cause.WAITING in member.past_causes and member.ready_at for member in members)
+    assert set(sent.values()) == {20 * MB}

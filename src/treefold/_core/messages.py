@@ -166,6 +166,10 @@ class RetryPlan(Struct, array_like=True):
     """All the job's items that are at fault. `on_error` gives their values, and `fn` is not called."""
 
 
+Sources = tuple[Peer | None, Peer | None]
+"""Of the inputs, in each tree. With None, that half has to wait."""
+
+
 class Orders(Message):
     job: JobId
     serial: int
@@ -173,7 +177,7 @@ class Orders(Message):
     """It stops any task that maps other items."""
     offered: list[Span]
     """Wanted items that another node may get. It begins no more of them."""
-    sources: tuple[Peer, Peer] | None
+    sources: Sources | None
     retry_plan: RetryPlan
     round: Round | None
     padding: bytes = b""

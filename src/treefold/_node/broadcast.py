@@ -10,8 +10,8 @@ from collections.abc import Callable
 from itertools import accumulate, takewhile
 from math import inf
 
-from .._core.blocks import MOST_CHUNK_BYTES, TREES, Place, all_block_sizes, block_sizes, chunks
-from .._core.messages import Admit, Peer, Traffic
+from .._core.blocks import MOST_CHUNK_BYTES, TREES, UNIT_BYTES, Place, all_block_sizes, block_sizes, chunks
+from .._core.messages import Admit, Peer, Sources, Traffic
 from .._core.timings import MOST_PATIENCE_S, PATIENCE_S
 from .._wire.channel import Channel
 from .._wire.chunks import Frame, answered, asked_for, frame_of, plain_bytes, read_chunks, send_frame
@@ -32,6 +32,7 @@ MOST_ASKED = 2048
 """Their requests must fit in a socket's buffer. A lane reads nothing while it sends one, so both ends could block."""
 STARVED_S = 0.1
 """A source says "later" after this long. The chunk is then free for another job, whose source may have it."""
+DAMAGE_SHARE = 1 / 32  # of what a link brings, the most that its damaged frames should waste
 LEAST_SHIFTED_BYTES = 256 << 10  # a smaller array shares its buffer
 MOST_MISSES = 2  # blocks that an earlier buffer fails to give, beyond those that it gives
 RELAYING_S = 0.3  # after a request; by then the listener has found the connection idle, and dropped its buffers
@@ -68,6 +69,7 @@ class Broadcast:
         self._sources: list[Peer | None] = [None, None]
         self._lanes: set[tuple[int, Peer]] = set()
         self._has_children = [False, False]
+        self._damaged_frames = [0, 0]
         self._encoder = Encoder()
         self._serving: set[Channel] = set()
         self._served_at = -inf
@@ -88,7 +90,7 @@ class Broadcast:
                     self._want(block)
             self._advance()
 
-    def pull_from(self, sources: tuple[Peer, Peer]) -> None:
+    def pull_from(self, sources: Sources) -> None:
         """What has been asked of an earlier source is still read, so nothing is sent twice."""
         with self._store.changed:
             self._sources = list(sources)
@@ -263,6 +265,7 @@ class Broadcast:
                     channel.drop_buffers()
             except OSError as error:
                 self._release(tree, asked)
+                self._damaged_frames[tree] += isinstance(error, BadFrame)
                 fruitless = 1 if self._traffic.trees[tree].received > before else fruitless + 1
                 if isinstance(error, TimeoutError):
                     patience_s = min(2 * patience_s, MOST_PATIENCE_S / 4)
@@ -284,18 +287,26 @@ class Broadcast:
     def _is_wanted(self, tree: int, source: Peer) -> bool:
         return bool(self._lacking[tree]) and self._sources[tree] == source and not self._scope.cancelled.is_set()
 
+    def _most_asked_bytes(self, tree: int, window: RequestWindow) -> int:
+        """A damaged frame ends its connection, and all that was asked for on it has to cross again."""
+        if not (damaged := self._damaged_frames[tree]):
+            return window.nbytes
+        return min(window.nbytes, max(int(DAMAGE_SHARE * self._traffic.trees[tree].received / damaged), UNIT_BYTES))
+
     def _exchange(
         self, channel: Channel, tree: int, source: Peer, asked: deque[Place], handed_over: HandedOver
     ) -> None:
         window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trips())
         asked_bytes, is_starved = 0, True
         while asked or self._is_wanted(tree, source):
+            most_bytes = self._most_asked_bytes(tree, window)
             # A starved source gets one request at a time, since each holds its chunks for STARVED_S.
-            has_room = 3 * asked_bytes <= 2 * window.nbytes and 3 * len(asked) <= 2 * MOST_ASKED
+            has_room = 3 * asked_bytes <= 2 * most_bytes and 3 * len(asked) <= 2 * MOST_ASKED
             if not asked or (has_room and not is_starved):
                 with self._store.changed:
-                    room_bytes = (window.nbytes - asked_bytes) * self._is_wanted(tree, source)
-                    batch = self._lacking[tree].claim(room_bytes, MOST_ASKED - len(asked), self._chunk_bytes)
+                    room_bytes = (most_bytes - asked_bytes) * self._is_wanted(tree, source)
+                    frame_bytes = min(self._chunk_bytes, most_bytes)
+                    batch = self._lacking[tree].claim(room_bytes, MOST_ASKED - len(asked), frame_bytes, most_bytes)
                     asked += batch
                 if batch:
                     asked_bytes += plain_bytes(batch)

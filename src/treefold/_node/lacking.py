@@ -5,7 +5,7 @@ Jobs that need the same block claim its units, so each is fetched once. The stor
 
 import heapq
 
-from .._core.blocks import UNIT_BYTES, Place
+from .._core.blocks import MOST_CHUNK_BYTES, UNIT_BYTES, Place
 from .._core.messages import TreeTraffic
 from .block_store import Block, units
 
@@ -32,7 +32,7 @@ class Lacking:
             self._hurried.add(place)
             heapq.heappush(self._heap, (_HURRIED, place))
 
-    def claim(self, nbytes: int, most: int, frame_bytes: int = 0) -> list[Place]:
+    def claim(self, nbytes: int, most: int, frame_bytes: int = 0, longest: int = MOST_CHUNK_BYTES) -> list[Place]:
         """The next chunks that nobody has asked for, until they make up `nbytes` in full frames or number `most`."""
         batch: list[Place] = []
         taken_by_others, room = [], 0
@@ -43,12 +43,12 @@ class Lacking:
                 break
             heapq.heappop(self._heap)
             block, wanted = self._blocks[number], units(start, stop)
-            if (free := block.missing & ~block.claimed & wanted) == wanted:
+            if (free := block.missing & ~block.claimed & wanted) == wanted and stop - start <= longest:
                 block.claimed |= wanted
                 batch.append(place)
                 nbytes -= stop - start
                 room = (room if stop - start <= room else frame_bytes) - (stop - start)
-            elif free:  # a job with smaller chunks has fetched a part
+            elif free:  # a job with smaller chunks has fetched a part, or it is too long
                 middle = start + wanted.bit_count() // 2 * UNIT_BYTES
                 heapq.heappush(self._heap, (rank, (number, start, middle)))
                 heapq.heappush(self._heap, (rank, (number, middle, stop)))

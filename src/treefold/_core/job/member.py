@@ -6,7 +6,7 @@ from typing import Literal
 
 from .. import ranges
 from ..form import Form
-from ..messages import Copy, JobId, NodeId, Orders, Peer, RetryPlan, Round, Running, Status, Work
+from ..messages import Copy, JobId, NodeId, Orders, Peer, RetryPlan, Round, Running, Sources, Status, Work
 from ..node_order import OrderKey, order_key
 from ..ranges import Ranges
 from ..timings import ACKNOWLEDGE_S, BLOCKED_S, PATIENCE_S
@@ -60,7 +60,7 @@ class Member:
     order: list[Span] = field(default_factory=list)
     spares: list[Span] = field(default_factory=list)
     """Spans that it was given although another node had them first."""
-    sources: tuple[Peer, Peer] | None = None
+    sources: Sources | None = None
     retry_plan: RetryPlan = field(default_factory=RetryPlan)
     round: Round | None = None
     copy: Copy | None = None

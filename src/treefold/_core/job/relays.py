@@ -22,8 +22,9 @@ class Relays:
         return self._watch.link_rate
 
     def observe(self, member: Member, status: Status) -> None:
-        if member.sources and status.state == "fetching":
-            self._watch.observe(member.id, status, (member.sources[0].id, member.sources[1].id))
+        first, second = member.sources or (None, None)
+        if first and second and status.state == "fetching":
+            self._watch.observe(member.id, status, (first.id, second.id))
 
     def plan(self, live: list[Member], *, changed: bool) -> None:
         if changed:
@@ -51,11 +52,16 @@ class Relays:
                 member.role, member.crawl_rate, self.outdated = "slow", self._watch.crawl_rate(node), True
 
     def _route(self, live: list[Member]) -> None:
+        if not self._ready and all(member.role != "relay" for member in live):
+            for member in (member for member in live if member.role == "late"):  # nobody is ahead of it
+                member.role = "relay"
         in_order = sorted(live, key=attrgetter("order_key"))
         chosen = choose_sources(in_order, lambda node, source: source in self._members[node].cut_from)
         for member in live:
-            first, second = chosen[member.id]
-            sources = (self._peer(first), self._peer(second))
+            # The driver feeds only the relays. A late node with no earlier source waits until one of them is ready.
+            must_wait = member.role == "late" and not (self._ready or member.cut_from)
+            first, second = (None if must_wait and each == DRIVER else self._peer(each) for each in chosen[member.id])
+            sources = (first, second)
             if member.state != "ready" and sources != member.sources:
                 member.sources = sources
                 self._touched.add(member.id)

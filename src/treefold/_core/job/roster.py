@@ -59,6 +59,9 @@ class Roster:
         self.reassessed[member] = None
         if member.role == "relay":  # it falls behind, so as a relay it would hold up nodes that are ahead
             member.role = "late"
+        if cause is Cause.WAITING:  # others take its place in the trees
+            member.sources = None
+            self.touched.add(member.id)
         if cause is Cause.LEAVING:
             self._leaving.append(member)
         elif TERMS[cause].answers:

@@ -5,7 +5,7 @@ from math import inf
 from typing import Literal
 
 from ..blocks import BlockKey
-from ..messages import Admit, DriverId, JobId, Peer, Round, Status, Traffic
+from ..messages import Admit, DriverId, JobId, Peer, Round, Sources, Status, Traffic
 from ..stand_ins import Makers
 from ..tree import Span, shifted
 
@@ -74,7 +74,7 @@ class AddBlocks:
 @dataclass(frozen=True)
 class FetchBlocks:
     job: JobId
-    sources: tuple[Peer, Peer]
+    sources: Sources
 
 
 @dataclass(frozen=True)

@@ -40,9 +40,9 @@ class Holds:
     def between_stages(self, jobs: Iterable[NodeJob]) -> set[str]:
         return self.by_call.keys() - {job.call for job in jobs if job.admitted} if self.by_call else set()
 
-    def release(self, is_over: Callable[[str, Hold], bool], drivers: int) -> None:
+    def release(self, is_over: Callable[[str, Hold], bool]) -> None:
         for call in [call for call, hold in self.by_call.items() if is_over(call, hold)]:
-            self._ledger.release(call, list(self.by_call.pop(call).keys), drivers)
+            self._ledger.release(call, list(self.by_call.pop(call).keys))
 
     def note_resting(self, jobs: Iterable[NodeJob], now: float) -> None:
         self.resting = {call for call in self.between_stages(jobs) if self.by_call[call].until <= now}

@@ -15,7 +15,7 @@ BUFFERED_COPIES = 4  # of any one byte: as it came, opened, encoded again, and s
 BUFFERS_SHARE = 1 / 8  # of what a job leaves of its smallest node
 WORKER_BYTES = 16 << 20  # what a forked worker no longer shares once it has run a small task
 HEADROOM = 0.04  # for what workers allocate between two measurements
-CACHE_SHARE = 0.25  # for each driver; a lone caller's old models would otherwise fill the machine
+CACHE_SHARE = 0.25  # old models would otherwise fill the machine
 MOST_TINY_BLOCKS = 4096  # each job leaves one in the cache
 LEAST_MEAN_BLOCK_BYTES = 128 << 10  # of any other input
 
@@ -192,7 +192,7 @@ class Ledger:
 
     # Jobs
 
-    def release(self, job: JobId, keys: list[BlockKey], drivers: int = 1) -> None:
+    def release(self, job: JobId, keys: list[BlockKey]) -> None:
         """Drop a job's values. Its blocks stay cached, beside the cache's share if they alone exceed it."""
         self.discard(*(value for value, entry in self._values.items() if entry.job == job))
         for key in dict.fromkeys(keys):
@@ -205,18 +205,18 @@ class Ledger:
                 self._cached[key] = None
                 self.pinned_bytes -= key[1]
                 self.cached_bytes += key[1]
-        self._trim(set(keys), drivers)
+        self._trim(set(keys))
 
     def await_return(self, keys: Iterable[BlockKey], until: float) -> None:
-        """Their jobs may go on. Until then they stay beside the cache's share, unless their memory is needed."""
+        """Their jobs may go on. Until then they stay, even beyond the cache's share, unless their memory is needed."""
         self._awaited.append((until, set(keys)))
 
-    def stop_awaiting(self, now: float, drivers: int) -> None:
+    def stop_awaiting(self, now: float) -> None:
         while self._awaited and self._awaited[0][0] <= now:
             self._awaited.pop(0)
-            self._trim(set(), drivers)
+            self._trim(set())
 
-    def _trim(self, keep: set[BlockKey], drivers: int) -> None:
+    def _trim(self, keep: set[BlockKey]) -> None:
         share = int(CACHE_SHARE * self._usable)
         if sum(key[1] for key in keep) > share:
             self._oversized = keep
@@ -224,8 +224,6 @@ class Ledger:
             self._oversized &= self._blocks.keys()
             share += sum(key[1] for key in self._oversized if key in self._cached)
         awaited = {key for _, keys in self._awaited for key in keys if key in self._cached}
-        share += sum(key[1] for key in awaited - self._oversized)
-        share += int(CACHE_SHARE * self._usable) * max(drivers - 1, 0)
         most_blocks = MOST_TINY_BLOCKS + self.cached_bytes // LEAST_MEAN_BLOCK_BYTES
         self.evict(self.cached_bytes - share, keep | self._oversized | awaited, most_blocks)
 

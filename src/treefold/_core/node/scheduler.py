@@ -105,7 +105,7 @@ class Scheduler:
                 if job.driver == driver and job.id not in message.jobs:
                     self._end(job, "ended", now)
             alive = message.jobs
-            self._holds.release(lambda call, hold: hold.driver == driver and call not in alive, len(self._heard_at))
+            self._holds.release(lambda call, hold: hold.driver == driver and call not in alive)
         elif message.job in self.jobs:
             self._update(self.jobs[message.job], message, now)
         elif isinstance(message, Admit):
@@ -164,7 +164,7 @@ class Scheduler:
         if self.budget.spill and (job := self.jobs.get(self.budget.spill.job)):
             job.has_met_a_full_disk = is_refused
         if is_refused:  # to fetch them again is better than to fail another job
-            self._holds.release(lambda call, _: call in self._holds.resting, len(self._heard_at))
+            self._holds.release(lambda call, _: call in self._holds.resting)
         self.budget.spilled()
 
     def job_failed(self, job_id: JobId, failure: Failure) -> None:
@@ -311,7 +311,7 @@ class Scheduler:
     def decide(self, now: float) -> list[Command]:
         for driver in [driver for driver, at in self._forget_at.items() if at <= now]:
             self._forget(driver, now)
-        self.ledger.stop_awaiting(now, len(self._heard_at))
+        self.ledger.stop_awaiting(now)
         self._holds.note_resting(self.jobs.values(), now)
         if hopeless := self.budget.stop_overflow(now):
             self.job_failed(hopeless[0].id, Failure("memory", hopeless[1]))
@@ -367,6 +367,8 @@ class Scheduler:
             job.folding.stream_items(job.state == "ready", lambda: self._room_ahead(job))
         elif job.state == "asked" and not job.unnamed_bytes and now - job.asked_at > LONGEST_ASKED_S:
             job.state = "waiting"
+        if job.state == "waiting" and job.orders:  # others take its place in the trees, and it is told a new one
+            job.orders.sources = None
         backlog = job.folding.backlog
         has_work = job.folding.running or backlog.unstarted or backlog.queue or job.blocked_merge()
         if not has_work:
@@ -446,7 +448,7 @@ class Scheduler:
             job.folding.running.clear()
             job.is_relaying = False
             self._commands.append(Close(job.id))
-            self.ledger.release(job.id, job.keys[: job.pinned], len(self._heard_at))
+            self.ledger.release(job.id, job.keys[: job.pinned])
 
     def _end(self, job: NodeJob, outcome: str, now: float, *, reports: bool = True) -> None:
         if job.admitted and job.folding.work.items:
@@ -469,7 +471,7 @@ class Scheduler:
                 self.ledger.await_return(job.keys[: job.pinned], now + NO_NODES_S)
             self._end(job, "lost its caller", now, reports=False)
         self.workers.end_all(lambda worker: worker.driver == driver)
-        self._holds.release(lambda _, hold: hold.driver == driver, len(self._heard_at))
+        self._holds.release(lambda _, hold: hold.driver == driver)
         self._heard_at.pop(driver, None)
         self._lost_at.pop(driver, None)
         del self._forget_at[driver]
