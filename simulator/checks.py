@@ -29,11 +29,8 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
         raise Violation(f"wrong bits: {run.id}")
     elif _is_undisturbed(world, run) and _mapped_items_twice(world, run):
         raise Violation(f"a healthy job mapped items twice: {run.id}")
-    elif not run.spec.rebalance and _is_undisturbed(world, run):
-        partials = Counter(run.coordinator.reduction.holders.values())
-        has_lost_a_node = any(is_too_small(world, run, node) for node in run.coordinator.members)
-        if max(partials.values()) > 1 and not (has_lost_a_node or _has_raced_a_merge(run)):
-            raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
+    elif not run.spec.rebalance and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
+        raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
 
 
 def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
@@ -78,10 +75,23 @@ def _mapped_items_twice(world: Cluster, run: Run) -> bool:
     return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
 
 
-def _has_raced_a_merge(run: Run) -> bool:
-    """A long merge seems stuck. Its copy is its items, mapped on several nodes, and the first to finish counts."""
-    is_raced = run.spec.speculate and any(member.spares for member in run.coordinator.members.values())
-    return is_raced and run.spec.merge_s >= LEAST_OVERDUE_S
+def _most_partials(world: Cluster, run: Run) -> int:
+    """Of any node, but for those with items of a node that proved too small, or of a merge that was raced.
+
+    A long merge seems stuck. If its copy wins, the node that began it is left with the pieces around it.
+    """
+    members = run.coordinator.members.values()
+    given = {member.id: world.contacts.given[member.id, run.id] for member in members}
+    lost = ranges.union(*(given[member.id] for member in members if is_too_small(world, run, member.id)))
+    may_race = run.spec.speculate and run.spec.merge_s >= LEAST_OVERDUE_S
+    raced = ranges.union(*(member.spares for member in members if may_race))
+    own = {member.id: ranges.subtract(given[member.id], ranges.union(member.spares)) for member in members}
+    partials = Counter(
+        node
+        for span, node in run.coordinator.reduction.holders.items()
+        if not (ranges.intersect([span], ranges.union(lost, raced)) or ranges.intersect(own[node], raced))
+    )
+    return max(partials.values(), default=0)
 
 
 def _has_run_out_of_tries(world: Cluster, run: Run) -> bool:

@@ -38,10 +38,8 @@ class World(Cluster):
         self.clock.run(LONGEST_S, until=self.all_ended)
         if not self.all_ended():
             self._mend_all_if_the_first_is_too_small()
-        if not self.all_ended():
+        while not self.all_ended():
             self._wait_out_allowances()
-        if not self.all_ended():
-            raise Violation(f"hang: {sorted(self.specs.keys() - self.ended.keys())} did not end")
 
     def reached(self, phase: Phase) -> None:
         if phase not in self._phases:
@@ -85,10 +83,9 @@ class World(Cluster):
                 allowance_s = 600 * 2 ** (hangs - 1) if longest_s is None else 10 * longest_s * (hangs == 1)
                 if (stop_at := worker.hung_at + allowance_s + 5) > self.clock.now and not self.specs[job].speculate:
                     due_at[job] = max(due_at.get(job, 0), stop_at + AFTER_A_STOP_S)
-        if self.specs.keys() - self.ended.keys() <= due_at.keys():
-            for pool in pools:
-                pool.hanging.clear()  # an item that hangs on every node may hang the job
-            self.clock.run(max(due_at.values()) - self.clock.now, until=self.all_ended)
+        if hung := self.specs.keys() - self.ended.keys() - due_at.keys():
+            raise Violation(f"hang: {sorted(hung)} did not end")
+        self.clock.run(max(due_at.values()) - self.clock.now, until=self.all_ended)
 
     def _tidy_up(self) -> None:
         """Nodes drop a job once they hear that it is over, and a driver that they never hear from after a day."""

@@ -12,27 +12,23 @@ from soak.record import Recorder
 from testbed.sickness import fail_if_sick
 
 PULSE_S = 0.05
-MOST_WATCHED_ITEMS = 5000
-"""Of a longer list, only some items spill and are recorded, or those files would be all that the job does."""
+MOST_RECORDED_ITEMS = 5000
 
 
 def attempt(folder, spec, fn, item):
     """A killed attempt records no end, so a long one keeps saying that it is alive. No `folder`: no record."""
     index, host = item[0] if isinstance(item, tuple) else item, socket.gethostname()
     name = [spec["seed"], index, host, os.getpid(), time.time()]
-    is_watched = spec["count"] <= MOST_WATCHED_ITEMS or index % 16 == 15 or index == spec["straggler"]
+    is_recorded = folder and (spec["count"] <= MOST_RECORDED_ITEMS or index % 16 == 15 or index == spec["straggler"])
 
     def pulse(state):
-        if folder and is_watched:
+        if is_recorded:
             Recorder(Path(folder, f"attempts-{host}.jsonl"))("attempt", name=name, state=state)
         if folder and state != "ended":
             fail_if_sick(folder)
 
     try:
         pulse("began")
-        if not is_watched:
-            time.sleep(item_s(spec, index))
-            return fn(item)
         with tempfile.TemporaryDirectory() as scratch:
             spill = Path(scratch, f"shot{index}.bin")
             spill.write_bytes(pickle.dumps(item))

@@ -79,6 +79,7 @@ def _features(call: Call) -> list[str]:
         "model that compresses": spec["model"]["texture"] != "noise",
         "checkpoint": spec["saved"],
         "resumed": call.report and call.report["items_resumed"],
+        "changed file": spec["file"].endswith("changed"),
         "on_error": spec["replaced"],
         "records": spec["records"],
         "long list": spec["records"] and spec["count"] > 8192,

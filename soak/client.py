@@ -10,6 +10,7 @@ import json
 import os
 import random
 import secrets
+import signal
 import socket
 import threading
 import time
@@ -45,7 +46,9 @@ class Client:
         metered: bool,
         folder: str | None,
         saves: Path | None,
+        file: Path | None,
     ) -> None:
+        self._file = file
         self._saves, self._draw = saves, jobs.draw_metered if metered else jobs.draw_saved if saves else jobs.draw
         self._cluster, self._record, self._metered, self._folder = cluster, record, metered, folder
         self._rng = random.Random(seed)
@@ -66,8 +69,11 @@ class Client:
     def run_batch(self) -> None:
         """Start a few jobs, changing the model and the records in place between them, and wait for all."""
         waiters = []
-        for _ in range(1 if self._metered or self._saves else self._rng.randint(1, MOST_AT_ONCE)):
+        for place in range(1 if self._metered or self._saves else self._rng.randint(1, MOST_AT_ONCE)):
             spec = self._draw(self._rng, self._recipe, self._records_recipe)
+            spec["priority"] = place * (spec["seed"] % 3 == 0)  # so that it overtakes those that are running
+            if self._file:
+                self._write_file(spec, str(spec["seed"]))
             self._change_model(spec["model"])
             self._change_records(spec["records"] or self._records_recipe)
             waiters += self._call(spec)
@@ -83,7 +89,14 @@ class Client:
             spec = json.loads(unfinished.read_text())
             self._recipe, self._model = spec["model"], jobs.make_model(spec["model"])
             time.sleep(AFTERMATH_S)  # the dead driver's attempts would look like overlaps
+            if self._file and spec["seed"] % 3 == 0:
+                unfinished.unlink()  # a kill must not leave it beside another file
+                self._write_file(spec, f"{spec['file']} changed")
             self._call(spec)
+
+    def _write_file(self, spec: jobs.Spec, text: str) -> None:
+        spec["file"] = text
+        self._file.write_text(text)
 
     def _invert_inputs(self) -> None:
         for array in [self._model, *(record for _, record in self._records)]:
@@ -105,18 +118,24 @@ class Client:
 
     def _call(self, spec: jobs.Spec) -> list[threading.Thread]:
         """Returns the thread that waits for the job, if it is still running."""
-        built = jobs.build(spec, self._model, self._records, add=treefold.add, window=treefold.Window)
-        fn, op, items, initial, scratch, on_error = built
-        fn = functools.partial(attempt, self._folder, spec, fn)
+        captured = spec | {"file": ""}  # only the file itself may show that it has changed
+        own = {"add": treefold.add, "window": treefold.Window, "read_file": self._file.read_text if self._file else str}
+        fn, op, items, initial, scratch, on_error = jobs.build(captured, self._model, self._records, **own)
+        work.latest_seed = spec["seed"]
+        fn = functools.partial(work.with_the_calls_global, spec["seed"], fn)
+        fn = functools.partial(attempt, self._folder, captured, fn)
         if spec["trouble"] == "too large":  # pages that are never written cost this process nothing
             ballast = [np.zeros(BALLAST_BYTES, np.uint8) for _ in range(self._largest_node_bytes // BALLAST_BYTES + 1)]
             fn = functools.partial(work.hold, ballast, fn)
         timeout = spec["stop_after_s"] if spec["trouble"] == "timeout" else None
-        options = {**initial, "timeout": timeout, "rebalance": spec["rebalance"]}
+        options = {**initial, "timeout": timeout, "rebalance": spec["rebalance"], "priority": spec["priority"]}
         options |= {"check_op": op not in work.GROUPING_OPS, "costs": jobs.costs(spec), "scratch": scratch}
         options |= {"on_error": on_error, "checkpoint": self._saves if spec["saved"] else None}
         number = next(self._numbers)
         self._record("call", call=number, spec=spec)
+        if spec["blocking"] and spec["trouble"] == "cancel":
+            self._interrupt(number, spec, functools.partial(self._cluster.map_reduce, fn, op, items, **options))
+            return []
         if spec["blocking"]:
             updates: list[treefold.Progress] = []
 
@@ -150,6 +169,37 @@ class Client:
         if spec["saved"]:
             (self._saves / UNFINISHED).unlink()
 
+    def _interrupt(self, number: int, spec: jobs.Spec, call: Callable[[], Any]) -> None:
+        """Presses Ctrl-C, unless the call is over by then."""
+        is_calling = False
+
+        def on_ctrl_c(*_: object) -> None:
+            if is_calling:
+                raise KeyboardInterrupt
+
+        def press() -> None:
+            nonlocal pressed_at
+            pressed_at = time.time()
+            os.kill(os.getpid(), signal.SIGINT)
+
+        def result() -> Any:
+            nonlocal is_calling
+            try:
+                is_calling = True
+                timer.start()
+                return call()
+            except KeyboardInterrupt:
+                self._record("cancel", call=number, accepted=True, at=pressed_at)
+                raise
+            finally:
+                is_calling = False
+
+        signal.signal(signal.SIGINT, on_ctrl_c)
+        pressed_at, timer = 0.0, threading.Timer(spec["stop_after_s"], press)
+        self._record_ending(number, spec, result)
+        timer.cancel()
+        timer.join()
+
     def _follow(self, number: int, spec: jobs.Spec, job: "treefold.Job[Any]") -> None:
         if spec["trouble"] == "cancel":
             wait([job], timeout=spec["stop_after_s"])
@@ -164,7 +214,7 @@ class Client:
     def _record_ending(self, number: int, spec: jobs.Spec, result: Callable[[], Any]) -> None:
         try:
             value = result()
-        except Exception as error:
+        except (Exception, KeyboardInterrupt) as error:
             self._record("end", call=number, error=_describe(error))
         else:
             at, writable = time.time(), _is_writable(value)
@@ -172,7 +222,7 @@ class Client:
             self._record("end", call=number, at=at, result=fingerprint(value), writable=writable, draws=draws)
 
 
-def _describe(error: Exception) -> dict[str, Any]:
+def _describe(error: BaseException) -> dict[str, Any]:
     kinds = [kind.__name__ for kind in type(error).__mro__]
     return {"types": kinds, "message": str(error), "traceback": "".join(traceback.format_exception(error))}
 
@@ -206,6 +256,7 @@ def main() -> None:
     parser.add_argument(
         "--saves", type=Path, metavar="FOLDER", help="only jobs with a checkpoint there, after the one that a kill left"
     )
+    parser.add_argument("--file", type=Path, help="with --saves: an input to write, in a folder that the nodes share")
     options = parser.parse_args()
     if options.saves:
         options.saves.mkdir(exist_ok=True)
@@ -215,7 +266,7 @@ def main() -> None:
     with treefold.Cluster(options.cluster, min_nodes=options.min_nodes) as cluster:
         deadline, stop = time.monotonic() + options.seconds, threading.Event()
         faulthandler.dump_traceback_later(options.seconds + options.grace, exit=True)
-        client = Client(cluster, record, options.seed, options.metered, options.attempts, options.saves)
+        client = Client(cluster, record, options.seed, options.metered, options.attempts, options.saves, options.file)
         # A gap between ticks tells the checker that this process was not running.
         watchers = [_repeat(lambda: record("tick"), TICK_S, stop), _repeat(client.record_status, STATUS_S, stop)]
         client.resume()

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import signal
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -86,10 +87,13 @@ class Nemesis:
         fault.undo()
         return Fault(fault.nodes, restarts=1)
 
-    def _terminate(self) -> Fault:
+    def _terminate(self, with_workers: bool = False) -> Fault:
+        """A batch system signals all of a node's processes, in any order."""
         (host,) = self._nodes(1)
         process = self._site.nodes.processes[host]
-        process.terminate()
+        for pid in self._bed.pids(host)[:: self._rng.choice([1, -1])] if with_workers else [process.pid]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGTERM)
         return Fault([host], lambda: (process.wait(timeout=60), self._site.nodes.start_node(host)), restarts=1)
 
     def _drain(self) -> Fault:
@@ -107,6 +111,16 @@ class Nemesis:
         (host,) = self._nodes(1)
         self._bed.pause(host)
         return Fault([host], lambda: self._bed.resume(host))
+
+    def _reset(self) -> Fault:
+        """Brief resets break a node's transfers in mid-page, and it is not missed."""
+        (host,) = self._nodes(1)
+        for _ in range(self._rng.randint(1, 6)):
+            undo = self._bed.reset(host)
+            time.sleep(0.03)
+            undo()
+            self._sleep(self._rng.uniform(0.1, 0.5))
+        return Fault([host])
 
     def _isolate(self) -> Fault:
         (host,) = self._nodes(1)
@@ -192,6 +206,8 @@ KINDS: dict[str, Callable[[Nemesis], Fault]] = {
     "powered off": Nemesis._power_off,
     "restarted": Nemesis._restart,
     "terminated": Nemesis._terminate,
+    "terminated with its workers": lambda self: self._terminate(with_workers=True),
+    "reset": Nemesis._reset,
     "drained": Nemesis._drain,
     "paused": Nemesis._pause,
     "isolated": Nemesis._isolate,

@@ -40,9 +40,15 @@ class Built(NamedTuple):
 
 
 def build(
-    spec: Spec, model: np.ndarray, records: list[Any], *, add: Callable[..., Any], window: Callable[..., Any]
+    spec: Spec,
+    model: np.ndarray,
+    records: list[Any],
+    *,
+    add: Callable[..., Any],
+    window: Callable[..., Any],
+    read_file: Callable[[], str] = str,
 ) -> Built:
-    """`add` and `window` are treefold's in the client, and the checker's own in the checker."""
+    """The functions are treefold's and a real file's in the client, and the checker's own in the checker."""
     value_of, op = {
         "hash": (work.digest, work.hash_pair),
         "list": (work.singleton, operator.add),
@@ -67,7 +73,9 @@ def build(
         value_of = functools.partial(work.counting if habit == "impure" else work.refilling, state, value_of)
         scratch = [array] if habit == "listed work array" else []
     on_error = functools.partial(work.stand_in, value_of, spec) if spec["replaced"] else None
-    return Built(functools.partial(work.map_item, value_of, spec, model), op, items, initial, scratch, on_error)
+    return Built(
+        functools.partial(work.map_item, value_of, spec, model, read_file), op, items, initial, scratch, on_error
+    )
 
 
 def state_name(spec: Spec) -> str:
@@ -172,8 +180,11 @@ def draw(rng: random.Random, last_model: Spec | None, last_records: Spec | None 
         "straggler": rng.randrange(count) if rng.random() < 0.04 else None,
         "metered": False,
         "saved": False,
+        "priority": 0,
+        "file": "",
         "replaced": "",
     }
+    spec["blocking"] |= trouble == "cancel" and spec["seed"] % 2 == 1  # by Ctrl-C
     if not trouble and not spec["habit"] and count >= 8 and rng.random() < 0.1:
         return spec | {"replaced": rng.choice(["raises", "crashes"]), "bad_item": rng.randrange(count)}
     return spec

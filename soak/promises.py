@@ -14,20 +14,20 @@ from testbed.sickness import IN_FN, SICKNESSES
 Findings = Iterator[str]
 
 LONGEST_CALL_S = 150.0
+LONGEST_CALM_S = 60.0  # of that, with no fault in force
+SPILL_S = 0.005  # and for each item's folder and file, on a busy disk
 PROMPT_S = 2.0
 FREED_S = 10.0
 REJOIN_S = 10.0
-TRIMMED_S = 90.0  # a cache shrinks when a job ends on its node, which a long fault can put off
 NOTICED_S = 3.0  # silence is suspected after at most 2.5 s
 LASTING_S = 8.0
-CROWDED_OUT_S = 2.0
 NODE_LOSSES = ("killed", "many killed", "powered off", "terminated", "drained", "paused", "isolated", *SICKNESSES)
+NODE_LOSSES += ("terminated with its workers",)
 WORKER_FAULTS = ("worker killed", *IN_FN)  # under these a node still answers
 STRIPED_KINDS = ("striped", "maximum", "container", "window", "unseeded")
 LEAST_UPDATES_A_SECOND = 3
 CODE_BYTES = 64 << 10  # fn and op, which differ from job to job
 LINE_BYTES = 64  # stripes are padded to this
-IN_FLIGHT_BYTES = 2 * MIB
 ROOM_FOR_ALL_MODELS_BYTES = 10**9  # a smaller node may rightly evict one driver's model for the others'
 CHECKING_PROCESSES = 8
 IDLE_PROCESSES = 2  # the node, and the one that forks its workers
@@ -94,7 +94,9 @@ def no_hang(history: History) -> Findings:
     for call in history.calls:
         took_s = _running_s(history, call, call.start)
         if "end" in call.later or history.was_killed(call.driver):
-            yield _unless(took_s <= LONGEST_CALL_S, call, f"it took {took_s:.0f} s")
+            calm_s = min(history.calm_s(call), took_s) if history.faults and "end" in call.later else 0
+            in_time = took_s <= LONGEST_CALL_S and calm_s <= LONGEST_CALM_S + SPILL_S * call.spec["count"]
+            yield _unless(in_time, call, f"it took {took_s:.0f} s, {calm_s:.0f} s of them with no fault")
         else:
             yield f"{call}: it had not ended after {took_s:.0f} s, when the record stops"
     exited = {event["driver"] for event in history.events["exit"]}
@@ -123,6 +125,7 @@ def _may_be_unheard(history: History, call: Call, hosts: set[str], at: float) ->
     return bool(history.stalled_s(call.driver, at - AFTERMATH_S, at)) or any(
         fault["kind"] not in (*WORKER_FAULTS, "drained")
         and (nodes & set(fault["nodes"]) or driver in fault.get("drivers", ()))
+        and at <= fault["at"] + max(NOTICED_S, fault["at"] - fault["start"])  # TCP may back off for as long again
         for fault in history.faults_during(at, at)
     )
 
@@ -143,14 +146,22 @@ def attempts_never_overlap(history: History) -> Findings:
                 yield max(_overlap(history, call, item, *pair) for pair in combinations(sorted(attempts), 2))
 
 
+def _mapped_after(call: Call, at: float) -> bool:
+    """Otherwise it may have needed nothing more of any node."""
+    activities = (activity for node in call.nodes for activity in node["timeline"])
+    is_new = call.start >= at and any(node["items_mapped"] for node in call.nodes)
+    return is_new or any(each["kind"] == "redo" and call.start + each["stop_s"] > at for each in activities)
+
+
 def goes_on_without_the_lost(history: History) -> Findings:
     """Every fault is undone in the end, so `finishes` would pass an engine that only waits for that."""
     for fault in history.faults:
         start, stop = fault["start"], fault["at"]
         together = [other for other in history.faults if other["start"] < stop and start < other["at"]]
         if stop - start >= LASTING_S and all(other["kind"] in NODE_LOSSES for other in together):
-            ended = any(start + NOTICED_S < call.stop < stop for call in history.succeeded)
-            yield _unless(ended, f"{fault['kind']} at {start}", f"no job gave a result in its {stop - start:.0f} s")
+            ended = (call for call in history.succeeded if start + NOTICED_S < call.stop < stop)
+            went_on = any(_mapped_after(call, start) for call in ended)
+            yield _unless(went_on, f"{fault['kind']} at {start}", f"no job was done in its {stop - start:.0f} s")
 
 
 def nodes_come_back(history: History) -> Findings:
@@ -200,13 +211,14 @@ def only_bad_items_replaced(history: History) -> Findings:
 
 
 def saves_are_kept(history: History) -> Findings:
-    """Calls with one seed are one job, which was repeated after its driver was killed."""
-    saved: dict[int, int] = {}
+    """Calls with one seed and one input file are one job, which was repeated after its driver was killed."""
+    saved: dict[tuple[int, str], int] = {}
     for call in sorted((call for call in history.calls if call.spec["saved"]), key=lambda call: call.start):
-        if (before := saved.get(call.spec["seed"], 0)) and call.report:
+        job = call.spec["seed"], call.spec["file"]
+        if (before := saved.get(job, 0)) and call.report:
             resumed, notes = call.report["items_resumed"], call.report["checkpoint_notes"]
             yield _unless(resumed >= before, call, f"it resumed {resumed} items of {before} that were saved: {notes}")
-        saved[call.spec["seed"]] = max(before, call.later.get("saved", {}).get("items", 0))
+        saved[job] = max(before, call.later.get("saved", {}).get("items", 0))
 
 
 def drains_end(history: History) -> Findings:
@@ -240,7 +252,8 @@ def cancel_stops(history: History) -> Findings:
     for call in _ended_with(history, "cancel"):
         if (cancel := call.later.get("cancel")) and cancel["accepted"]:
             took_s = _running_s(history, call, cancel["at"])
-            yield _unless(call.raised("CancelledError") and took_s <= PROMPT_S, call, f"{_ending(call)}, {took_s} s")
+            error = "KeyboardInterrupt" if call.spec["blocking"] else "CancelledError"
+            yield _unless(call.raised(error) and took_s <= PROMPT_S, call, f"{_ending(call)}, {took_s} s")
         else:
             yield _unless(call.result, call, f"not cancelled, but {_ending(call)}")
 
@@ -252,14 +265,11 @@ def _lives(history: History, call: Call, address: str) -> int:
 
 
 def model_once_by_report(history: History) -> Findings:
+    """A report lists each life of a restarted node on its own."""
     for call in history.succeeded:
-        model = call.report["model_bytes"] if call.report else 0
-        limit = model if history.was_healthy(call) else max(1.1 * model, model + IN_FLIGHT_BYTES)
         for node in call.nodes:
-            received = node["model_bytes_received"]
-            # With a checkpoint, the report sums the stages by address, and so also a restarted node's lives.
-            lives = _lives(history, call, node["address"]) if call.spec["saved"] else 1
-            yield _unless(received <= limit * lives, call, f"{node['address']} received {received} bytes of {model}")
+            received, model = node["model_bytes_received"], call.report["model_bytes"]
+            yield _unless(received <= model, call, f"{node['address']} received {received} bytes of {model}")
 
 
 def model_once_by_kernel(history: History) -> Findings:
@@ -286,10 +296,8 @@ def driver_link_spared(history: History) -> Findings:
         # A new driver's first calls begin before it has found every node.
         settled = call.start > history.by_driver[call.driver][0].start + AFTERMATH_S
         if call.report and settled and history.was_healthy(call) and not any(node["note"] for node in call.nodes):
-            # A node that is admitted late, while no other has the inputs yet, may be the first of one tree.
-            late = sum(node["waited"] and node["model_bytes_received"] > 0 for node in call.nodes)
             limits = {
-                "driver_model_bytes_sent": call.report["model_bytes"] * (1 + late / 2) + late * CODE_BYTES,
+                "driver_model_bytes_sent": call.report["model_bytes"],
                 "driver_partial_bytes_received": -(-call.report["result_bytes"] // LINE_BYTES) * LINE_BYTES,
                 "driver_bytes_relayed": 0,
             }
@@ -335,26 +343,11 @@ def only_changes_travel(history: History) -> Findings:
                 yield _unless(received <= limit, call, f"{node['address']} received {received} after {edits} edits")
 
 
-def _was_crowded_out(history: History, call: Call, node: Event) -> bool:
-    """The report sums waits over workers, so it also shows 2 s for a node that only had to share its cores."""
-    if node["idle_s"].get("other jobs", 0) < CROWDED_OUT_S:
-        return False
-    addresses = {host: address for event in history.events["hosts"] for host, address in event["addresses"].items()}
-    attempts = (each for attempts in history.attempts[call.spec["seed"]].values() for each in attempts)
-    idle_from = call.start
-    for start, stop, _ in sorted(each for each in attempts if addresses.get(each.host) == node["address"]):
-        if start - idle_from >= CROWDED_OUT_S:
-            return True
-        idle_from = max(idle_from, stop)
-    return call.stop - idle_from >= CROWDED_OUT_S
-
-
 def one_partial(history: History) -> Findings:
     for call in history.succeeded:
-        # Others take the items of a node that has to wait for memory, or for cores.
-        waits = (node["waited"] or _was_crowded_out(history, call, node) for node in call.nodes)
+        waited = any(node["waited"] for node in call.nodes)  # so others took its items
         is_plain = not (call.spec["rebalance"] or call.spec["saved"] or call.spec["replaced"] == "crashes")
-        if is_plain and history.was_healthy(call) and not any(waits):
+        if is_plain and history.was_healthy(call) and not waited:
             for node in call.nodes:
                 yield _unless(node["partials"] <= 1, call, f"{node['address']} gave {node['partials']} partials")
                 if call.spec["kind"] in ARRAY_KINDS:
@@ -404,13 +397,11 @@ def progress_flows(history: History) -> Findings:
 
 def within_memory(history: History) -> Findings:
     limits = {}
-    lives = [(start["at"], history.last_seen(start["driver"])) for start in history.events["start"]]
     for status in history.events["status"]:
-        callers = sum(first <= status["at"] <= last + TRIMMED_S for first, last in lives)
         for node in (node for node in status["nodes"] if "error" not in node):
             used, cache, limit = node["memory_used_bytes"], node["cache_bytes"], node["memory_bytes"]
             limits[node["address"]] = max(limit, limits.get(node["address"], 0))
-            most_cached = max(callers * limit / 4, METERED_MODEL_BYTES + CODE_BYTES)  # the last inputs always stay
+            most_cached = max(limit / 4, METERED_MODEL_BYTES + CODE_BYTES)  # the last inputs always stay
             facts = {f"uses {used} bytes": used <= limit, f"caches {cache} bytes": cache <= most_cached}
             yield _all_hold(facts, f"{node['address']} at {status['at']}")
     for call in history.succeeded:

@@ -33,7 +33,7 @@ def dense_window(data, offset, shape):
 def expected(spec: jobs.Spec) -> str:
     """The fingerprint of the job's result, with every item starting from the caller's state, and without any draws."""
     inputs = jobs.make_model(spec["model"]), jobs.make_records(spec["records"])
-    job = jobs.build(spec | {"habit": ""}, *inputs, add=add_leaves, window=dense_window)
+    job = jobs.build(spec | {"habit": ""}, *inputs, add=add_leaves, window=dense_window, read_file=lambda: spec["file"])
 
     def value_of(item):
         index = item[0] if isinstance(item, tuple) else item

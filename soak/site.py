@@ -60,7 +60,7 @@ class Site:
         argv += ["--seconds", max(self.seconds_left(), 0), "--record", self.folder / f"client{seed}.jsonl"]
         argv += ["--attempts", self.folder]
         if host == SAVING_HOST:
-            argv += ["--saves", self.folder / "saves"]
+            argv += ["--saves", self.folder / "saves", "--file", self.folder / "input.txt"]
         self.clients[host] = start_logged(self.bed, host, argv, self.folder / f"client{seed}.log", self.nodes.env)
 
     def drain(self, host: int) -> subprocess.Popen[bytes]:

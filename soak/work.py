@@ -13,6 +13,9 @@ IMAGE_ROWS = 256
 PERIOD = 65_537  # a prime, so that no chunk of an array looks like another
 DRAW_UNIT = 1 << 32
 
+latest_seed = None
+"""The client sets it before each call, while earlier jobs are still running."""
+
 
 class BadShot(ValueError):
     pass
@@ -52,7 +55,7 @@ def patchy(seed, count):
 TEXTURES = {"noise": words, "smooth": smooth, "patchy": patchy}
 
 
-def map_item(value_of, spec, model, item):
+def map_item(value_of, spec, model, read_file, item):
     """Between them, a job's items read every word of the model and of their own payloads."""
     index, payload = item if isinstance(item, tuple) else (item, model[:0])
     if index == spec["bad_item"]:
@@ -60,7 +63,9 @@ def map_item(value_of, spec, model, item):
             os.kill(os.getpid(), signal.SIGKILL)
         raise BadShot(f"shot {index} is bad")
     share = model[index * len(model) // spec["count"] : (index + 1) * len(model) // spec["count"]]
-    seed = hashlib.sha256(f"{spec['seed']} {index}".encode() + share.tobytes() + payload.tobytes()).digest()
+    seed = hashlib.sha256(
+        f"{spec['seed']} {index}{read_file()}".encode() + share.tobytes() + payload.tobytes()
+    ).digest()
     return value_of(int.from_bytes(seed[:8]), spec["size"])
 
 
@@ -141,4 +146,10 @@ GROUPING_OPS = (hash_pair, damp, damp_in_place)
 
 def hold(ballast, fn, item):
     """Makes `ballast` one of the job's inputs."""
+    return fn(item)
+
+
+def with_the_calls_global(seed, fn, item):
+    if latest_seed != seed:
+        raise AssertionError(f"a module's global is {latest_seed}, but was {seed} at the call")
     return fn(item)

@@ -30,7 +30,7 @@ SPEC = {
     **jobs.draw(random.Random(0), None),
     **{"kind": "striped", "count": 7, "size": 1000, "item_words": 0, "item_s": 0, "initial": False},
     **{"trouble": "", "bad_item": None, "stop_after_s": None, "rebalance": False, "metered": False},
-    **{"habit": "", "hint": "", "records": None, "replaced": ""},
+    **{"habit": "", "hint": "", "records": None, "replaced": "", "blocking": False},
     "model": {"seed": 1, "bytes": MODEL_BYTES, "texture": "noise", "edits": []},
 }
 RIGHT = reference.expected(SPEC)
@@ -66,6 +66,10 @@ def test_one_wrong_bit_in_the_model_changes_the_result(kind):
     job = jobs.build(spec, model, [], add=reference.add_leaves, window=reference.dense_window)
     value = reference.tree(job.fn, job.op, job.items)
     assert fingerprint(work.without_draws(value)[0] if kind == "unseeded" else value) != reference.expected(spec)
+
+
+def test_a_changed_input_file_changes_the_result():
+    assert reference.expected(SPEC | {"file": "changed"}) != RIGHT
 
 
 def test_one_stale_word_in_a_long_list_changes_the_result():
@@ -168,7 +172,6 @@ class SoundRecord:
                 **{"model_bytes_received": received, "model_bytes_cached": MODEL_BYTES - received},
                 **{"partials": 1, "partial_bytes_sent": 4000, "items_mapped": spec["count"], "peak_memory_bytes": 0},
                 "waited": False,
-                "idle_s": {"other jobs": 1.0},
             }
             report = {"items": spec["count"], "wall_s": 0.5, "phases_s": {"map": 0.5}, "nodes": [events["node"]]}
             sizes = {"model_bytes": MODEL_BYTES, "result_bytes": 4000, "reduction": "striped", "rounds": 1}
@@ -231,6 +234,7 @@ PLANTED = {
     "a read-only result": ("writable_result", lambda r: r.plain["end"].update(writable=False)),
     "no ending": ("no_hang", lambda r: r.without(r.raises["end"])),
     "a very late ending": ("no_hang", lambda r: r.delay_ending(r.raises, 200)),
+    "a late ending with no fault": ("no_hang", lambda r: r.delay_ending(r.raises, 90)),
     "a driver that never exits": ("no_hang", lambda r: r.without(r.exit)),
     "a job given up": ("finishes", lambda r: r.fail(r.beside_the_sick, "NoNodesLeft", "JobError")),
     "a crash with no cause": ("sick_nodes_end_no_job", lambda r: r.crashes["call"]["spec"].update(trouble="")),
@@ -244,20 +248,29 @@ PLANTED = {
     "a copy that was killed at once": ("attempts_never_overlap", lambda r: r.attempt("host3", 1.35, 1.35, "began")),
     "a copy beside one that was killed": ("attempts_never_overlap", lambda r: r.attempt("host3", 1.15, 1.25)),
     "waiting for a lost node": ("goes_on_without_the_lost", lambda r: r.fault.update(start=r.now - 20, at=r.now - 12)),
+    "only a job that needed no node": ("goes_on_without_the_lost", lambda r: r.hit["node"].update(items_mapped=0)),
     "a node never used again": ("nodes_come_back", lambda r: r.fault["nodes"].append("10.0.0.2:7420")),
     "a bare timeout": ("errors_explain", lambda r: r.timeout["end"]["error"].update(message="")),
     "an exception swallowed": ("exception_named", lambda r: r.plain["call"]["spec"].update(trouble="raises")),
     "the wrong item raised": ("exception_named", lambda r: r.raises["call"]["spec"].update(bad_item=33)),
     "the wrong item blamed": ("crash_named", lambda r: r.crashes["call"]["spec"].update(bad_item=33)),
     "one node's word": ("crash_tried_twice", lambda r: r.crashed[1].update(worker_crashes=0)),
+    "Ctrl-C with another error": ("cancel_stops", lambda r: r.cancel["call"]["spec"].update(blocking=True)),
     "a late refusal": ("refused_at_submit", lambda r: r.delay_ending(r.too_large, 5)),
     "a late timeout": ("timeout_bounds", lambda r: r.delay_ending(r.timeout, 5)),
     "an early timeout": ("timeout_bounds", lambda r: r.timeout["call"]["spec"].update(stop_after_s=9)),
     "a slow cancel": ("cancel_stops", lambda r: r.delay_ending(r.cancel, 5)),
-    "a reported resend": ("model_once_by_report", lambda r: r.hit["node"].update(model_bytes_received=2 * MODEL_BYTES)),
+    "a reported resend": ("model_once_by_report", lambda r: r.hit["node"].update(model_bytes_received=MODEL_BYTES + 1)),
     "a hidden resend": ("model_once_by_kernel", lambda r: r.counters.update(received={NODE: 1.2 * MODEL_BYTES})),
     "a needless relay": ("driver_link_spared", lambda r: r.last["report"].update(driver_bytes_relayed=1)),
     "a second model sent": ("driver_link_spared", lambda r: r.last["report"].update(driver_model_bytes_sent=2 << 24)),
+    "half a model more for a late node": (
+        "driver_link_spared",
+        lambda r: (
+            r.last["report"].update(driver_model_bytes_sent=MODEL_BYTES + 1),
+            r.last["node"].update(waited=True, model_bytes_received=1),
+        ),
+    ),
     "a sum merged whole": ("striped_if_elementwise", lambda r: r.plain["report"].update(reduction="whole")),
     "a cache miss": ("only_changes_travel", lambda r: r.plain["node"].update(model_bytes_received=MODEL_BYTES)),
     "a good item replaced": ("only_bad_items_replaced", lambda r: r.plain["report"].update(bad_items={"3": "OSError"})),
@@ -308,6 +321,7 @@ def test_a_planted_violation_is_found(violation):
         ({"kind": "driver paused", "drivers": ["host9"]}, False),
         ({"kind": "crashing", "nodes": [HOSTS["host2"]]}, False),
         ({"kind": "paused", "nodes": [HOSTS["host2"]], "start": 1.36}, False),
+        ({"kind": "paused", "nodes": [HOSTS["host2"]], "start": -3, "at": -2}, False),
         ({"kind": "paused", "nodes": [HOSTS["host2"]], "start": -9, "at": -4}, False),
     ],
     ids=str,
@@ -317,17 +331,6 @@ def test_only_silence_of_either_node_or_the_driver_excuses_an_overlap(fault, is_
     record.attempt("host3", 1.35, 1.45)
     record.events.append({"event": "fault", "start": 0.5, "at": 2, "nodes": [], "restarts": 0, **fault})
     assert ("attempts_never_overlap" not in record.verdict().broken) == is_excused
-
-
-@pytest.mark.parametrize(
-    ("waited_s", "ran_until", "is_excused"), [(2.0, 0.4, True), (1.9, 0.4, False), (9.0, 0.6, False)]
-)
-def test_only_two_seconds_without_any_core_excuse_further_partials(waited_s, ran_until, is_excused):
-    record = SoundRecord()
-    start = record.last["call"]["at"]
-    record.last["node"].update(partials=2, idle_s={"other jobs": waited_s})
-    record.attempt("host1", start, start + ran_until)  # the call takes 2.5 s
-    assert list(record.verdict().broken) == ([] if is_excused else ["one_partial"])
 
 
 def test_an_attempt_that_is_killed_is_recorded_up_to_its_death(tmp_path, monkeypatch):

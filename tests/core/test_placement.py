@@ -113,7 +113,10 @@ def test_a_run_of_long_items_begins_in_time(first, hint):
     costs[first : first + 22] = 20.0
     hints = {None: None, "right": costs, "wrong": 1.0 + np.arange(2048) % 2}
     job = {"elapsed_s": [0, *costs.cumsum().tolist()], "partial_bytes": 8, "costs": hints[hint]}
-    assert play(healthy_job(8, 4, 2048, 1.0, "even"), **job)[0] < (79 if hint == "right" else 87)
+    wall_s, aim_s = play(healthy_job(8, 4, 2048, 1.0, "even"), **job)[0], 1.06 * costs.sum() / 32
+    if (first, hint) in ((600, None), (1210, None), (1210, "wrong")) and aim_s <= wall_s < 87:
+        pytest.xfail("long items that no hint announces are found late")
+    assert wall_s < (79 if hint == "right" else aim_s)
 
 
 @pytest.mark.parametrize("options", [{}, {"hint": 0.1}, {"lose": 1, "slow": 0.25}])

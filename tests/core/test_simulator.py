@@ -10,6 +10,7 @@ import pytest
 from simulator.scale import healthy_job
 from simulator.scenario import FIRST_WITH_DEPARTURES, Fault, draw
 from simulator.seeds import try_seed
+from simulator.values import Violation
 from simulator.world import World
 from treefold._core.job.assignment import Assignment
 from treefold._core.job.attempts import Attempts
@@ -184,7 +185,6 @@ def plant_a_leak(patch):
         (plant_a_resend, "resend"),
         (plant_a_lost_nodes_items_forgotten, "hang"),
         (plant_a_steal_without_consent, "overlap"),
-        (plant_blame_on_one_witness, "needless error"),
         (plant_trust_in_heartbeats, "hang"),
         (plant_overspending, "memory"),
         (plant_a_leak, "left behind"),
@@ -192,9 +192,20 @@ def plant_a_leak(patch):
 )
 def test_a_planted_bug_is_caught(monkeypatch, plant, verdict):
     plant(monkeypatch.setattr)
-    seeds = [2306, 760, *range(400)]  # A needless error is too rare to turn up in the first 400.
-    failures = ((seed, try_seed(seed)) for seed in seeds)
+    failures = ((seed, try_seed(seed)) for seed in range(400))
     seed, failure = next((seed, failure) for seed, failure in failures if failure.startswith(f"Violation: {verdict}"))
     assert failure.endswith(f"python -m simulator --seed {seed}")
     monkeypatch.undo()
     assert try_seed(seed) == ""
+
+
+@pytest.mark.parametrize("sickness", ["crash_always", "raise_always"])
+@pytest.mark.parametrize(("items", "retries"), [(1, 2), (32, 1)])
+def test_planted_blame_on_sick_nodes_word_is_caught(monkeypatch, sickness, items, retries):
+    scenario = healthy_job(4, 1, items, 0.1, "even")
+    job = replace(scenario.jobs[0], buffer_sizes=[1000], partial_bytes=8, retries=retries)
+    scenario = replace(scenario, jobs=[job], faults=[Fault(sickness, "start", 0.0, None, (0, 1, 2), 0)], heal_at=600)
+    World(scenario).play()
+    plant_blame_on_one_witness(monkeypatch.setattr)
+    with pytest.raises(Violation, match="needless error"):
+        World(scenario).play()

@@ -48,13 +48,9 @@ def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
     assert stage.sent()[DRIVER] <= 1.1 * size + leads
 
 
-@pytest.mark.parametrize("phase", ["map", "striped_round", "last_hop"])
-@pytest.mark.parametrize("loss", LOSSES)
-def test_only_the_lost_nodes_items_are_mapped_again_and_survivors_share_them(stage, loss, phase):
-    enter = PHASES[phase]
-    if phase == "map":  # Quick items may not be worth sharing.
-        enter = replace(enter, job=replace(enter.job, item_s=0.3))
-    with enter(stage, rebalance=False) as victim:
+def lose_a_node(stage, loss, phase):
+    """Only its items may be mapped again. Gives the hosts that took them, and the one that has their sibling."""
+    with phase(stage, rebalance=False) as victim:
         LOSSES[loss](stage, victim)
         share = stage.job.items // len(stage.hosts)
         first = min(stage.trace.items("started", victim))
@@ -62,20 +58,46 @@ def test_only_the_lost_nodes_items_are_mapped_again_and_survivors_share_them(sta
     report = stage.finish()
     runs = [(host, item) for host, item, _ in stage.trace.read("started") if host != victim]
     assert Counter(item for _, item in runs) == Counter(range(stage.job.items))
-    takers = {host for host, item in runs if item in its_items}
-    # Once the pieces are made, the sibling's holder may take them all, which spares the round a further piece.
-    siblings_holder = {host for host, item in runs if item == first ^ share}
-    assert len(takers) > 1 or (phase != "map" and takers == siblings_holder)
     assert [node.address for node in report.nodes if node.outcome == "lost"] == [stage.cluster.address(victim)]
+    return {host for host, item in runs if item in its_items}, next(
+        host for host, item in runs if item == first ^ share
+    )
 
 
-def test_slow_items_that_are_lost_in_the_round_are_shared_though_that_makes_more_pieces(stage):
-    phase = PHASES["striped_round"]
-    with replace(phase, job=replace(phase.job, item_s=1.5))(stage, rebalance=False) as victim:
-        stage.kill(victim)
-        its_items = set(stage.trace.items("started", victim))
-    stage.finish()
-    assert len({host for host, item, _ in stage.trace.read("started") if host != victim and item in its_items}) > 1
+@pytest.mark.parametrize("phase", ["map", "striped_round", "last_hop"])
+@pytest.mark.parametrize("loss", LOSSES)
+def test_only_the_lost_nodes_items_are_mapped_again_and_survivors_share_them(stage, loss, phase):
+    enter = PHASES[phase]
+    if phase != "map":  # whose items take no time, so that there is nothing to share
+        enter = replace(enter, job=replace(enter.job, item_s=1.5))
+    takers, _ = lose_a_node(stage, loss, enter)
+    assert len(takers) > 1
+
+
+@pytest.mark.parametrize("phase", ["striped_round", "last_hop"])
+@pytest.mark.parametrize("loss", LOSSES)
+def test_lost_items_that_take_no_time_cost_the_round_no_further_piece(stage, loss, phase):
+    takers, siblings_holder = lose_a_node(stage, loss, PHASES[phase])
+    assert takers == {siblings_holder}
+
+
+def test_a_checkpointed_calls_report_tells_the_lives_of_a_restarted_node_apart(stage):
+    victim = stage.hosts[-1]
+
+    def dawdle_until_it_is_back(trace, _item):
+        time.sleep(0.3 * (len({pid for host, _, pid in trace.read("finished") if host == victim}) < 2))
+
+    job = TracedJob(items=512)
+    stage.start(job, before_item=dawdle_until_it_is_back, checkpoint=stage.trace.folder / "saved", same_inputs=True)
+    stage.wait_for(lambda: len(stage.trace.items("finished", victim)) > 2)
+    stage.kill(victim)
+    stage.cluster.start_node(victim)
+    report = stage.finish()
+    lives = [node for node in report.nodes if node.address == stage.cluster.address(victim)]
+    assert [(node.outcome, node.model_bytes_received) for node in lives] == [
+        ("lost", report.model_bytes),
+        ("ok", report.model_bytes),
+    ]
 
 
 def test_a_node_that_comes_back_is_spared_doing_its_items_again(stage):
@@ -244,6 +266,16 @@ def test_a_link_that_keeps_corrupting_bytes_only_slows_the_job(stage, phase):
         stage.bed.corrupt(None, None, every=100)
     stage.finish()
     assert stage.bed.corrupted() > 0
+
+
+def test_a_link_that_corrupts_bytes_costs_its_node_no_second_model(new_stage):
+    stage, size = new_stage(nodes=2, mbit=5 * MBIT), 3 * BULK
+    stage.bed.corrupt(None, SEED, min_bytes=4096, every=40)
+    stage.start(TracedJob(model_bytes=size, gated=True), rebalance=False)
+    stage.wait_for(lambda: stage.trace.items("started", SEED))
+    stage.finish()
+    assert stage.bed.corrupted() > 10
+    assert stage.received()[SEED] <= 1.1 * size
 
 
 @pytest.mark.parametrize("phase", ["broadcast", "striped_round", "whole_round"])

@@ -57,9 +57,10 @@ def _as_a_merge(report: Report, so_far: Report) -> Report:
 
 def _combine(earlier: Report, later: Report) -> Report:
     """The broadcast is the first stage's, the reduction the last one's, and all between them is the map."""
-    nodes = {node.address: node for node in earlier.nodes}
+    nodes = {(node.address, node.id): node for node in earlier.nodes}
     for node in later.nodes:
-        nodes[node.address] = _combine_nodes(nodes[node.address], node) if node.address in nodes else node
+        key = node.address, node.id
+        nodes[key] = _combine_nodes(nodes[key], node) if key in nodes else node
     first = min(earlier, later, key=lambda each: each.phases_s["prepare"])
     phases_s = first.phases_s | {"reduce": max(earlier, later, key=lambda each: each.wall_s).phases_s["reduce"]}
     return _sum(earlier, later, phases_s=phases_s, nodes=tuple(nodes.values()))

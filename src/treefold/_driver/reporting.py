@@ -143,6 +143,7 @@ def _node_report(
         idle_s=_idle_s(member, *map_phase),
         memory_stops=work.memory_stops,
         waited=Cause.WAITING in member.past_causes,
+        id=member.id,
     )
 
 

@@ -60,6 +60,8 @@ class NodeReport:
     """It turned the job away at some time, because other jobs had its memory or its share."""
     memory_stops: int = 0
     """How often it stopped an item or a merge because memory ran out."""
+    id: str = ""
+    """A node that is restarted keeps its address, but not this."""
 
 
 @dataclass(frozen=True)

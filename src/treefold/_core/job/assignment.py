@@ -13,7 +13,7 @@ from ..messages import Admit, NodeId
 from ..node.pages import MOST_PAGE_FETCHES
 from ..ranges import Ranges
 from ..timings import ANSWER_S, BLIND_OVERDUE_S, BLOCKED_S, BUSY_STALL_S, LAPSE_S, LEAST_OVERDUE_S, PATIENCE_S
-from ..tree import Span, length
+from ..tree import Span, children, length
 from .attempts import Attempts
 from .costs import Costs
 from .forecast import Forecast
@@ -34,6 +34,7 @@ SMALL_MODEL_BYTES = 1 << 20  # a larger one takes longer to hash and send than n
 FIRST_PLAN_SHARE = 0.05
 """Known costs are dealt again once this share is mapped, which shows each node's pace and what a piece costs."""
 LATER_PLAN_SLACK = 0.1  # of the time that is left
+SHARED_PIECES = 16  # work that takes as long as so many further pieces
 LEAST_MAPPED_S = 2.0  # by each worker; a shorter job's times, and those remembered of it, are mostly noise
 LOOKS_AHEAD = 16  # for long items, in the time that is left
 
@@ -294,6 +295,8 @@ class Assignment:
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
         """Let idle nodes have the items of one that cannot run them. The wait doubles each time, up to a limit."""
+        if not self._rebalance:  # the caller would rather wait its turn than have further partials
+            overdue_s = max(overdue_s, BLIND_OVERDUE_S)
         patience_s = min(overdue_s * 2 ** min(member.reliefs, MOST_DOUBLINGS), max(overdue_s, BLOCKED_S))
         # Items that wait behind a spinning one would keep the job from being nearly done, and so that from its stop.
         is_overdue = member.stalled_s >= max(BUSY_STALL_S, overdue_s)
@@ -400,4 +403,11 @@ class Assignment:
             for load in loads if all(taker.state != "ready" for taker in takers) else ():
                 load.free_in_s = 0.0
         shares = spread(items, costs, loads, unit_s, price_s, LATER_PLAN_SLACK * self._rebalance)
+        is_worth_sharing = ranges.size(items) > 1 and costs.total(items) * unit_s > SHARED_PIECES * price_s
+        if len(shares) == 1 < len(loads) and is_worth_sharing and not self._rebalance:
+            # No later move would help a lone taker that has been misjudged.
+            ((first, spans),) = shares.items()
+            *kept, last = spans if len(spans) > 1 else children(spans[0])
+            others = [load for load in loads if load.node != first]
+            shares = {first: kept} | spread([last], costs, others, unit_s, price_s)
         return [(members[node], span) for node, spans in shares.items() for span in spans]

@@ -1,0 +1,50 @@
+# Checks that were loosened after they failed
+
+What became of each. The K numbers are those of the list of known bugs at b040fc4. K45 and K47 were never looser.
+
+**K32, restored.** `model_once_by_report` no longer multiplies by a node's lives. It failed because a checkpointed call's report summed nodes by address;
+[each life now has its own row](bugs/restarted_node_summed_in_the_report.md). "No partial" is still excused if every item was resumed, since such a call uses no node.
+
+**K33, restored.** `one_partial` has no excuse for a node without a core. The product took such a node's items after 2 s, and with `rebalance=False` now waits at least 10 s, which no soak item holds a core for.
+The excuse for a node that turned the job away is the check's first form, and the contract's exception: the job goes ahead on the others, who then hold two subtrees.
+
+**K34 and K36.** See [the bug behind them](bugs/partials_that_wait_pass_the_peak.md).
+
+**K35, restored for the map, and replaced for the round.** The map's case has its 20 ms items and its plain assertion again. With `rebalance=False`, lost work that is worth 16 further pieces now never goes to one node.
+In the round the old check was wrong: its items take no time and a piece takes 2 s, so it demanded a repair that is seconds slower (journal/health.md), and the opposite of `test_layout.py`.
+Its six cases now run twice, each with one exact expectation and no "or": items of 1.5 s must be shared, and the old ones must all go to the sibling's holder.
+
+**K37, restored.** The driver sends at most one model, with no allowance, and every item of a long list spills again. [The product was mended](bugs/late_nodes_cost_the_driver_a_model.md).
+
+**K38, restored.** The cache is a quarter in all, in the product, the manual and `within_memory` ([the bug](bugs/cache_grows_with_callers.md)).
+
+**K39, restored earlier.** `striped_if_elementwise` has no excuse for a work array. Lists may be "gathered" as well as "whole": that way did not exist when the check was written, and neither is striped.
+
+**K40, not restored.** A node cannot tell a killed caller from a firewall's reset. To free the job in 10 s would throw away all that it had mapped whenever a reset lasts so long, and `test_sharing_a_node.py` requires the opposite.
+The 10 s still hold for every job that ended, and for any running item of a killed caller. The README lists the rest.
+
+**K41, replaced.** The flat 900 s was wrong: the manual forbids stopping an idle first item before 600 s, or its retry before 1,200 s. The simulator waits only for the rest of that allowance, only if it explains every late job,
+and no longer clears the nodes' coming hangs to help the job along.
+
+**K42, narrowed.** "Mapped twice" and `OutOfMemory` are in [their bug](bugs/sick_nodes_error_hides_lack_of_memory.md). A too-small node or a raced merge turned "one partial" off for the whole job.
+Now only the pieces with that node's or that merge's items are left out, and those of the node that lost the race. They are repairs, which the contract excepts; the check before that was wrong to count them.
+Nodes with too few GPUs are still skipped for `OutOfMemory`, since they cannot run the job whatever their memory.
+
+**K43, replaced.** No seed is hard-wired (760 had already stopped catching the plant). The other plants must show in the first 400 seeds, as before. Blame on sick nodes' word has four written-out scenarios,
+and each must pass without the plant and fail with it, where one seed of 400 used to do.
+
+**K44, the old check was wrong.** To stay under 1.2 results after a kill at 0.3, the driver has to keep the cells of the lost attempt beside those of the new one, which is a wrong answer if `fn` draws random numbers.
+The least that is right is 1.3, and the bound has the old 0.2 over the least. Where no piece is lost the old 1.2 holds for the result's bytes. That test cuts nodes from each other, so what the driver has to relay comes on top, as measured.
+
+**K46.**
+- 099368c: six of the nine cases have their 81.7 s again, or 79. Three take 83 to 86 s, where no hint announces the long items. They are expected failures, and real ones from 87 s. The cure is work on speed; the README lists it.
+- aaef5c1: the old check was wrong. It required writable records that two items share to stream, which hid a write from the other item or ran the job again in secret. They now travel once to each node, as the manual says, and the bound is 1.1 times their size.
+- 5cdeea6 expects another outcome, as exactly. 0292137 is in a benchmark that only prints. 8f2e492 and 9dd7609 changed no assertion: they keep earlier tests' heap and caches out of the measurement.
+
+**K48.**
+- `no_hang` keeps its 150 s, as faults last up to 70 s. At most 60 s of a call, and 5 ms for each item's spill, may now pass with no fault in force.
+- `goes_on_without_the_lost` needs a job that began during the fault and mapped items, or that did lost work again.
+- `impure_fn_is_caught` accepts no warning. An error that blames an item goes to `sick_nodes_end_no_job`, which fails it.
+- An overlap is excused for 3 s after a fault, or for as long as it lasted, up to the old 5 s. TCP's back-off keeps a node silent that long.
+- "Once" is exactly one model by the report, under any fault. By the kernel it stays 1.1, which covers headers and [what a damaged frame wastes](bugs/damaged_frames_resend_a_fifth.md).
+- A memory peak still needs two samples. One sample reads the processes in turn, and counts twice what moves between them meanwhile.
