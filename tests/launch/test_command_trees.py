@@ -131,6 +131,26 @@ def test_a_killed_run_takes_the_whole_tree_with_it():
         wait_until(lambda: not any(map(is_running, [step, *pids])))
 
 
+@pytest.mark.parametrize("script", ["timeout 600 {}; true", "setsid {}; true"])
+def test_sigkill_to_the_group_of_run_ends_steps_in_other_groups(script):
+    with running_a_step(script=script) as (run, step):
+        os.killpg(run.pid, signal.SIGKILL)
+        wait_until(lambda: not is_running(step))
+
+
+def test_a_script_may_clear_its_temporary_folder(tmp_path, monkeypatch):
+    (scratch := tmp_path / "scratch").mkdir()
+    monkeypatch.setenv("TMPDIR", str(scratch))
+    clear = f"rm -rf {shlex.quote(str(scratch))}/*"
+    with running_a_step("calls", script=f"{clear}; {{}}; exit 7") as (run, step):
+        run.send_signal(signal.SIGUSR1)
+        assert run.stdout.readline() == f"{signal.SIGUSR1:d}\n"
+        os.kill(step, signal.SIGWINCH)
+    call = shlex.join([sys.executable, "-c", "import treefold; treefold.map_reduce(abs, max, range(2))"])
+    subprocess.run([*RUN, "--report", tmp_path / "r.json", "sh", "-c", f"{call}; {clear}; {call}; {clear}"], check=True)
+    assert {each.name for each in tmp_path.glob("*.json")} == {"r.json", "r-2.json"}
+
+
 def test_sigint_from_another_process_is_passed_on_in_a_terminals_foreground():
     keyboard, terminal = pty.openpty()
     with (

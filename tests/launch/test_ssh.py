@@ -1,3 +1,4 @@
+import contextlib
 import json
 import os
 import signal
@@ -8,6 +9,11 @@ import psutil
 import pytest
 from sites import TREEFOLD, output, start_sshd, wait_until
 from users import PIPES, by_host, command_lines, finish, first_report, treefold_runs_on, write_script
+
+from treefold._launch import group
+from treefold._launch.hostfile import Host
+from treefold._launch.ssh import ssh_launch
+from treefold._launch.supervised import NodeOptions
 
 
 @pytest.fixture
@@ -125,6 +131,25 @@ def test_a_node_whose_login_breaks_is_started_again_at_its_address(bed, tmp_path
         if "was started again" in line:
             break
     finish(launcher, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("denials", "news"), [(0, "was started again"), (2, "was started again"), (99, "not tried again")]
+)
+def test_only_lasting_denials_end_the_restarts_of_a_node(tmp_path, monkeypatch, denials, news):
+    """Logins that work print the same words as those that are denied."""
+    (tmp_path / "ssh").write_text(
+        f'for command; do :; done; echo "Permission denied" >&2\n'
+        f"echo >> {tmp_path}/tries; n=$(wc -l < {tmp_path}/tries)\n"
+        f'[ $n -gt 1 ] && [ $n -le {1 + denials} ] && exit 255; exec sh -c "$command"\n'
+    )
+    monkeypatch.setattr(group, "FIRST_RESTART_S", 0.005)
+    node, said = NodeOptions(sys.executable, 1, 10**9).command("127.0.0.1"), []
+    launch = ssh_launch(["sh", str(tmp_path / "ssh")], Host("alpha"), "", node)
+    with contextlib.closing(group.NodeGroup([launch], "k" * 64, on_exit=said.append)) as nodes:
+        os.killpg(nodes.pids[0], signal.SIGKILL)
+        wait_until(lambda: len(said) == 2)
+    assert news in said[1]
 
 
 def test_a_dropped_login_is_tried_again_whatever_ssh_says(bed, tmp_path):

@@ -46,6 +46,17 @@ def answering(cluster):
     return {row["address"] for row in cluster.status() if "error" not in row}
 
 
+def test_a_node_that_says_it_is_listening_is_known_to_its_seed(start):
+    old = start()
+    with treefold.Cluster(old.address) as cluster:
+        for _ in range(6):
+            new = start(old)
+            old.terminate()
+            old.wait()
+            old = new
+        assert cluster.map_reduce(abs, operator.add, range(4), timeout=30) == 6
+
+
 def test_a_node_that_joins_one_whose_seed_is_gone_becomes_known_to_all(start):
     first = start()
     second, third = start(first), start(first)

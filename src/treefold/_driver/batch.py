@@ -14,7 +14,7 @@ from types import FrameType
 from typing import Any
 
 from .._checkpoint.script import script
-from .._under_run import REPORT_COUNTER, REPORT_FILE, is_under_run
+from .._under_run import REPORT_FILE, is_under_run, next_call_number
 from .._waiting import Latch
 from .._wire.pool import in_background
 from .job import Reporter
@@ -102,14 +102,7 @@ def next_report_file() -> Path | None:
     """For `--report FILE`. Calls are numbered as they begin, across all the script's processes."""
     if REPORT_FILE not in os.environ:
         return None
-    file = Path(os.environ[REPORT_FILE])
-    try:
-        with open(os.environ[REPORT_COUNTER], "ab", buffering=0) as counter:
-            counter.write(b".")
-            number = counter.tell()
-    except OSError as error:
-        _complain(file, error)
-        return None
+    file, number = Path(os.environ[REPORT_FILE]), next_call_number()
     return file.with_stem(f"{file.stem}-{number}") if number > 1 else file
 
 

@@ -36,7 +36,8 @@ def run(args: argparse.Namespace) -> int:
     argv = program_command(words if args.module is None else ["-m", *args.module, *args.script])
     key = new_key()  # nobody else needs it, so nobody else can use these nodes
     ignore_batch_warnings()  # they are for the script, and would end ssh
-    with report_variables(args.report) as variables, _cluster(choose_launches(args, _say), key) as nodes:
+    variables = report_variables(args.report)
+    with _cluster(choose_launches(args, _say), key) as nodes:
         return run_script(argv, {"TREEFOLD_CLUSTER": nodes.address, "TREEFOLD_KEY": key, **variables})
 
 

@@ -100,6 +100,8 @@ class NodeGroup:
                 last.ask_to_stop()
                 last.wait_or_kill(time.monotonic() + STOP_S)
                 self._processes.remove(last)
+        if not (launch or last.addresses or self._closed.is_set()):
+            self._on_exit(f"{last.failure(last.launch.nodes)}\n  It is not tried again.")
 
     def _start_all(self, launches: Sequence[Launch], timeout_s: float) -> None:
         """Waits for as long as nodes keep arriving: hundreds of Pythons on one shared file system start slowly."""

@@ -1,7 +1,8 @@
 """The parent of the command of `treefold run`. It passes signals on to the command's whole tree, and outlives `run`.
 
 It stays in the process group of both, so the terminal works as it would without them. A signal that reaches it too
-was sent to more than `run`, and so has reached that group by itself.
+was sent to more than `run`, and so has reached that group by itself. SIGKILL to the group would leave nobody to end
+the rest of the tree, so its parent, the *guard*, waits in a group of its own.
 """
 
 import contextlib
@@ -16,7 +17,7 @@ from math import inf
 from treefold._core.timings import STOP_S
 from treefold._launch.process_tree import descendants, is_alive, is_in_our_group, is_in_our_session, to_signal
 from treefold._signals import BATCH_WARNINGS
-from treefold._under_run import noted_callers
+from treefold._under_run import UNDER_RUN, Callers
 
 FORWARDED = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, *BATCH_WARNINGS)
 RELAYS = {number: signal.SIGRTMIN + index for index, number in enumerate(FORWARDED, 1)}
@@ -34,15 +35,37 @@ def exit_status(code: int) -> int:
     return code if code >= 0 else 128 - code
 
 
-def keep(run: int, argv: list[str]) -> int:
-    _prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
-    _prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(_ORPHANED))
-    command = subprocess.Popen(argv, close_fds=False, preexec_fn=_prepare)
-    signals, ended_at = _Signals(command.pid), inf
+def guard(run: int, argv: list[str]) -> int:
+    _adopt_orphans_and_hear_of_parent()
+    own_pid = os.getpid()
+    if not (keeper := os.fork()):
+        return keep(own_pid, argv)
+    os.setpgid(0, 0)
+    status = 1
     while os.getppid() == run:
-        _reap(command)
+        if (code := _reap(keeper)) is not None:
+            if code >= 0:
+                return code
+            status = exit_status(code)
+            break
+        if (number := signal.sigwaitinfo(AWAITED).si_signo) in RELAYS.values():
+            os.kill(keeper, number)
+    _end_the_tree()
+    return status
+
+
+def keep(guard: int, argv: list[str]) -> int:
+    _adopt_orphans_and_hear_of_parent()
+    callers = Callers()
+    os.environ[UNDER_RUN] = callers.name
+    command = subprocess.Popen(argv, close_fds=False, preexec_fn=_prepare)
+    callers.start(lambda pid: pid in descendants())
+    signals, ended_at = _Signals(command.pid, callers), inf
+    while os.getppid() == guard:
+        if (code := _reap(command.pid)) is not None:
+            command.returncode = code
         if command.returncode is not None:
-            if not any(map(is_alive, noted_callers() & {*descendants()})):
+            if not any(map(is_alive, callers.pids & {*descendants()})):
                 return exit_status(command.returncode)
             if time.monotonic() - (ended_at := min(ended_at, time.monotonic())) > STOP_S:
                 signals.send_those_left_to_parents()
@@ -51,14 +74,24 @@ def keep(run: int, argv: list[str]) -> int:
             signals.note(got.si_signo, got.si_pid)
         else:
             signals.send_those_due()
-    while _send(signal.SIGKILL, descendants()):
-        _reap(command)
-        time.sleep(_POLL_S)
+    _end_the_tree()
     return 1
 
 
+def _adopt_orphans_and_hear_of_parent() -> None:
+    _prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+    _prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(_ORPHANED))
+
+
+def _end_the_tree() -> None:
+    while _send(signal.SIGKILL, descendants()):
+        _reap(0)
+        time.sleep(_POLL_S)
+
+
 class _Signals:
-    def __init__(self, command: int) -> None:
+    def __init__(self, command: int, callers: Callers) -> None:
+        self._callers = callers
         self._command, self._relayed = command, {relay: number for number, relay in RELAYS.items()}
         self.due_at: dict[int, float] = {}
         self._heard: dict[int, tuple[float, int]] = {}
@@ -76,7 +109,7 @@ class _Signals:
             has_reached_the_group = heard_at >= self.due_at.pop(number) - 2 * _SAME_SENDING_S
             pids, left = to_signal(number)
             if number in BATCH_WARNINGS:
-                wanted = {self._command, *noted_callers()}
+                wanted = {self._command, *self._callers.pids}
                 pids, left = ([pid for pid in each if pid in wanted] for each in (pids, left))
             self._left_to_parents[number] = left
             if has_reached_the_group:
@@ -97,11 +130,14 @@ def _prepare() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
 
 
-def _reap(command: subprocess.Popen[bytes]) -> None:
+def _reap(child: int) -> int | None:
+    """Reaps all that have ended, and gives that child's exit code if it is among them."""
+    code = None
     with contextlib.suppress(ChildProcessError):
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
-            if ended[0] == command.pid:
-                command.returncode = os.waitstatus_to_exitcode(ended[1])
+            if ended[0] == child:
+                code = os.waitstatus_to_exitcode(ended[1])
+    return code
 
 
 def _send(number: int, pids: list[int]) -> bool:
@@ -116,6 +152,6 @@ def _send(number: int, pids: list[int]) -> bool:
 
 if __name__ == "__main__":
     try:
-        sys.exit(keep(int(sys.argv[1]), sys.argv[2:]))
+        sys.exit(guard(int(sys.argv[1]), sys.argv[2:]))
     except OSError as error:
         sys.exit(f"treefold run: {error}")

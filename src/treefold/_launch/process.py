@@ -76,7 +76,8 @@ class LaunchProcess:
         return self.launch.retry("\n".join(self._output), self._process.returncode) if has_failed else []
 
     def restart(self, address: str) -> Launch | None:
-        return self.launch.restart(address, "\n".join(self._output))
+        """What a login that has worked prints says nothing of the next."""
+        return self.launch.restart(address, "" if self.has_logged_in else "\n".join(self._output))
 
     def accept(self) -> None:
         """The nodes that listen now are the cluster's, and from here on the end of one is announced."""

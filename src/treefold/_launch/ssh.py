@@ -24,6 +24,7 @@ _OPTIONS = (
     "-oServerAliveCountMax=1000000",
 )
 _PAUSES_S = (0.25, 0.5, 1.0, 2.0, 4.0, 8.0)
+_MOST_DENIALS = 7  # in a row: a host may boot before its home folders, but a site may ban endless tries
 _FAILED = 255  # ssh itself, and not the remote command
 # A server beyond its MaxStartups just hangs up. Where ssh names a lasting cause, another try would only waste time.
 _DENIED = re.compile(r"Permission denied|verification failed")
@@ -37,14 +38,15 @@ _HOPELESS = re.compile(
 class _Login(Launch):
     pauses_s: Sequence[float] = _PAUSES_S
     node: Sequence[str] = ()
+    denials: int = 0
 
     def restart(self, address: str, output: str) -> Launch | None:
         """Callers know it only by its address, so it takes the same port."""
-        if _DENIED.search(output):
+        if (denials := self.denials + 1 if _DENIED.search(output) else 0) > _MOST_DENIALS:
             return None
         node, at = [*self.node], self.node.index("--listen") + 1
         node[at] = f"{node[at].rpartition(':')[0]}:{address.rpartition(':')[2]}"
-        return dataclasses.replace(self, command=[*self.command[:-1], _remote(node)])
+        return dataclasses.replace(self, command=[*self.command[:-1], _remote(node)], denials=denials)
 
     def retry(self, output: str, status: int) -> list[Launch]:
         """Other users' logins count against a jump host's limit too."""

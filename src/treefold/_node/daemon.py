@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from .._core.messages import Peer
-from .._core.timings import DRIVER_UNUSED_S, PEER_UNUSED_S
+from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, PEER_UNUSED_S
 from .._evidence import state_of
 from .._file_stamps import stamp_at
 from .._gpus import GPU, gpu_models, visible_gpus
@@ -66,7 +66,7 @@ from .listener import Listener
 from .membership import Membership
 from .runtime import Runtime
 
-SWEEP_S = 1.0
+SWEEP_S, JOINING_POLL_S = 1.0, 0.005
 MOST_STAMPERS = 256  # each question about a file system that hangs keeps a thread
 STACK_BYTES = 1 << 20  # the usual 8 MiB a thread count against `ulimit -v`, and a node runs no user code
 _DECODER: msgspec.msgpack.Decoder[DriverSays] = msgspec.msgpack.Decoder(DriverSays)
@@ -95,7 +95,9 @@ def run_node(
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, node.leave)
             for number in BATCH_WARNINGS:
                 asyncio.get_running_loop().add_signal_handler(number, node.warn_drivers)
-            on_ready(node.announce(seeds, advertise))
+            address = node.announce(seeds, advertise)
+            await node.wait_until_joined(stopped)  # Whoever hears that it is ready may stop its seed at once.
+            on_ready(address)
             await stopped.wait()
         if bugs:
             raise bugs[0]
@@ -175,6 +177,11 @@ class _Node:
         self._sweep()
         in_background(self._lag.watch, self._say_busy)
         return self._membership.address or join_address(socket.gethostname(), self._port)
+
+    async def wait_until_joined(self, stopped: asyncio.Event) -> None:
+        deadline = self._loop.time() + HANDSHAKE_S
+        while self._membership.is_joining and not stopped.is_set() and self._loop.time() < deadline:
+            await asyncio.sleep(JOINING_POLL_S)
 
     def warn_drivers(self) -> None:
         for client in self._runtime.clients.values():

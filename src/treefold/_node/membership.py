@@ -36,6 +36,8 @@ class Membership:
         """The longest unheard comes first."""
         self._lists: dict[str, Members] = {}
         self._given: set[str] = set()
+        self._tried: set[str] = set()
+        """The given seeds that have answered or failed."""
         self._failing: set[str] = set()
         """Seeds, and former ones that are still listed."""
         self._lost_seeds: set[str] = set()
@@ -45,6 +47,12 @@ class Membership:
     def join(self, seed: str) -> None:
         self._given.add(seed)
         self._add_seed(seed)
+
+    @property
+    def is_joining(self) -> bool:
+        """Whether its first try with a given seed is still under way."""
+        with self._lock:
+            return bool(self._given.intersection(self._lists) - self._tried)
 
     def _add_seed(self, seed: str) -> None:
         """The latest that fails makes room, since the first seeds are the likeliest to come back."""
@@ -116,6 +124,7 @@ class Membership:
                 rate = MOST_REGISTRATIONS_PER_S if has_changed else SETTLED_REGISTRATIONS_PER_S
                 pause_s = min(max(REGISTER_S, nodes / rate), EXPIRY_S / 4)
                 reached_at, has_complained = time.monotonic() + pause_s, False
+            self._tried |= self._given & {seed}
             self._scope.cancelled.wait(pause_s)
 
     def _register_with(self, seed: str) -> tuple[int, bool]:
