@@ -302,6 +302,11 @@ NO_WRITES = {
         held, options = argparse.Namespace(column=work[:, 0]), dict(scratch=[work])
         fn = lambda i: work.fill(i) or held.column.sum()
     """,
+    "library's fields in another order": """
+        import argparse
+        held = argparse.Namespace(first=1, second=2)
+        fn = lambda i: setattr(held, "first", vars(held).pop("first")) or i
+    """,
     "flags": "import enum\nMode = enum.Flag('Mode', 'A B C')\nfn = lambda i: (Mode.A | Mode(i % 8)).value",
     "paths": "paths = [pathlib.Path('a/b.sgy')]\nfn = lambda i: [paths[0].name, str(paths[0])]",
 }

@@ -109,7 +109,7 @@ class LazyFields:
     """It learns which fields each object has when it is first marked.
 
     Of those that it lacked, a user's object may gain its cached properties. A library's may also gain private fields,
-    and those that it derives from its others. What it calls a cache never counts, nor how it lays out its arrays.
+    and those that it derives from its others. What it calls a cache never counts, nor any order or layout.
     """
 
     def __init__(
@@ -187,7 +187,7 @@ class LazyFields:
             return name not in told or self.filled.get((id(obj), name), self) is value
 
         counted = {name: each for name, each in fields.items() if not is_lazy(name, each)}
-        return {name: self._values_of(each) for name, each in counted.items()} if is_a_librarys else counted
+        return {name: self._values_of(counted[name]) for name in sorted(counted, key=str)} if is_a_librarys else counted
 
     def _values_of(self, value: Any) -> Any:
         """A library may broadcast an array of its own, or make it contiguous, when it first needs that."""
