@@ -11,6 +11,7 @@ os.environ["NUMBA_THREADING_LAYER"] = "workqueue"
 
 import numba
 import numpy as np
+
 import treefold
 
 

@@ -6,8 +6,9 @@ It needs obspy. `--control` lists the model in `scratch=`.
 import operator
 import sys
 
-import treefold
 from obspy.taup import TauPyModel
+
+import treefold
 
 model = TauPyModel()
 
