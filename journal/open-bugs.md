@@ -4,6 +4,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 
 | Scripts | Cause | Lead |
 |---|---|---|
+| `draws_in_numbas_threads_go_unnoticed` | Each thread has its own generators, and only the main thread's are read. | Note each thread's when it first asks for them. |
+| `taup_model_is_refused` | obspy writes to an array of the model, which looks like any other write. | A row in `Library.lazy_fields`, once it is shown that no query reads what another wrote. |
 | `untraced_import_empties_a_file`, `untraced_program_reads_a_stale_copy` | Only a tracer sees compiled code and other programs, and the node forbids `ptrace`. | None known. Landlock cannot be lifted, and a seccomp listener changes answers. |
 | `traced_recvmsg_is_cut_short` | The tracer cannot [go on with every call](bugs/tracing-cut-calls-short.md). | Keep ignored signals blocked, and hide that from the program. |
 | `returned_borg_has_its_own_state` | A value is copied, and its dict with it. | Let a result name a dict that is its class's attribute. An input cannot, since members are assigned last. |
