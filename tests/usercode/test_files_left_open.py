@@ -1,11 +1,14 @@
 """What `fn` leaves open is closed before the call returns, as a loop's would be before its script ends."""
 
+import atexit
 import functools
 import gzip
+import importlib
 import operator
 import os
 import secrets
 import time
+import zipfile
 from pathlib import Path
 
 import psutil
@@ -71,6 +74,74 @@ def test_files_are_whole_when_the_result_comes(warm, tmp_path, folder, kind, is_
     call = (lambda item: (write(item), item)[1]), operator.add, range(6)
     assert (warm.submit(*call, **options).result() if is_submitted else warm.map_reduce(*call, **options)) == 15
     assert written(folder) == [*range(6)]
+
+
+def as_text(opened):
+    return opened, lambda item: opened.write(f"{item}\n")
+
+
+def as_members(archive):
+    return archive, lambda item: archive.writestr(str(item), "")
+
+
+def as_attributes(file):
+    return file, lambda item: setattr(file, f"shot{item}", item)
+
+
+def attributes_of(path):
+    with importlib.import_module("netCDF4").Dataset(path) as file:
+        return [file.getncattr(name) for name in file.ncattrs()]
+
+
+def words_of(path):
+    return gzip.decompress(path.read_bytes()).split()
+
+
+KEPT = {
+    "gzip": (lambda path: as_text(gzip.open(path, "wt")), words_of),  # noqa: SIM115
+    "appended": (lambda path: as_text(gzip.open(path, "at")), words_of),  # noqa: SIM115
+    "zipfile": (lambda path: as_members(zipfile.ZipFile(path, "w")), lambda path: zipfile.ZipFile(path).namelist()),
+    "netCDF4": (lambda path: as_attributes(importlib.import_module("netCDF4").Dataset(path, "w")), attributes_of),
+}
+
+
+@pytest.mark.parametrize("kind", KEPT)
+def test_a_file_that_is_left_to_atexit_is_closed_too(warm, folder, kind):
+    if kind == "netCDF4":
+        pytest.importorskip(kind)
+    make, read = KEPT[kind]
+
+    @functools.cache
+    def writer():
+        file, write = make(f"{folder}/{os.getpid()}")
+        atexit.register(file.close)
+        return write
+
+    assert warm.map_reduce(lambda item: (writer()(item), item)[1], operator.add, range(6), scratch=[writer]) == 15
+    assert sorted(int(each) for path in folder.iterdir() for each in read(path)) == [*range(6)]
+
+
+def test_another_jobs_item_neither_holds_up_a_file_nor_takes_it_along_when_cancelled(tmp_path, folder):
+    def write(item):
+        own_gzip(str(folder)).write(f"{item}\n")
+        (tmp_path / f"begun {item}").touch()
+        while item == 0 and not (tmp_path / "go").exists():
+            time.sleep(0.02)
+        return item
+
+    def stay(item):
+        (tmp_path / "other").touch()
+        time.sleep(600)
+
+    with treefold.Cluster.local(workers=2) as cluster:
+        writing = cluster.submit(write, operator.add, range(2))
+        wait_until(lambda: len([*tmp_path.glob("begun *")]) == 2)
+        other = cluster.submit(stay, max, range(1))
+        wait_until((tmp_path / "other").exists)
+        other.cancel()
+        (tmp_path / "go").touch()
+        assert writing.result() == 1
+    assert written(folder) == [0, 1]
 
 
 def test_no_worker_holds_a_file_that_a_library_has_kept(warm, folder):

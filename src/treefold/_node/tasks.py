@@ -303,7 +303,7 @@ class Tasks:
 
     def _note_open_files(self, process: WorkerProcess, calls: set[str]) -> None:
         if calls != process.open_files:
-            process.open_files = calls
+            process.open_files = self._scheduler.workers.all[process.id].open_files = calls
             own = (each for each in self._processes.values() if each.client is process.client)
             process.client.tell_of_open_files({call for each in own for call in each.open_files})
 

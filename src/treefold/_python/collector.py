@@ -6,11 +6,12 @@ import gc
 import inspect
 import sys
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 _HEAP_GROWTH, _OBJECT_BYTES = 1.25, 64
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_SUSPENDED = (types.GeneratorType, types.CoroutineType)
 _due_at_bytes = 0
 _libc = ctypes.CDLL(None)
 _IS_WIDE = hasattr(_libc, "mallinfo2")  # Before glibc 2.33 the counts wrap round at 4 GiB.
@@ -19,6 +20,28 @@ _IS_WIDE = hasattr(_libc, "mallinfo2")  # Before glibc 2.33 the counts wrap roun
 def instances_of(kind: type) -> list[Any]:
     """It looks through the whole heap."""
     return [each for each in gc.get_objects() if type(each) is kind]
+
+
+def closable(is_innermost: Callable[[Any], object]) -> list[Any]:
+    """Those objects with a `close` method, after all such that hold them: a text file, then its gzip file."""
+    everything = gc.get_objects()
+    kinds = {id(kind) for kind in _types_of(everything) if inspect.getattr_static(kind, "close", None)}
+    left = [each for each in everything if id(type(each)) in kinds and type(each) not in _SUSPENDED]
+    found: dict[int, Any] = {}
+    layer = [*filter(is_innermost, left)]
+    while layer:
+        found |= {id(each): each for each in layer}
+        layer = [each for each in left if id(each) not in found and any(id(part) in found for part in _fields(each))]
+    return [*reversed(found.values())]
+
+
+def _types_of(objects: list[Any]) -> Iterable[type]:
+    return {id(kind): kind for kind in map(type, objects)}.values()
+
+
+def _fields(obj: Any) -> list[Any]:
+    direct = gc.get_referents(obj)
+    return direct + gc.get_referents(*(each for each in direct if type(each) is dict))
 
 
 @contextlib.contextmanager

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import io
 import os
 import stat
 import sys
@@ -9,9 +10,12 @@ from collections.abc import Container
 from typing import NamedTuple
 
 from treefold._libraries.open_files import mappings
+from treefold._pack.left_behind import reopener_for
 from treefold._python import collector
 
 _NOT_DATA = ("/proc/", "/sys/", "/dev/", f"{sys.prefix}/lib/")
+_FLUSHED = (io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
+"""These need no closing."""
 Descriptors = dict[int, os.stat_result]
 
 
@@ -75,7 +79,21 @@ class OpenFiles:
             collector.collect()  # One that the task has dropped may be in a cycle, and the worker may be killed.
 
     def close(self) -> bool:
-        """Once the job is unloaded. False if something still holds one."""
+        """Once the job is unloaded. False if the worker has to end, since something else has kept one."""
         if self:
             collector.collect()
-        return all(each.is_a_log() or not each.is_open() for each in self._files)
+        if not self or all(each.only_reads() for each in self._files):
+            return not self
+        written = {each.fd for each in self._files if not each.only_reads()}
+        holders = collector.closable(
+            lambda each: (
+                (type(each) is io.FileIO and not each.closed and each.fileno() in written) or reopener_for(type(each))
+            )
+        )
+        wrappers = (each for each in holders if isinstance(each, io.IOBase))
+        if all(each.is_a_log() for each in self._files) and all(type(each) in _FLUSHED for each in wrappers):
+            return True
+        for each in holders:  # Exit handlers would, but a worker runs none: a module's may delete the caller's files.
+            with contextlib.suppress(Exception):
+                each.close()
+        return False

@@ -26,6 +26,8 @@ class WorkerState:
     job: NodeJob | None = None
     loaded: list[NodeJob] = field(default_factory=list)
     """It has their inputs mapped, and lets go of an ended job's only between tasks."""
+    open_files: set[str] = field(default_factory=set)
+    """The call that has any here. Another's item would keep them open, and a kill for it would lose their data."""
     gpus: tuple[int, ...] = ()
     gpu_share: float = 0.0
     gpu_call: str = ""
@@ -98,7 +100,8 @@ class WorkerTable:
 
     def idle_for(self, job: NodeJob) -> list[WorkerState]:
         own = (w for w in self.idle() if w.driver == job.driver and w.environment == job.admit.environment)
-        return [worker for worker in own if worker.gpu_share == job.admit.gpus and worker.gpu_call in ("", job.call)]
+        free = (w for w in own if w.gpu_call in ("", job.call) and w.open_files <= {job.call})
+        return [worker for worker in free if worker.gpu_share == job.admit.gpus]
 
     def warm_for(self, job: NodeJob) -> WorkerState | None:
         return max(self.idle_for(job), key=lambda worker: worker.since, default=None)
