@@ -15,6 +15,7 @@ import pytest
 import treefold
 from tests.memory.gauge import wait_until
 from tests.nodes.test_membership import answering, start, wait_until_listed  # noqa: F401 (a fixture)
+from treefold._driver import links
 from treefold._wire.addresses import split_address
 
 
@@ -92,3 +93,16 @@ def test_a_node_is_not_taken_for_dead_when_a_balancer_leads_to_another(nodes, tm
         (tmp_path / "go").touch()
         assert job.result() == 28
         assert [node.outcome for node in job.report.nodes] == ["ok"] * len(nodes)
+
+
+def test_a_second_address_of_a_node_does_not_keep_breaking_its_connection(start, monkeypatch):  # noqa: F811
+    def dial_and_note(*args, **options):
+        dialled_at.append(time.monotonic())
+        return dial(*args, **options)
+
+    dialled_at, dial, node = [], links.dial_as_driver, start()
+    monkeypatch.setattr(links, "dial_as_driver", dial_and_note)
+    with Forwarder([node]) as forwarder, treefold.Cluster([node.address, forwarder.address]) as cluster:
+        forwarder.break_connections()
+        wait_until(lambda: time.monotonic() > dialled_at[-1] + 3 * links.REDIAL_S)
+        assert answering(cluster) == {node.address}

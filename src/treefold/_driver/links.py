@@ -166,9 +166,10 @@ class Links:
 
     def wait_for_open_files(self, call: str, deadline: float | None) -> None:
         """From another thread, once the call has ended. The user may read those files next, or write to them."""
-        until = min(time.monotonic() + CLOSING_S, math.inf if deadline is None else deadline)
-        while time.monotonic() < until and any(
-            call in link.open_files and link.control and not link.silent for link in [*self.by_node.values()]
+        began = time.monotonic()
+        while (now := time.monotonic()) < min(began + CLOSING_S, math.inf if deadline is None else deadline) and any(
+            call in link.open_files and not link.silent and (link.control or now < began + DIAL_S)
+            for link in [*self.by_node.values()]
         ):
             time.sleep(0.002)
 
@@ -246,9 +247,12 @@ class Links:
             else:  # two names for one node
                 connection.socket.close()
             self._tried.add(address)
-            await link.wants_redial.wait()
-            if link.dialled != address:
-                await asyncio.sleep(REDIAL_S)
+            while True:
+                await link.wants_redial.wait()
+                if link.dialled != address:  # Its first name gets time, since a dial breaks the node's last connection.
+                    await asyncio.sleep(REDIAL_S)
+                if link.wants_redial.is_set() or link.dialled == address:
+                    break
             failures, lost_at = 0, self._loop.time()
 
     async def _dial(self, address: str) -> tuple[Connection, Welcome, str]:
