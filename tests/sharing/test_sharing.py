@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 
 import numpy as np
 import pytest
@@ -104,6 +105,26 @@ def test_jobs_that_do_not_fit_together_take_turns(tmp_path):
         wait_until(lambda: states(node) == ["ready", "waiting", "waiting"])
         gates.open_all()
         assert [job.result() for job in jobs] == [6, 8, 10]
+    assert node.peak_bytes <= 450 * MB
+
+
+def test_a_model_counts_until_an_idle_worker_has_let_go_of_it(tmp_path):
+    gates = Gates(tmp_path)
+
+    def submit(seed):
+        model = distinct_model(200 * MB, seed)
+
+        def fn(item):
+            weakref.finalize(model, time.sleep, 3)  # as on a machine that is too busy to run the worker
+            return model[gates.enter(item)]
+
+        return node.cluster.submit(fn, operator.add, range(1))
+
+    with WatchedNode(workers=2, memory=450 * MB) as node, node.watching():
+        jobs = [submit(seed) for seed in range(2)]
+        wait_until(lambda: states(node) == ["ready", "waiting"])
+        gates.open_all()
+        assert [job.result() for job in jobs] == [distinct_model(MB, seed)[0] for seed in range(2)]
     assert node.peak_bytes <= 450 * MB
 
 

@@ -57,6 +57,7 @@ class Tasks:
         self._launcher = Launcher(block_fds, sweeper, self._worker_exited, self._worker_refused)
         self._processes = self._launcher.processes
         self._gpus, self._sample_at, self._job_ended_at = gpus, 0.0, 0.0
+        scheduler.workers.has_loaded = self._has_loaded
 
     def close(self) -> None:
         self._launcher.close()
@@ -287,6 +288,9 @@ class Tasks:
             else:
                 process.output = None
         self._unload_ended_jobs(process)
+
+    def _has_loaded(self, worker: WorkerId, job: JobId) -> bool:
+        return worker in self._processes and job in self._processes[worker].loaded
 
     def _unload_ended_jobs(self, process: WorkerProcess) -> None:
         if process.preparing and process.preparing not in self._jobs:  # Its questions would get no answer.

@@ -6,7 +6,7 @@ from itertools import count
 from math import inf
 
 from ..blocks import BlockKey
-from ..messages import DriverId, Running
+from ..messages import DriverId, JobId, Running
 from .commands import Command, EndWorker, PauseWorker, Task, WorkerId
 from .job import NodeJob
 
@@ -86,6 +86,8 @@ class WorkerTable:
         self._ids = count(1)
         self.all: dict[WorkerId, WorkerState] = {}
         self.busy: dict[WorkerId, WorkerState] = {}
+        self.has_loaded: Callable[[WorkerId, JobId], bool] = lambda worker, job: False
+        """Whether the process has yet to say that it has let go of the job."""
 
     def working_for(self, job: NodeJob) -> list[WorkerState]:
         return [worker for worker in self.busy.values() if worker.job is job]
@@ -95,7 +97,12 @@ class WorkerTable:
 
     def mapped_blocks(self) -> set[BlockKey]:
         """To drop or spill these would free nothing. An idle worker keeps a stage that has ended, for the next."""
-        jobs = {job for w in self.all.values() for job in w.loaded if w.task or job.admitted or job.admit.stage}
+        jobs = {
+            job
+            for worker in self.all.values()
+            for job in worker.loaded
+            if worker.task or job.admitted or job.admit.stage or self.has_loaded(worker.id, job.id)
+        }
         return {key for job in jobs for key in job.keys}
 
     def idle_for(self, job: NodeJob) -> list[WorkerState]:
