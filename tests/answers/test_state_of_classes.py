@@ -31,6 +31,57 @@ OBJECTS = {
     + "program = lambda run: [each.gain for each in run(lambda i: [Borg()], operator.add, [0, 1])]",
     "factory's values": FACTORY + VALUES,
     "factory with hooks": FACTORY + "Filter.__setstate__ = lambda self, state: vars(self).update(state)\n" + VALUES,
+    "set-up in __new__": """
+        class Filter:
+            taper = abs
+            def __new__(cls, gain=1):
+                (self := object.__new__(cls)).taper = lambda x: 2 * x
+                return self
+            def __getstate__(self):
+                return {"gain": self.gain}
+        (made := Filter()).gain = 3
+        fn = lambda i: made.gain * made.taper(i)
+    """,
+    "key that is hashed by a field called id": """
+        class Station:
+            __eq__, __hash__ = lambda self, other: self.id == other.id, lambda self: hash(self.id)
+            def __init__(self, number):
+                self.id, self.picks = number, []
+        pick = lambda each: each.picks.append(1.5) or {each: 1}
+        program = lambda run: [each.picks for each in run(pick, operator.or_, [*map(Station, range(COUNT))])]
+    """,
+    "key that sets its dict": """
+        class Shot:
+            offset = functools.cached_property(lambda self: self.x**2)
+            def __init__(self, **fields):
+                self.__dict__ = fields
+        shots = [Shot(x=each) for each in range(COUNT)]
+        program = lambda run: [*map(run(lambda shot: {shot: shot.offset}, operator.or_, shots).get, shots)]
+    """,
+    "chain of cached properties": """
+        class Layer:
+            depth = functools.cached_property(lambda self: 1 + self.above.depth if self.above else 0)
+            def __init__(self, above):
+                self.above = above
+        count = functools.cache(lambda n: n and 1 + count(n - 1))
+        layers = [Layer(None) for _ in range(350)]
+        def fn(i):
+            limit, last = sys.getrecursionlimit(), functools.reduce(lambda last, _: Layer(last), range(350), None)
+            return [last.depth, count(350), layers[i].depth, sys.getrecursionlimit() - limit]
+    """,
+    "cached method": """
+        # needs: cachetools
+        import cachetools
+        class Model:
+            def __init__(self):
+                self.cache = {}
+            @cachetools.cachedmethod(lambda self: self.cache)
+            def table(self, shot):
+                return 2 * shot
+        used, unused = Model(), Model()
+        used.table(1)
+        fn = lambda i: [Model().table(i), used.table(1), len(unused.cache)]
+    """,
     "property with a lock": """
         class lazy(property):
             def __init__(self, get):

@@ -1,6 +1,7 @@
 """A cache or a compiled kernel is state: a job starts from the caller's, and leaves nothing that could be wrong."""
 
 import contextvars
+import ctypes
 import dataclasses
 import functools
 import importlib
@@ -152,12 +153,30 @@ def test_a_cached_unique_path_is_for_work_and_not_for_outputs(cluster, tmp_path,
     works = [
         lambda i: int(write(folder(), f"{i}.in", i).read_text()),
         lambda i: subprocess.call(["sh", "-c", "exit $(cat solver.in)"], cwd=write(folder(), "solver.in", i).parent),
+        lambda i: int(subprocess.check_output(["cat", write(folder(), f"{i}.deck", i).name], cwd=folder())),
+        lambda i: int(subprocess.check_output(f"cd {write(folder(), f'{i}.x', i).parent}; cat {i}.x", shell=True)),
     ]
     for work in works:
         assert cluster.map_reduce(work, operator.add, range(8)) == 28
     for output in lambda i: write(folder(), f"{i}.out", i) and i, lambda i: write(folder(), "log", i, "a") and i:
         with pytest.raises(treefold.NotSerializable, match=r"made up.*would not find it.*capture the value"):
             cluster.map_reduce(output, operator.add, [5])
+
+
+def test_an_output_is_refused_though_the_caller_has_an_older_one(one_worker, tmp_path):
+    folder = functools.cache(lambda: tempfile.mkdtemp(dir=tmp_path))
+    os.utime(old := write(folder(), "image", "old"), (0, 0))
+    if old.read_text() and not old.stat().st_atime:
+        pytest.skip("this file system keeps no times of access")
+
+    def read_in_c(i):
+        libc = ctypes.CDLL(None)
+        with open(libc.open(bytes(write(folder(), "image", i)), os.O_RDONLY)) as file:
+            return int(file.read())
+
+    assert one_worker.map_reduce(read_in_c, operator.add, range(8)) == 28
+    with pytest.raises(treefold.NotSerializable, match="would not find it"):
+        one_worker.map_reduce(lambda i: write(folder(), "image", i) and i, max, [1])
 
 
 @pytest.mark.parametrize("make", LABELS.values(), ids=LABELS)
@@ -168,7 +187,21 @@ def test_any_other_cached_unique_name_is_for_outputs_and_not_for_work(cluster, t
     assert len(os.listdir(folder)) == 8
 
     def work(i):
-        return int(write(tmp_path, f"work-{label()}", i).read_text())
+        write(tmp_path / "begun", str(os.getpid()), "")
+        while len(os.listdir(tmp_path / "begun")) < 2:  # One worker alone would be right.
+            time.sleep(0.01)
+        return i if write(tmp_path, f"work-{label()}", i).read_text() == str(i) else 100
+
+    def in_its_own_folder(i):
+        with tempfile.TemporaryDirectory() as own:
+            return int(write(own, str(label()), i).read_text())
+
+    for right in (
+        in_its_own_folder,
+        lambda i: int(write(tmp_path / f"shot{i}", str(label()), i).read_text()),
+        lambda i: int(write(tmp_path, f"{label()}_{'abcdefgh'[i]}", i).read_text()),
+    ):
+        assert cluster.map_reduce(right, operator.add, range(8)) == 28
 
     with pytest.raises(treefold.NotSerializable, match=r"made up.*as a work file at once.*cache_clear"):
         cluster.map_reduce(work, operator.add, range(8))
@@ -200,6 +233,13 @@ def test_so_does_what_it_has_cached_in_a_module_that_only_fn_imports(one_worker,
     for text in "12":
         (path := tmp_path / "model").write_text(text)
         assert one_worker.map_reduce(lambda path: importlib.import_module("loader").load(path), max, [path]) == text
+
+
+def test_such_a_module_is_not_imported_twice_in_one_process(one_worker, write_module):
+    text = "import functools, math\nmath.n = getattr(math, 'n', 0) + 1\ncount = functools.cache(lambda: math.n)"
+    write_module("registers.py", text)
+    for _ in range(3):
+        assert one_worker.map_reduce(lambda name: importlib.import_module(name).count(), max, ["registers"]) == 1
 
 
 def test_a_cached_set_up_runs_for_each_job(one_worker):
@@ -241,6 +281,27 @@ def test_a_jax_function_that_the_caller_traced_with_other_values_is_refused(one_
     assert traces == [2]
     jax.clear_caches()
     assert job() == 18
+
+
+@pytest.mark.parametrize("is_held", [True, False], ids=["held", "jitted_in_fn"])
+@pytest.mark.parametrize("is_in_place", [True, False], ids=["in_place", "rebound"])
+def test_only_a_stale_trace_that_an_item_would_use_is_refused(one_worker, is_held, is_in_place):
+    jax, gain = pytest.importorskip("jax"), np.ones(1, "f4")
+
+    def scale(x):
+        return (x * gain).sum()
+
+    held = jax.jit(scale) if is_held else None
+
+    def fn(size):
+        return float((held or jax.jit(scale))(np.ones(size, "f4")))
+
+    assert fn(2) == 2
+    gain = np.multiply(gain, 5, out=gain if is_in_place else None)
+    assert fn(3) == one_worker.map_reduce(fn, max, [3]) == 15
+    assert one_worker.map_reduce(lambda size: scale(np.ones(size)), max, [2]) == 10
+    with pytest.raises(treefold.NotSerializable, match="`scale` was traced when"):
+        one_worker.map_reduce(fn, max, [2])
 
 
 def test_a_ufunc_does_not_keep_an_earlier_jobs_types(one_worker):

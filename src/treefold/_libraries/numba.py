@@ -94,11 +94,16 @@ def compiles_otherwise_now(kernel: Any, library: Any) -> bool:
         return False
 
     def compile_again() -> list[str]:
-        new = sys.modules["numba"].jit(locals=kernel.locals, **kernel.targetoptions)(kernel.py_func)
+        new = sys.modules["numba"].jit(locals=kernel.locals, **inherited | kernel.targetoptions)(kernel.py_func)
         new.compile(version.signature)
-        return _code_of(*(each.library for each in new.overloads.values()))
+        (again,) = new.overloads.values()
+        return _code_of(again.library if again.fndesc.abi_tags == version.fndesc.abi_tags else library)
 
     with contextlib.suppress(Exception):  # A worker's compilation will say why.
+        # A kernel takes some options from the one that first calls it. The tags show whether all are the same.
+        context = version.target_context
+        inherited = {"fastmath": context.fastmath} if context.fastmath else {}
+        inherited |= {} if context.error_model.raise_on_fp_zero_division else {"error_model": "numpy"}
         return _code_of(library) != (now := compile_again()) and now == compile_again()
     return False
 

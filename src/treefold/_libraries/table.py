@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.c_libraries import reopen_function, reopen_library
+from treefold._libraries.cachetools import reduce_cached_method
 from treefold._libraries.cffi import redeclare, reopen_cffi_function, reopen_cffi_library
 from treefold._libraries.compiled_files import guard_h5py, guard_netcdf, guard_polars, guard_segyio, guard_sqlite
 from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array
@@ -272,6 +273,7 @@ TABLE = {
         lambda module: module.default_cosmology._value,
         lambda module, value: setattr(module.default_cosmology, "_value", value),
     ),
+    "cachetools": Library(reducers={"_MethodDescriptor": reduce_cached_method}),
     "jaxlib": Library(
         reducers={"ArrayImpl": reduce_jax_array},
         is_compiler=True,

@@ -8,7 +8,8 @@ from typing import Any
 
 from treefold._libraries.row import Recipe
 from treefold._libraries.table import recipe_of_kernel
-from treefold._pack.cache_entries import pairs_in
+from treefold._pack import cache_entries
+from treefold._python.frames import add_to_recursion_limit
 
 ONE_COPY_ONLY = ""
 """The stamp of a kernel that serves only the copy of a job that built it."""
@@ -29,7 +30,7 @@ def recipe_of(obj: Any) -> Recipe | None:
 
 def results_in(cache: Any) -> list[Any]:
     if type(cache) is CACHE:
-        return [value for _, value in pairs_in(cache)]
+        return [value for _, value in cache_entries.pairs_in(cache)]
     return list(store_of(cache).values())
 
 
@@ -54,8 +55,14 @@ def is_listened_to(cache: Any) -> bool:
 
 
 def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:
+    frames = 1 + (getattr(function, "__globals__", None) is vars(cache_entries))  # `fillable` has a wrapper too.
+
     def fill(*arguments: Any, **keywords: Any) -> Any:
-        value = function(*arguments, **keywords)
+        add_to_recursion_limit(frames)
+        try:
+            value = function(*arguments, **keywords)
+        finally:
+            add_to_recursion_limit(-frames)
         for listener in fill_listeners:
             listener(own(), value)
         return value

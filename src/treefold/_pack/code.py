@@ -17,6 +17,7 @@ from treefold._errors import NotSerializable
 from treefold._libraries import table as libraries
 from treefold._libraries.c_libraries import OpenLibrary
 from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
+from treefold._libraries.jax import kept_traces, refuse_to_trace
 from treefold._libraries.numba import may_hold_an_address, numba_overloads
 from treefold._libraries.row import OpenFile
 from treefold._libraries.table import row_of
@@ -27,7 +28,7 @@ from treefold._pack.bundles import LEAST_ARRAYS, Bundles
 from treefold._pack.hooks import has_hooks, in_order, reducers_in_reach
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.kept_hashes import hash_fields
-from treefold._pack.kernels import why_stale
+from treefold._pack.kernels import stale_signatures, stale_trace, why_stale
 from treefold._pack.left_behind import Culprit, culprits, refusal, reopener_for, stand_in
 from treefold._pack.members import base_of, has_a_reloaded_base
 from treefold._pack.modules import catalogue
@@ -86,6 +87,7 @@ class InputPickler(Pickler):
         self.reductions = 0
         """How many objects have been pickled by their own methods, which is what takes time."""
         self._buffer_owners = shipment.buffer_owners if shipment else ()
+        self._traces = kept_traces() if shipment and not shipment.is_stamp else {}
         if shipment:
             self.tables, self.reduced = TableFinder(_dump_table, with_data=not shipment.is_stamp), set[int]()
             bundles = None if self._buffer_owners else Bundles(self.arrays)
@@ -96,6 +98,8 @@ class InputPickler(Pickler):
             if culprit := self._shipment.left_behind.get(id(obj)):
                 return self._reduce_left_behind(obj, culprit)
             self.reduced.add(id(obj))
+            if id(obj) in self._traces:
+                self._check_traces(obj)
         # These are common, so they come first.
         kind: Any = type(obj)
         if kind is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:
@@ -116,6 +120,16 @@ class InputPickler(Pickler):
         if by_identity:
             self.noted[id(obj)] = obj
         return NotImplemented
+
+    def _check_traces(self, function: Any) -> None:
+        """JAX finds a trace by the plain function, so `jax.jit` inside `fn` would use it too."""
+        traces = self._traces.pop(id(function))
+        is_a_librarys = type(function) is types.FunctionType and is_library_function(function)
+        if not (is_a_librarys or id(function) in self.reach.originals) and (
+            stale := stale_signatures(function, traces)
+        ):
+            refuse = Call(receive, "unavailable", stale_trace(function))
+            self.reach.pending.append((None, "", Call(refuse_to_trace, function, stale, refuse)))
 
     def _note_hooks(self, kind: type) -> None:
         self._looked_at.add(kind)
@@ -149,6 +163,7 @@ class InputPickler(Pickler):
 
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
         space, settings = self.reach.add_code(function)
+        settings = [each for each in settings if not self._leaves_for_later(function, *each)]
         if function.__name__ == "__init_subclass__" and space == SCRIPT:  # It may run while the job is loading.
             names = filter(function.__globals__.__contains__, mentions(function.__code__).globals)
             settings = [(space, name, self.reach.value_of(space, name)) for name in names]
@@ -160,6 +175,15 @@ class InputPickler(Pickler):
             self.reach.pending += settings
         # A function whose closure holds itself is reduced twice, and pickle keeps only the second state.
         return Call(receive, "namespace", space), self._needs.setdefault(function, needs)
+
+    def _leaves_for_later(self, function: types.FunctionType, space: Any, name: str, value: Any) -> bool:
+        """A word in an expression may be a column's name. If it is the global's after all, a worker asks for that."""
+        facts = mentions(function.__code__)
+        is_a_guess = name in facts.globals and name not in facts.sure_globals
+        if self._shipment and is_a_guess and self._shipment.failure(value, as_item=True):
+            del self.reach.sent[space, name]
+            return True
+        return False
 
     def reduce_class(self, kind: type) -> Any:
         if kind in self.reach.unnamed_bases:
@@ -206,7 +230,10 @@ class InputPickler(Pickler):
             return receive, ("unavailable", why)
         stamp, reach = self._shipment.stamp(cache)
         # A kernel may be compiled as it loads, so what it reads must be there first.
-        places = [(str(owner), name) for owner, name in reach.sent if is_user_module(owner)]
+        places: list[tuple[Any, str]] = [each for each in reach.sent if is_user_module(each[0])]
+        if row_of(type(cache).__module__).compiled_versions:  # A script's come with the first function to name them.
+            new = (each for each in reach.sent if each not in self._shipment.reach.sent)
+            places += [(owner, name) for owner, name in new if owner == SCRIPT]
         is_nested = id(cache) in self._caches_begun  # It names itself, and is being built by that way round.
         self._caches_begun.add(id(cache))
         values = ((space, name, reach.value_of(space, name)) for space, name in places if not is_nested)

@@ -217,13 +217,24 @@ class _Arrivals:
 
 def _has_only_cached(pickler: Any, known: Any, sent: Reduction) -> bool:
     """Whether all that a key has gained is values of a `cached_property`, which the caller's object will work out."""
-    if not (own := pickler.reduction(known)) or type(sent.state) is not dict:
+    if not (own := pickler.reduction(known)):
+        return False
+    own, sent = _with_one_dict(own), _with_one_dict(sent)
+    if type(sent.state) is not dict:
         return False
     new = sent.state.keys() - (own.state if type(own.state) is dict else ())
     cached = {name for name in new if isinstance(getattr(type(known), str(name), None), functools.cached_property)}
     order = (own.state if type(own.state) is dict else {}) | sent.state  # A `__getstate__` may go through a set.
     state = {name: sent.state[name] for name in order if name in sent.state and name not in cached}
     return have_same_parts(own, sent._replace(state=state or None))
+
+
+def _with_one_dict(reduction: Reduction) -> Reduction:
+    """A state may be a pair: the object's dict, and its slots."""
+    state = reduction.state
+    if type(state) is tuple and len(state) == 2 and all(each is None or type(each) is dict for each in state):
+        return reduction._replace(state=(state[0] or {}) | (state[1] or {}) or None)
+    return reduction
 
 
 def _end(obj: Any, state: tuple[Any, ...]) -> None:

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._libraries.jax import digest_of_trace, traces_of
+from treefold._libraries.jax import Traced, digest_of_trace, was_compiled_with_other_arrays
 from treefold._libraries.numba import compiles_otherwise_now, is_copied_in
 from treefold._libraries.table import row_of
 from treefold._pack.caches import recipe_of
@@ -39,12 +39,6 @@ def why_stale(kernel: Any) -> str:
             is_other = name in recorded and not any(each is value or _digest(each) == digest for each in recorded[name])
             if is_other or first.get(name, (None, digest))[1] != digest:
                 return _stale(function, name)
-    if _traces_otherwise_now(kernel):
-        return (
-            f"`{getattr(kernel, '__name__', 'a JAX function')}` was traced when a global or an attribute that it reads "
-            "had another value, and keeps that one, while a worker would trace it with today's. Pass the value as an "
-            "argument, or call `jax.clear_caches()`."
-        )
     return ""
 
 
@@ -68,15 +62,29 @@ def _is_a_copied_array(value: Any) -> bool:
     return isinstance(value, np.ndarray) and is_copied_in(value)
 
 
-def _traces_otherwise_now(kernel: Any) -> bool:
+def stale_signatures(function: Any, traces: list[Traced]) -> list[str]:
     """JAX keeps no record of what it read. A copy is traced, so that its side effects reach nothing of the user's."""
-    for trace, trace_again in traces_of(kernel):
+    stale = []
+    for traced in traces:
         with contextlib.suppress(Exception):  # A worker's trace will say why.
-            copy = Snapshot(kernel.__wrapped__, with_globals=True).save(keep_in_memory)()
-            now = trace_again(functools.partial(copy))
-            if _first_digests.setdefault(trace, digest_of_trace(trace)) != digest_of_trace(now):
-                return True
-    return False
+            copy = Snapshot(function, with_globals=True).save(keep_in_memory)()
+            kept, now = traced.trace(function), traced.trace(functools.partial(copy))
+            if kept not in _first_digests:
+                _first_digests[kept] = digest_of_trace(kept)
+                with contextlib.suppress(Exception):  # Another release lowers otherwise.
+                    if was_compiled_with_other_arrays(kept):
+                        _first_digests[kept] = b""
+            if _first_digests[kept] != digest_of_trace(now):
+                stale.append(traced.signature())
+    return stale
+
+
+def stale_trace(function: Any) -> str:
+    return (
+        f"`{getattr(function, '__name__', 'a JAX function')}` was traced when a global or an attribute that it reads "
+        "had another value, and keeps that one, while a worker would trace it with today's. Pass the value as an "
+        "argument, or call `jax.clear_caches()`."
+    )
 
 
 def _constants(function: types.FunctionType) -> Iterator[tuple[str, Any]]:

@@ -6,6 +6,7 @@ import functools
 import itertools
 import operator
 import random
+import sys
 import threading
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
@@ -26,6 +27,7 @@ from treefold._pack.lazy_fields import (
 from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot, digest_of
 from treefold._python.containers import attributes
+from treefold._python.frames import add_to_recursion_limit
 from treefold._python.objects import ATOMS, CONSTANTS, shows_all_its_state, walk
 from treefold._values.arrays import Array
 
@@ -34,6 +36,8 @@ _Digests = Callable[[list[Array]], list[bytes]]
 
 _DEEPEST = 4
 _MOST_PARTS = 64
+_FRAMES_OF_A_READ = 3 if sys.version_info >= (3, 12) else 4
+"""What `Telling` and its reader add to the stack. Python 3.11 also counts the call of an object."""
 _CONTAINERS = (np.ndarray, list, dict, set, bytearray, collections.deque)
 _GENERATORS = (np.random.Generator, np.random.RandomState, np.random.BitGenerator, random.Random)
 
@@ -49,7 +53,11 @@ class Telling:
         return self if descriptor is None else functools.partial(self, descriptor)
 
     def __call__(self, descriptor: Any, owner: Any, *rest: Any, **keywords: Any) -> Any:
-        return self._read(owner, functools.partial(self.__wrapped__, descriptor, owner, *rest, **keywords))
+        add_to_recursion_limit(_FRAMES_OF_A_READ)
+        try:
+            return self._read(owner, functools.partial(self.__wrapped__, descriptor, owner, *rest, **keywords))
+        finally:
+            add_to_recursion_limit(-_FRAMES_OF_A_READ)
 
     def __reduce__(self) -> Any:
         return operator.getitem, ([self.__wrapped__], 0)

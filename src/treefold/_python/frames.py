@@ -38,6 +38,11 @@ def running_globals() -> list[dict[str, Any]]:
     return [frame.f_globals for frame, _ in traceback.walk_stack(sys._getframe(1))]
 
 
+def add_to_recursion_limit(frames: int) -> None:
+    """For a wrapper that the user's recursion passes through. It is one call, so no other thread comes between."""
+    next(map(sys.setrecursionlimit, map(frames.__add__, iter(sys.getrecursionlimit, 0))))
+
+
 def without_our_frames(error: BaseException) -> BaseException:
     """Those that lead to the user's code are dropped. Any after it are kept, since the fault may lie there."""
     entries, entry = [], error.__traceback__

@@ -23,6 +23,8 @@ class Mentions(NamedTuple):
     """A relative name begins with dots."""
     assigned: frozenset[str]
     """The globals, attributes and outer variables that it assigns, and `name[` if it sets an entry of a variable."""
+    sure_globals: frozenset[str]
+    """The other `globals` are only words of a text that may be an expression."""
 
     @property
     def imports_by_name(self) -> bool:
@@ -77,12 +79,12 @@ def names_in(code: types.CodeType) -> set[str]:
 
 @functools.lru_cache(maxsize=16384)
 def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
-    names, used, filled, imports = set(code.co_names), set(), set(), set()
+    names, used, filled, imports, words = set(code.co_names), set(), set(), set(), set()
     constants = (each for group in code.co_consts for each in (group if type(group) in (tuple, frozenset) else [group]))
     strings = {each for each in constants if isinstance(each, str) and each.replace(".", "").isidentifier()}
     text = " ".join(each for each in code.co_consts if isinstance(each, str))
     if not names.isdisjoint(("query", "eval", "evaluate")):  # pandas and numexpr look its words up in the frame.
-        used.update(re.findall(r"\w+", text))
+        words.update(re.findall(r"\w+", text))
     if "environ" in names:  # A template may be filled from a copy, whose reads no worker sees.
         strings.update(re.findall(r"(?:\{|%\(|\$)([A-Z_][A-Z_0-9]*)\b", text))
     steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
@@ -104,15 +106,16 @@ def mentions(code: types.CodeType, with_nested: bool = True) -> Mentions:
             dot = "." if step.argval else ""
             imports |= {module, *(module + dot + name for name in (members if type(members) is tuple else ()))}
     for inner in map(mentions, nested_code(code) if with_nested else ()):
-        for mine, theirs in zip((names, strings, used, filled, imports, assigned), inner, strict=True):
+        for mine, theirs in zip((names, strings, words, filled, imports, assigned, used), inner, strict=True):
             mine.update(theirs)
     return Mentions(
         frozenset(names),
         frozenset(strings),
-        tuple(sorted(used)),
+        tuple(sorted(used | words)),
         frozenset(filled),
         frozenset(imports),
         frozenset(assigned),
+        frozenset(used),
     )
 
 

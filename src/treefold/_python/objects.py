@@ -20,6 +20,7 @@ import numpy as np
 
 from treefold._libraries.cupy import is_cupy_array
 from treefold._libraries.torch import is_tensor
+from treefold._python.mentions import mentions
 
 ATOMS = frozenset(
     {int, float, complex, bool, str, bytes, range, type(None), decimal.Decimal, fractions.Fraction}
@@ -47,7 +48,9 @@ def compares_by_identity(value: Any) -> bool:
 
 def _is_hashed_by_address(kind: Any) -> bool:
     """Whatever its `==` means, a copy is then another key. So it is for a variable of `uncertainties`."""
-    return type(how := kind.__hash__) is types.FunctionType and how.__code__.co_names in (("id",), ("hash", "id"))
+    if type(how := kind.__hash__) is not types.FunctionType or how.__code__.co_names not in (("id",), ("hash", "id")):
+        return False
+    return "id" in mentions(how.__code__).globals  # and not `self.id`
 
 
 def needs_a_token(value: Any) -> bool:

@@ -4,6 +4,7 @@ pickle's own ways run a class's constructor or `__setitem__` on what these have 
 """
 
 import collections
+import contextlib
 import copyreg
 import functools
 import types
@@ -126,7 +127,7 @@ def _reducer_of_object(kind: Any) -> Callable[[Any], Any] | None:
     if _sets_its_dict(kind) and not _overrides(kind, object, _STATE_HOOKS):
         return _reduce_with_its_dict
     if _is_a_factory(kind):
-        return _reduce_without_new if _overrides(kind, object, _STATE_HOOKS) else _reduce_delegate
+        return _reduce_from_a_factory if _overrides(kind, object, _STATE_HOOKS) else _reduce_delegate
     return _reduce_delegate if _delegates(kind) else None
 
 
@@ -147,8 +148,16 @@ def _is_a_factory(kind: Any) -> bool:
     return names_a_subclass or (is_users_function(new) and code.co_argcount + code.co_kwonlyargcount > 1)
 
 
-def _reduce_without_new(obj: Any) -> Any:
-    return object.__new__, (type(obj),), *obj.__reduce_ex__(4)[2:]
+def _reduce_from_a_factory(obj: Any) -> Any:
+    return _new_of_exactly, (type(obj),), *obj.__reduce_ex__(4)[2:]
+
+
+def _new_of_exactly(kind: Any) -> Any:
+    """The class's own hooks may count on what its `__new__` sets up, so that is tried first."""
+    with contextlib.suppress(Exception):
+        if type(obj := kind.__new__(kind)) is kind:
+            return obj
+    return object.__new__(kind)
 
 
 @functools.lru_cache(maxsize=1024)

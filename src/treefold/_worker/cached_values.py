@@ -11,7 +11,7 @@ from treefold._pack.packages import is_library_module
 from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
 from treefold._python.objects import ATOMS
-from treefold._worker import import_guard
+from treefold._worker import import_guard, leftovers
 from treefold._worker.namespaces import Namespaces
 
 
@@ -111,7 +111,7 @@ def _function_filled(cache: Any, value: Any) -> None:
     if CachedValues.current:
         CachedValues.current.function_filled(cache, value)
     if (job := Namespaces.current) and job.is_in_a_workers_own_module(f"{cache.__module__}."):
-        job.keep_workers_own_modules()  # The entry lasts one job.
+        leftovers.serve_no_other_job()  # The entry lasts one job, and a module may not bear a second import.
 
 
 def install() -> None:

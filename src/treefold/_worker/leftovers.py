@@ -23,6 +23,11 @@ has_changed_settings = False
 """Whether an import has, for good. Its changes stand for the job that made it, and no other."""
 
 
+def serve_no_other_job() -> None:
+    global has_changed_settings
+    has_changed_settings = True
+
+
 def outlive_a_job() -> bool:
     has_a_handle = any(each.is_open() for each in _handles)
     return has_changed_settings or has_a_handle or any(each.is_alive() for each in import_guard.started)

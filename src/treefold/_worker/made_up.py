@@ -4,18 +4,19 @@ A path is taken for work space, so a worker makes its own. Any other name is tak
 A job that uses one the other way round is refused.
 """
 
+import contextlib
 import functools
 import os
 import re
+import socket
 import sys
+from collections.abc import Callable
 from typing import Any, ClassVar, NamedTuple
 
+from treefold._core.tree import Span
 from treefold._errors import NotSerializable
 from treefold._pack import caches
 from treefold._pack.cache_entries import MadeUp, files_under, work_paths_in
-
-_PROGRAMS = {"subprocess.Popen": 1, "os.system": 0}
-"""Audit events, with the place of the command."""
 
 
 class _WorkPath(NamedTuple):
@@ -36,6 +37,8 @@ class MadeUpNames:
         """With the names of their caches."""
         self._paths: dict[str, _WorkPath] = {}
         self._written, self._appended, self._read = set[str](), set[str](), set[str]()
+        self._read_back: dict[str, str] = {}
+        """The paths with a label that this task has written and then read, with their labels."""
 
     def add(self, cache: Any, *fields: Any) -> None:
         _install()
@@ -51,24 +54,56 @@ class MadeUpNames:
                     _name_of(cache), os.path.abspath(path), {*made_up.work_files, *ready}
                 )
 
+    def check_labels(self, span: Span, ask: Callable[..., tuple[Any, Any]]) -> None:
+        """After a task. Only the driver can tell whether a path is the item's own."""
+        read_back, self._read_back = self._read_back, {}
+        worker = f"{socket.gethostname()}:{os.getpid()}" if read_back else ""
+        if read_back and (path := ask("shared_work_file", (*read_back,), span, worker)[0]):
+            self._refuse(self._labels[read_back[path]], f"several workers used {path} as a work file at once")
+
     def check(self) -> None:
-        """After a task. A file is no output if `fn` has read it, or overwrites it as it did in the caller."""
+        """After a task. A file is no output if it was read, or may have been and the caller has one of its name."""
         for text, work in list(self._paths.items()):
             found = {os.path.normpath(f"{work.place}/{name}"): name for name in files_under(work.place)}
             found = {path: "" for path in list(self._written) if text in path} | found
             for path, name in found.items():
-                is_work = path in self._read or (name in work.usual_files and path not in self._appended)
-                if not is_work and os.path.isfile(path) and os.path.getsize(path):
+                if path in self._read or not (os.path.isfile(path) and os.path.getsize(path)):
+                    continue
+                if name not in work.usual_files or path in self._appended or _is_surely_unread(path):
                     self._refuse(work.cache, f"fn left {path} under a worker's own name, where you would not find it")
 
     def note_use(self, path: str, flags: int) -> None:
-        label = next((each for each in self._labels if _is_named_only_by(path, each)), None)
-        if label or any(each in path for each in list(self._paths)):
-            path, mode = os.path.abspath(path), flags & os.O_ACCMODE
+        if not (self._labels or self._paths):
+            return
+        path, mode = os.path.abspath(path), flags & os.O_ACCMODE
+        label = next((each for each in self._labels if each in path), None)
+        if label or self._is_in_a_work_path(path):
             if label and mode == os.O_RDONLY and path in self._written:
-                self._refuse(self._labels[label], f"all workers would use {path} as a work file at once")
+                self._read_back[path] = label
             (self._read if mode == os.O_RDONLY else self._written).add(path)
             self._appended.update([path] if flags & os.O_APPEND else ())
+
+    def before_rewriting(self, path: str) -> None:
+        """Compiled code may read it, and only its time of access will tell. So that is set to zero."""
+        path, works = os.path.abspath(path), list(self._paths.values())
+        if path not in self._written and any(os.path.relpath(path, each.place) in each.usual_files for each in works):
+            with contextlib.suppress(OSError):
+                if not os.path.exists(path):
+                    os.mknod(path, 0o666)
+                os.utime(path, (0, os.path.getmtime(path)))
+
+    def note_program(self, command: Any, folder: Any) -> None:
+        """It may read any file of a work folder that it runs in, or that its command names."""
+        texts = map(os.fsdecode, command if isinstance(command, list | tuple) else [command])
+        for word in {"", *(word for text in texts for word in re.split(r"[\s=<>;&|'\"]+", text))}:
+            path = os.path.abspath(os.path.join(os.fsdecode(folder or ""), word))
+            if not os.path.isdir(path):
+                self.note_use(path, os.O_RDONLY if os.path.exists(path) else os.O_WRONLY)
+            elif self._is_in_a_work_path(path):
+                self._read.update(os.path.join(path, name) for name in files_under(path))
+
+    def _is_in_a_work_path(self, path: str) -> bool:
+        return any(text in path or work.place in path for text, work in list(self._paths.items()))
 
     def _refuse(self, cache: str, harm: str) -> None:
         self._refusals.append(
@@ -78,14 +113,17 @@ class MadeUpNames:
         raise NotSerializable(self._refusals[-1])
 
 
+def _is_surely_unread(path: str) -> bool:
+    """Some file systems keep no times of access, so a read is tried."""
+    if os.path.getatime(path):
+        return False
+    with open(path, "rb") as file:
+        file.read(1)
+    return bool(os.path.getatime(path))
+
+
 def _name_of(cache: Any) -> str:
     return getattr(cache, "__name__", "a function")
-
-
-def _is_named_only_by(path: str, label: str) -> bool:
-    """A number beside the label, or below it, is taken for the item's."""
-    before, found, after = path.rpartition(label)
-    return bool(found) and not re.search(r"\d", os.path.basename(before) + os.path.splitext(f"_{after}")[0])
 
 
 @functools.cache
@@ -96,12 +134,14 @@ def _install() -> None:
 
 
 def _audit(event: str, arguments: tuple[Any, ...]) -> None:
-    if not (names := MadeUpNames.current):
+    if event not in ("open", "os.remove", "subprocess.Popen", "os.system") or not (names := MadeUpNames.current):
         return
-    if event in ("open", "os.remove") and not isinstance(arguments[0], int):
-        names.note_use(os.fsdecode(arguments[0]), arguments[2] if event == "open" else os.O_RDONLY)
-    elif event in _PROGRAMS:
-        command = arguments[_PROGRAMS[event]]
-        for each in command if isinstance(command, list | tuple) else [command]:
-            for word in re.split(r"[\s=<>'\"]+", os.fsdecode(each)):
-                names.note_use(word, os.O_RDONLY if os.path.exists(word) else os.O_WRONLY)
+    with contextlib.suppress(FileNotFoundError):  # The working folder may be gone.
+        if event == "subprocess.Popen":
+            names.note_program(*arguments[1:3])
+        elif event == "os.system":
+            names.note_program(arguments[0], None)
+        elif not isinstance(arguments[0], int):
+            if event == "open" and arguments[1] == "w":
+                names.before_rewriting(os.fsdecode(arguments[0]))
+            names.note_use(os.fsdecode(arguments[0]), arguments[2] if event == "open" else os.O_RDONLY)

@@ -34,6 +34,7 @@ from treefold._worker.inputs import FileRange, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.looks import Looks
+from treefold._worker.made_up import MadeUpNames
 from treefold._worker.purity import Guard
 
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
@@ -128,6 +129,8 @@ class Runner:
         guard = self.load()
         leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
         values = guard.fold(span, page, observers, leaves.hold)
+        if MadeUpNames.current:
+            MadeUpNames.current.check_labels(span, self._ask)
         return _ending_task(leaves.encode(values, span[1]), guard.job)
 
     def merge(self, operands: Operands, span: Span) -> Encoded:
