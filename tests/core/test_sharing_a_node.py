@@ -361,3 +361,18 @@ def test_the_cache_keeps_to_a_quarter_however_many_callers_there_are():
         assert node.admitted() == {user}
         node.scheduler.heard(user, End(user, "succeeded"), node.now)
     assert 2 * GB <= node.scheduler.ledger.cached_bytes <= 2.5 * GB
+
+
+@pytest.mark.parametrize("endings", [("lost", "lost"), ("lost", "succeeded"), ("succeeded", "lost")], ids=str)
+def test_only_the_last_large_inputs_stay_beyond_the_quarter_also_of_lost_callers(endings):
+    node = Node(2, memory=10 * GB)
+    for user, ending in zip("ab", endings, strict=True):
+        node.submit(user, user, model_bytes=3 * GB)
+        assert node.admitted() == {user}
+        if ending == "lost":
+            node.scheduler.driver_closed(user, node.now)
+            node.now += RECONNECT_S + 1
+        else:
+            node.scheduler.heard(user, End(user, ending), node.now)
+        assert node.admitted() == set()
+    assert node.scheduler.ledger.cached_bytes == 3 * GB

@@ -67,7 +67,8 @@ class Ledger:
         self._cached_values: dict[bytes, tuple[ValueId, int]] = {}
         """Each is also among the cached blocks, with its name in the place of a digest."""
         self._oversized: set[BlockKey] = set()  # of the last job whose inputs exceeded the cache's share
-        self._awaited: list[tuple[float, set[BlockKey]]] = []
+        self._awaited: set[BlockKey] = set()  # of the caller that was lost last
+        self._awaited_until = 0.0
         self._values: dict[ValueId, _Value] = {}
         self._ids = count(1)
         self.pinned_bytes = self.cached_bytes = self.value_bytes = 0
@@ -208,24 +209,27 @@ class Ledger:
         self._trim(set(keys))
 
     def await_return(self, keys: Iterable[BlockKey], until: float) -> None:
-        """Their jobs may go on. Until then they stay, even beyond the cache's share, unless their memory is needed."""
-        self._awaited.append((until, set(keys)))
+        """Their jobs may go on. Until then they count as one job's inputs, and stay unless their memory is needed."""
+        self._awaited, self._awaited_until = set(keys), until
 
     def stop_awaiting(self, now: float) -> None:
-        while self._awaited and self._awaited[0][0] <= now:
-            self._awaited.pop(0)
+        if self._awaited and self._awaited_until <= now:
+            self._awaited = set()
             self._trim(set())
 
     def _trim(self, keep: set[BlockKey]) -> None:
         share = int(CACHE_SHARE * self._usable)
+        if sum(key[1] for key in self._awaited) > share:
+            self._oversized &= self._awaited
         if sum(key[1] for key in keep) > share:
             self._oversized = keep
+            if not keep <= self._awaited:  # only the last large inputs stay beyond the share
+                self._awaited = set()
         else:
             self._oversized &= self._blocks.keys()
             share += sum(key[1] for key in self._oversized if key in self._cached)
-        awaited = {key for _, keys in self._awaited for key in keys if key in self._cached}
         most_blocks = MOST_TINY_BLOCKS + self.cached_bytes // LEAST_MEAN_BLOCK_BYTES
-        self.evict(self.cached_bytes - share, keep | self._oversized | awaited, most_blocks)
+        self.evict(self.cached_bytes - share, keep | self._oversized | self._awaited, most_blocks)
 
     def spill(
         self, nbytes: int, values: Iterable[ValueId], blocks_of: set[JobId], needy: JobId, is_last_resort: bool = False

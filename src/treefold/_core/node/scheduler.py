@@ -466,9 +466,10 @@ class Scheduler:
         del self.jobs[job.id]
 
     def _forget(self, driver: DriverId, now: float) -> None:
-        for job in [job for job in self.jobs.values() if job.driver == driver]:
-            if driver in self._lost_at:  # a firewall may only be resetting it
-                self.ledger.await_return(job.keys[: job.pinned], now + NO_NODES_S)
+        jobs = [job for job in self.jobs.values() if job.driver == driver]
+        if driver in self._lost_at and (keys := [key for job in jobs for key in job.keys[: job.pinned]]):
+            self.ledger.await_return(keys, now + NO_NODES_S)  # a firewall may only be resetting it
+        for job in jobs:
             self._end(job, "lost its caller", now, reports=False)
         self.workers.end_all(lambda worker: worker.driver == driver)
         self._holds.release(lambda _, hold: hold.driver == driver)
