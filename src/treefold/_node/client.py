@@ -44,7 +44,7 @@ class Client:
         self._dial_changed = threading.Condition()
         self._waiting = self._asked = 0
         self._closed = False
-        self._open_files: set[str] = set()
+        self._open_files: set[str] | None = None
         self.outbox = Outbox(self._send_output, self.is_silent)
 
     def is_silent(self) -> bool:
@@ -66,7 +66,8 @@ class Client:
         if earlier:
             earlier.abort()
         self.outbox.send_again()
-        control.send(OpenFiles(self._open_files))
+        if self._open_files is not None:
+            control.send(OpenFiles(self._open_files))
         with self._dial_changed:
             self._asked = 0  # what was asked on the earlier connection may be lost
             self._ask_for_channels()
