@@ -80,9 +80,9 @@ class Tracer:
         while True:
             has_threads = self._serve_stops()
             try:
-                if text := os.read(arrivals, 64):
-                    os.write(replies, b"%d" % self._admit(int(text)))
-                elif not has_threads:
+                if thread := int((text := os.read(arrivals, 64)) or 0):
+                    os.write(replies, b"%d" % self._admit(thread))
+                elif not (has_threads or (text and self._imports)):  # A 0 says that no import is to follow.
                     return
             except BlockingIOError:
                 if is_idle and not (has_threads or self._imports):

@@ -39,6 +39,7 @@ class _Link:
     def __init__(self) -> None:
         self._lock, self._refusal = threading.RLock(), ""
         self._pipes: dict[int, os.stat_result] = {}
+        self._was_asked = False
 
     def start(self, launch: Callable[[int, int], int]) -> None:
         self._close()
@@ -55,6 +56,7 @@ class _Link:
 
     def ask(self, request: tuple[Any, ...]) -> Any:
         with self._lock:
+            self._was_asked = True
             if not self._refusal:
                 if (code := self._arrive()) == errno.ECHILD:  # An idle tracer ends.
                     self.start(_spawn)
@@ -64,6 +66,12 @@ class _Link:
                 self._refusal = f"ptrace: {os.strerror(code)}" if code else "the kernel shows the tracer nothing"
                 self._close()
         raise OSError(self._refusal)
+
+    def dismiss(self) -> None:
+        with self._lock, contextlib.suppress(OSError, ValueError):
+            if self._was_asked:
+                self._was_asked, (to_tracer, _) = False, self._own_pipes()
+                os.write(to_tracer, b"0")
 
     def start_anew(self) -> None:
         """In a fork."""
@@ -99,6 +107,11 @@ def ask(*request: Any) -> Any:
     """Calls a method of `Tracer`, which is given its name and its arguments."""
     _check_the_machine()
     return answer[0] if (answer := _send(request)) else _link.ask(request)
+
+
+def end_an_idle_tracer() -> None:
+    """So that its memory is free before `fn` needs any."""
+    _link.dismiss()
 
 
 def tell_if_traced(*request: Any) -> None:
