@@ -14,3 +14,4 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `jax_trace_of_another_object_is_refused` | A worker knows a stale trace by shapes and literals only. | Send the tokens of static arguments that compare by identity. |
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | None: `scratch=` may list what `fn` reads. |
+| `child_python_that_logs_never_resumes` | Its import system lists the folder again, and only the first listing is known to be that. | Tell it by the next call, which looks at the next folder of the search path. |

@@ -217,7 +217,7 @@ INPUTS = {
         database_with_a_log,
         """
         def fn(i):
-            subprocess.run([sys.executable, "-c", HOLD], check=True)
+            subprocess.run([sys.executable, "-Pc", HOLD], check=True)
             return sqlite3.connect(f"line{i * 0}.db").execute("select * from t").fetchone()[0]
         HOLD = "import os, sqlite3; rows = sqlite3.connect('line0.db').execute('select * from t'); os._exit(0)"
         """,
