@@ -40,6 +40,15 @@ def add_known_keys(total, part):
     return {key: total[key] + part.get(key, 0) for key in total}
 
 
+def of_lengths(*lengths):
+    return lambda item: np.full(lengths[item % len(lengths)], item + 1.0)
+
+
+def add_energy(total, x):
+    size = max(len(total), len(x))
+    return np.pad(total, (0, size - len(total))) + np.pad(x * x, (0, size - len(x)))
+
+
 def read(value):
     return float(Path(value).read_text()) if isinstance(value, str) else value
 
@@ -54,6 +63,8 @@ WRONG = {
     "later values of 8 KB": (turns_negative(1000), clipped, {}),
     "later values of 2 MB": (turns_negative(250_000), clipped, {}),
     "the second four of 800 KB": (lambda i: np.full(100_000, -1.0 if i in (4, 5) else 5.0), clipped, {}),
+    "eight values of mixed sizes": (of_lengths(3000, 1500, 4000, 2500, 1000, 3500, 2800, 1200), add_energy, {}),
+    "eight values with some too large to keep": (of_lengths(140_000, 3000, 3000, 3000), add_energy, {}),
     "a delay line": (lambda i: (i + 1.0) * (np.arange(900) == 10 * i), lambda a, b: np.roll(a, 1) + b, {}),
     "keys that only initial has": (
         lambda i: {"xyz"[i % 3]: np.ones(3)},
@@ -89,7 +100,9 @@ WRONG = {
 def test_an_op_whose_tree_is_not_its_loop_is_refused(anywhere, name):
     fn, op, options = WRONG[name]
     with pytest.raises(treefold.NotAssociative, match="grouped"):
-        anywhere(fn, op, range(256 if "late number" in name else 8 if "second" in name else 40), **options)
+        anywhere(
+            fn, op, range(256 if "late number" in name else 8 if "second" in name or "eight" in name else 40), **options
+        )
 
 
 def merge_moments(a, b):
@@ -168,6 +181,19 @@ def test_an_associative_op_gives_the_loops_value(anywhere, name):
         assert [*found] == [*expected]
         return
     np.testing.assert_allclose(arrange(found), arrange(expected), rtol=1e-5, atol=1e-6)
+
+
+def test_large_values_are_tried_only_in_their_order(anywhere):
+    def join(a, b):
+        """Each is a range of days, and the mean image over them."""
+        share = (b[1] - b[0]) / (a[1] - a[0] + b[1] - b[0])
+        return min(a[0], b[0]), max(a[1], b[1]), a[2] + (b[2] - a[2]) * share
+
+    def fn(item):
+        return item**2, (item + 1) ** 2, noise(item, 5000)
+
+    expected = functools.reduce(join, map(fn, range(12)))
+    np.testing.assert_allclose(anywhere(fn, join, range(12))[2], expected[2], atol=1e-12)
 
 
 @pytest.mark.parametrize("kind", ["pandas boolean", "pandas bytes", "frame", "polars", "Dataset", "sparse"])

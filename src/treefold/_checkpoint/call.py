@@ -31,7 +31,7 @@ from treefold._ops.fold import Folder
 from treefold._ops.gathering import only_gathers
 from treefold._ops.initial import NO_INITIAL
 from treefold._ops.plan import OpPlan
-from treefold._ops.trial import FirstValue, Operand, WithTrials, trial_stop
+from treefold._ops.trial import FirstValue, Operand, WithTrials, runs_within, trial_stop
 from treefold._options import CallOptions
 from treefold._pack.packet import copy_memory, payload_for, to_message
 from treefold._partials.encoding import encode
@@ -153,8 +153,8 @@ class CheckpointedJob(PackedJob):
         stored = copy_memory(root) if root.readonly else root
         load = functools.partial(joins.load, [stored], span, self._originals(), self._frozen_op())
         value = self._as_at_the_call(load, applies_op=False)
-        for index, each in self._awaiting_a_trial(span).items():
-            if each.is_tried_within(span):
+        for run in runs_within(span, self._awaiting_a_trial(span)):
+            for index in run:
                 del self._first_values[index]
         if type(value) is WithTrials:
             self._first_values |= value.first_values

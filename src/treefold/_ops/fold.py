@@ -36,6 +36,7 @@ from treefold._ops.trial import (
     Operand,
     Trial,
     is_all_zeros,
+    runs_within,
     trial_stop,
 )
 from treefold._partials.float_flags import errors_that_raise
@@ -272,14 +273,9 @@ class Folder:
 
     def try_op(self, start: int = 0, stop: int = sys.maxsize) -> None:
         """Call when all the items in that range have met. It does nothing a second time."""
-        runs: dict[Span, list[Any]] = {}
-        for index in sorted(self.first_values):
-            if self.first_values[index].is_tried_within((start, stop)):
-                value, run = self.first_values.pop(index)
-                runs.setdefault(run, []).append(value)
-        for run, values in runs.items():
+        for run in runs_within((start, stop), self.first_values):
             trial = Trial(self.op, self._initial)
-            trial.on_a_run([*map(trial.operand, values)], run)
+            trial.on_a_run([trial.operand(self.first_values.pop(index).value) for index in run], run[0])
             reset_float_state()
 
     def awaits_its_trial(self, value: Any, span: tuple[int, int]) -> bool:
@@ -311,7 +307,7 @@ class Folder:
 
     def _keep_for_the_trial(self, index: int, value: Any) -> None:
         if self._needs_a_trial(value) and not is_larger(value, LARGEST_TRIAL_BYTES):
-            self.first_values[index] = FirstValue.of(self.ownership.copy(value), index)
+            self.first_values[index] = FirstValue.of(self.ownership.copy(value))
 
     def _try_op_if_due(self, stack: list[Any], bounds: tuple[int, int, int], again: list[Operand] | None) -> None:
         start, _, stop = bounds

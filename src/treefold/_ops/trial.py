@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._core.tree import Span, children, floor_power_of_two, length
+from treefold._core.tree import Span, children, floor_power_of_two
 from treefold._errors import NotAssociative
 from treefold._libraries.torch import is_tensor
 from treefold._ops.file_writes import refusing_writes
@@ -32,19 +32,28 @@ Operand = Callable[[], Any]
 
 
 class FirstValue(NamedTuple):
-    """A copy of one item's value, and the items with whose values it is tried."""
+    """A copy of one item's value, for a trial."""
 
     value: Any
-    run: Span
+    is_large: bool
 
     @classmethod
-    def of(cls, value: Any, index: int) -> "FirstValue":
-        """Large ones are tried as soon as there are enough, so that they seldom cross the network."""
-        count = _FEWEST_VALUES if is_larger(value, _LARGEST_CARRIED_BYTES) else TRIAL_ITEMS
-        return cls(value, (start := index - index % count, start + count))
+    def of(cls, value: Any) -> "FirstValue":
+        return cls(value, is_larger(value, _LARGEST_CARRIED_BYTES))
 
-    def is_tried_within(self, span: Span) -> bool:
-        return span[0] <= self.run[0] and self.run[1] <= span[1]
+
+def runs_within(span: Span, kept: dict[int, FirstValue]) -> list[list[int]]:
+    """The items of each trial that is due once the span's items have met.
+
+    Four with a large value among them do not wait for the other four, so that they seldom cross the network.
+    """
+    runs: dict[Span, list[int]] = {}
+    for index in sorted(kept):
+        four = [kept.get(index - index % _FEWEST_VALUES + step) for step in range(_FEWEST_VALUES)]
+        count = _FEWEST_VALUES if all(four) and any(each.is_large for each in four if each) else TRIAL_ITEMS
+        if span[0] <= (start := index - index % count) <= span[1] - count:
+            runs.setdefault((start, count), []).append(index)
+    return [*runs.values()]
 
 
 class WithTrials(NamedTuple):
@@ -102,11 +111,16 @@ class Trial:
                 ):
                     raise _error(f"A loop would accumulate `result{path}` in {wide}, and the tree in {narrow[path]}")
 
-    def on_a_run(self, values: list[Operand], run: Span) -> None:
-        """A short one has few sums that a loop carries on from, so its halves are also tried the other way round."""
+    def on_a_run(self, values: list[Operand], first_item: int) -> None:
+        """A loop carries a total into the second four. If they are tried alone, their first stands for that total."""
         self.on_values(values)
-        if length(run) == len(values) == _FEWEST_VALUES:
-            self.on_values(values[2:] + values[:2])
+        if len(values) == first_item % TRIAL_ITEMS == _FEWEST_VALUES:
+
+            def grouped() -> Any:
+                return self._apply(self._loop(values[:1]), self._tree(values[1:]))
+
+            with _only_a_difference_counts(), refusing_writes(self._op, values[0]()):
+                self._compare(_Described(self._loop(values)), lambda: self._loop(values), grouped, values)
 
     def on_a_pair(self, left: Operand, right: Operand, *, are_unlike: bool = False) -> None:
         """For values that are too large to keep. Without `initial`, a third operand has to be one of them again."""
