@@ -16,7 +16,7 @@ Its six cases now run twice, each with one exact expectation and no "or": items 
 
 **K37, restored.** The driver sends at most one model, with no allowance, and every item of a long list spills again. [The product was mended](bugs/late_nodes_cost_the_driver_a_model.md).
 
-**K38, restored.** The cache is a quarter in all, in the product, the manual and `within_memory` ([the bug](bugs/cache_grows_with_callers.md)).
+**K38, restored.** The cache is a quarter in all, with only the last large inputs beyond it, in the product, the manual and `within_memory` ([the bug](bugs/cache_grows_with_callers.md)).
 
 **K39, restored earlier.** `striped_if_elementwise` has no excuse for a work array. Lists may be "gathered" as well as "whole": that way did not exist when the check was written, and neither is striped.
 
@@ -24,7 +24,8 @@ Its six cases now run twice, each with one exact expectation and no "or": items 
 The 10 s still hold for every job that ended, and for any running item of a killed caller. The README lists the rest.
 
 **K41, replaced.** The flat 900 s was wrong: the manual forbids stopping an idle first item before 600 s, or its retry before 1,200 s. The simulator waits only for the rest of that allowance, only if it explains every late job,
-and no longer clears the nodes' coming hangs to help the job along.
+and clears the nodes' coming hangs only once one item has hung twice, where it did at the first.
+Never to clear them was tried: in seed 14086 one item then hangs on node after node, with a wait that doubles each time, which the manual allows and no run can wait out.
 
 **K42, narrowed.** "Mapped twice" and `OutOfMemory` are in [their bug](bugs/sick_nodes_error_hides_lack_of_memory.md). A too-small node or a raced merge turned "one partial" off for the whole job.
 Now only the pieces with that node's or that merge's items are left out, and those of the node that lost the race. They are repairs, which the contract excepts; the check before that was wrong to count them.

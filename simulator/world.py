@@ -85,6 +85,9 @@ class World(Cluster):
                     due_at[job] = max(due_at.get(job, 0), stop_at + AFTER_A_STOP_S)
         if hung := self.specs.keys() - self.ended.keys() - due_at.keys():
             raise Violation(f"hang: {sorted(hung)} did not end")
+        if any(hangs > 1 for (job, _), hangs in self.hangs.items() if job in due_at):
+            for pool in pools:
+                pool.hanging.clear()  # an item that hangs on every node may hang the job, with ever longer waits
         self.clock.run(max(due_at.values()) - self.clock.now, until=self.all_ended)
 
     def _tidy_up(self) -> None:
