@@ -39,6 +39,11 @@ def program(run):
 # file: layouts.py
 """
     + LAYOUT,
+    "one for a class that has no name to import": """
+        import copyreg
+        copyreg.pickle(type(threading.Lock()), lambda lock: (list, ()))
+        fn = abs
+    """,
     "one that cannot travel and is not needed": """
         import copyreg, struct
         numbers = (each for each in range(9))

@@ -58,6 +58,33 @@ class Channel:
     def __hash__(self):
         return self._hash
 """,
+    "of numbers and a tag": channel("self.station = 0; self._hash = hash(('channel', self.station, gain))"),
+    "of numbers and a global tag": "TAGS = ('channel',)"
+    + channel("self.station = 0; self._hash = hash((*TAGS, self.station, gain))"),
+    "of numbers and its class's tag": channel(
+        "self.station = 0; self._hash = hash((gain, self.TAG))", members="TAG = 'channel'"
+    ),
+    "of numbers, beside other texts": channel(
+        "assert gain < 9, 'gain'; self._hash = hash((gain, 7)); self.station = 0"
+    ),
+    "that is only a field's name": channel(
+        "self.hash, self.size = 'c0ffee', 5 * 10**9", "return hash((self.station, self.size))"
+    ),
+    "in a frozen dataclass with slots": """
+@dataclasses.dataclass(frozen=True, slots=True)
+class Channel:
+    station: str
+    gain: int
+    _hash: int = dataclasses.field(init=False, compare=False)
+    def __post_init__(self):
+        object.__setattr__(self, "_hash", hash(self.station))
+    def __hash__(self):
+        return self._hash
+""",
+    "that it works out again as it loads": channel(
+        "self._hash = hash(station.lower())",
+        members="def __setstate__(self, state): self.__init__(state['station'], state['gain'])",
+    ),
     "in a frozen dict": """
 class Channel(dict):
     def __init__(self, station, gain):
@@ -111,6 +138,15 @@ def test_other_keys_that_keep_their_hashes(check, program):
 
 
 @pytest.mark.skipif(not sys.flags.hash_randomization, reason="workers have this process's hash seed")
-def test_one_whose_hash_cannot_be_worked_out_again_is_refused(check):
-    program = Program(channel("self._hash = hash(station.lower())") + LOOKING_UP)
+@pytest.mark.parametrize(
+    "text",
+    [
+        channel("self._hash = hash(station.lower())"),
+        channel("self.station = 0; self._hash = hash(f'{self.station}:{gain}')"),
+        channel("self._hash = hash(station.lower())", members="def __setstate__(self, new): self.__dict__.update(new)"),
+    ],
+    ids=["a method's result", "numbers as text", "a state that is only copied"],
+)
+def test_one_whose_hash_cannot_be_worked_out_again_is_refused(check, text):
+    program = Program(text + LOOKING_UP)
     check.refused(program, treefold.NotSerializable, "a Channel keeps its hash in a field")

@@ -7,11 +7,11 @@ import types
 from collections.abc import Iterable
 from typing import Any
 
-from treefold._pack.packages import is_library_module, top_of
+from treefold._pack.packages import is_importable, is_library_module, top_of
 from treefold._pack.pickling import Call, receive
 from treefold._pack.reach import Reach, Setting
 from treefold._pack.variables import named_parts
-from treefold._python.objects import referents, walk
+from treefold._python.objects import HEAP_TYPE, referents, walk
 
 _HOOKS = "__setstate__ __reduce__ __reduce_ex__ __new__ __hash__ __setattr__ __setitem__".split()  # noqa: SIM905
 _LIST_HOOKS = ["append", "extend"]
@@ -30,7 +30,8 @@ def reducers_in_reach(reach: Reach) -> list[tuple[type, Any]]:
     def is_in_reach(kind: type) -> bool:
         top = top_of(str(kind.__module__))
         is_imported = top in sys.stdlib_module_names or (is_library_module(top) and top in reach.modules)
-        return is_imported or kind in reach.classes
+        is_named = is_importable(kind) or not kind.__flags__ & HEAP_TYPE  # A library's class is of no use as a copy.
+        return (is_imported and is_named) or kind in reach.classes
 
     entries = copyreg.dispatch_table.copy().items()
     return [(kind, reduce) for kind, reduce in entries if _is_written_by_the_user(reduce) and is_in_reach(kind)]

@@ -5,6 +5,7 @@ What was hashed is found by trying the usual expressions over the other fields, 
 
 import contextlib
 import functools
+import inspect
 import itertools
 import numbers
 import operator
@@ -18,18 +19,19 @@ import numpy as np
 from treefold._errors import NotSerializable
 from treefold._pack.packages import is_library_module
 from treefold._python.containers import attributes
-from treefold._python.mentions import mentions
+from treefold._python.mentions import Mentions, arguments_of, mentions
 from treefold._python.objects import CONSTANTS, compares_by_identity, walk
 from treefold._python.reductions import reduction_of
 
 _LEAST_HASH = 1 << 32  # A smaller number is no hash of a string.
-_MOST_TERMS, _MOST_SHUFFLED, _MOST_WALKED = 12, 3, 1000
+_MOST_TERMS, _MOST_TAGS, _MOST_SHUFFLED, _MOST_WALKED = 12, 2, 3, 1000
 
 _Combine = Callable[[tuple[Any, ...]], int]
 _Recipe = tuple[_Combine, tuple[int, ...]]
 """How the terms are hashed, and their places."""
 
 _fields = weakref.WeakKeyDictionary[type, frozenset[str]]()
+_tags = weakref.WeakKeyDictionary[type, list[str]]()
 _last_recipes = weakref.WeakKeyDictionary[type, _Recipe]()
 
 
@@ -43,21 +45,67 @@ def hash_fields(kind: Any) -> frozenset[str]:
 
 
 def _find_fields(kind: Any) -> set[str]:
-    members = [(name, member) for base in reversed(kind.__mro__) for name, member in vars(base).items()]
-    methods = [(name, function) for name, member in members if (function := _function_in(member))]
+    members, methods = _members(kind), _methods(kind)
 
-    def with_callees(function: Any) -> set[str]:
+    def with_callees(function: Any) -> list[Mentions]:
         own = mentions(function.__code__)
         near = [*(each for name, each in methods if name in own.names), *map(function.__globals__.get, own.globals)]
-        facts = [own, *(mentions(each.__code__) for each in near if type(each) is types.FunctionType)]
-        return {name for each in facts for name in each.names | each.strings}
+        return [own, *(mentions(each.__code__) for each in near if type(each) is types.FunctionType)]
+
+    def names(function: Any) -> set[str]:
+        return {name for each in with_callees(function) for name in each.names | each.strings}
+
+    def calls_hash(function: Any) -> bool:
+        """A field or a method may have that name too."""
+        return any("hash" in each.globals or {"builtins", "hash"} <= each.names for each in with_callees(function))
 
     assigned = {name for name, member in members if type(member) is functools.cached_property}
     for _, function in methods:
-        if not with_callees(function).isdisjoint(("hash", "__hash__")):
+        if calls_hash(function) or "__hash__" in names(function):
             assigned |= mentions(function.__code__).assigned | mentions(function.__code__).strings
-    read = with_callees(kind.__hash__)
-    return assigned & read if any("hash" in with_callees(function) for _, function in methods) else set()
+    return assigned & names(kind.__hash__) if any(calls_hash(function) for _, function in methods) else set()
+
+
+def _members(kind: Any) -> list[tuple[str, Any]]:
+    return [(name, member) for base in reversed(kind.__mro__) for name, member in vars(base).items()]
+
+
+def _methods(kind: Any) -> list[tuple[str, Any]]:
+    return [(name, function) for name, member in _members(kind) if (function := _function_in(member))]
+
+
+def _tags_of(kind: Any) -> list[str]:
+    if kind not in _tags:
+        _tags[kind] = _find_tags(kind)
+    return _tags[kind]
+
+
+def _find_tags(kind: Any) -> list[str]:
+    """The texts that are no fields, and that its methods put into a hash that they keep."""
+    found = []
+    for _, function in _methods(kind):
+        facts = mentions(function.__code__)
+        if not hash_fields(kind).isdisjoint({*facts.assigned, *facts.strings, function.__name__}):
+            for step in arguments_of(function.__code__, "hash"):
+                if step.opname == "LOAD_CONST":
+                    found.append(step.argval)
+                elif step.opname == "LOAD_GLOBAL":
+                    found.append(function.__globals__.get(step.argval))
+                elif step.opname == "LOAD_ATTR":
+                    found.append(inspect.getattr_static(kind, step.argval, None))
+    parts = (part for each in found for part in (each if type(each) is tuple else [each]))
+    return [*dict.fromkeys(part for part in parts if type(part) is str)]
+
+
+def _may_hash_as_it_loads(kind: Any) -> bool:
+    """Not if its `__setstate__` is a dataclass's, or only fills its `__dict__`."""
+    if (restore := getattr(kind, "__setstate__", None)) is None:
+        return False
+    if type(restore) is not types.FunctionType:
+        return True
+    facts = mentions(restore.__code__)
+    only_copies = facts.names <= {"__dict__", "vars", "update"} and not facts.strings
+    return not (only_copies or restore.__module__ == "dataclasses")
 
 
 def _function_in(member: Any) -> Any:
@@ -74,12 +122,18 @@ def with_new_hashes(obj: Any, parts: Any) -> Any:
         return parts
 
     def renewed(state: Any) -> Any:
+        places = set(map(id, kept.values()))
+        if type(state) in (tuple, list):
+            return type(state)(_Hash(obj, each) if id(each) in places else renewed_fields(each) for each in state)
+        return renewed_fields(state)
+
+    def renewed_fields(state: Any) -> Any:
         if type(state) is not dict:
             return state
         return state | {name: _Hash(obj, kept[name]) for name in kept if state.get(name) is kept[name]}
 
     make, arguments, state, items, entries, set_state = (*own, None, None, None, None)[:6]
-    state = tuple(map(renewed, state)) if type(state) is tuple else renewed(state)
+    state = renewed(state)
     return make, arguments, state, *(None if each is None else iter(each) for each in (items, entries)), set_state
 
 
@@ -96,21 +150,36 @@ class _Hash:
         self._fields = [value for name, value in attributes(obj).items() if name not in kept]
         self._fields += [base(obj) for base in (dict, tuple, list, frozenset) if isinstance(obj, base)]
 
-    def __reduce__(self) -> Any:
-        obj, kind = self._obj, type(self._obj)
-        terms = [kind, kind.__name__, *itertools.chain.from_iterable(map(_hashable_forms, self._fields))][:_MOST_TERMS]
+    def recipe(self) -> _Recipe | None:
+        kind, terms = type(self._obj), self._terms
         last = [_last_recipes[kind]] if kind in _last_recipes else []
         for combine, places in itertools.chain(last, _recipes(len(terms))):
-            if max(places) < len(terms) and combine(used := tuple(terms[place] for place in places)) == self._number:
+            if max(places) < len(terms) and combine(self.terms_of((combine, places))) == self._number:
                 _last_recipes[kind] = combine, places
-                if not _leads_to(obj, used) or not _leads_to(obj, used := _with_stand_ins(used)):
-                    return combine, (used,)
-                break
+                return combine, places
+        return None
+
+    def terms_of(self, recipe: _Recipe) -> tuple[Any, ...]:
+        return tuple(self._terms[place] for place in recipe[1])
+
+    @functools.cached_property
+    def _terms(self) -> list[Any]:
+        kind = type(self._obj)
+        forms = itertools.chain.from_iterable(map(_hashable_forms, self._fields))
+        own = [kind, kind.__name__, *forms][:_MOST_TERMS]
+        return [*_tags_of(kind)[:_MOST_TAGS], *own]
+
+    def __reduce__(self) -> Any:
+        obj, kind = self._obj, type(self._obj)
+        if (recipe := self.recipe()) is not None:
+            combine, used = recipe[0], self.terms_of(recipe)
+            if not _leads_to(obj, used) or not _leads_to(obj, used := _with_stand_ins(used)):
+                return combine, (used,)
         for show in (repr, str):
             with contextlib.suppress(Exception):
                 if hash(text := show(obj)) == self._number:
                     return hash, (text,)
-        if all(map(_is_numbers, self._fields)) or hasattr(kind, "__setstate__"):
+        if (all(map(_is_numbers, self._fields)) and not _tags_of(kind)) or _may_hash_as_it_loads(kind):
             return int, (self._number,)
         return _under_the_same_seed, (self._number, hash(__name__), kind.__qualname__)
 

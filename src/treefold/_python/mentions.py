@@ -61,6 +61,18 @@ def parts_read(code: types.CodeType, name: str) -> set[str] | None:
     return parts or None
 
 
+def arguments_of(code: types.CodeType, name: str) -> Iterator[dis.Instruction]:
+    """The steps that work out what it passes to the global function of that name."""
+    call = None
+    for step in dis.get_instructions(code):
+        if call is None:
+            call = _start(step) if (step.opname, step.argval) == ("LOAD_GLOBAL", name) else None
+        elif step.opname == "CALL" and _start(step) == call:
+            call = None
+        else:
+            yield step
+
+
 def effects_of(function: Any) -> tuple[bool, list[Any]]:
     """Whether it makes a call whose result it drops, and if so the constants that it returns, such as True."""
     pairs = [*itertools.pairwise(dis.get_instructions(function))] if type(function) is types.FunctionType else []
