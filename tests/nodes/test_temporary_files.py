@@ -37,6 +37,23 @@ def named(top, name):
     return [Path(folder, name) for folder, _, names in os.walk(top) if name in names]
 
 
+def test_later_tasks_that_make_no_file_write_nothing_to_a_disk_that_may_hang(top):
+    def fn(item):
+        def note(event, arguments):
+            if event in ("os.mkdir", "os.remove") and str(arguments[0]).startswith(str(top)):
+                os.write(log, f"{event}\n".encode())
+
+        if not item:
+            log = os.open(top / "writes", os.O_WRONLY | os.O_CREAT)
+            sys.addaudithook(note)
+        time.sleep(0.02)
+        return item
+
+    with WatchedNode(workers=1) as node:
+        assert node.cluster.map_reduce(fn, operator.add, range(20)) == 190
+        assert (top / "writes").read_text().split() in ([], ["os.remove"])  # that of the first task's record
+
+
 @pytest.mark.parametrize("size", [1, 100_000])
 def test_files_of_counted_items_outlive_the_node(top, size):
     with WatchedNode(workers=2) as node:

@@ -51,8 +51,9 @@ class TempFolder:
     def keep(self) -> None:
         """The task has finished."""
         self._is_in_a_task, self._is_known = False, True
-        with contextlib.suppress(OSError):
-            os.unlink(self._path + _RECORD)
+        if os.path.lexists(self._path + _RECORD):  # On a disk that takes no writes, even a needless one would hang.
+            with contextlib.suppress(OSError):
+                os.unlink(self._path + _RECORD)
 
     def _use(self, path: str) -> None:
         os.environ["TMPDIR"] = tempfile.tempdir = self._path = path
@@ -72,8 +73,9 @@ class TempFolder:
         if _access_of(os.lstat(parent)) != self._access:
             self._use(f"{(parent := new_parent(self.nodes_own))}/{name}")
             self._access = _access_of(os.lstat(parent))  # Some file systems keep no owner or mode.
-        with contextlib.suppress(FileExistsError):
-            os.mkdir(self._path, 0o700)
+        if not os.path.lexists(self._path):
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(self._path, 0o700)
 
     def _note(self, name: str) -> None:
         if self._is_in_a_task:
