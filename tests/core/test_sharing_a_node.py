@@ -354,6 +354,31 @@ def test_a_silent_caller_keeps_no_memory_for_blocks_that_it_has_not_named():
     assert scheduler.jobs["paused"].pinned == blocks
 
 
+def test_a_caller_that_is_back_and_no_longer_fits_waits_its_turn_and_stops_nobody():
+    node = Node(4, memory=10 * GB)
+    scheduler, blocks = node.scheduler, len(all_block_sizes([7 * GB]))
+    scheduler.heard("paused", Admit("paused", 4, [7 * GB], 0, 0, 0, b"", 1), 0.0)
+    scheduler.decide(0.0)
+    node.now += ABSENCE_S + 1
+    node.submit("other", "other", model_bytes=5 * GB)
+    scheduler.decide(node.now)
+    scheduler.inputs_ready("other", node.now)
+    run, *_ = (command for command in scheduler.decide(node.now) if isinstance(command, StartTask))
+    digests = b"".join(str(block).encode().ljust(DIGEST_BYTES) for block in range(blocks))
+    scheduler.heard("paused", Names("paused", 0, digests), node.now)
+    scheduler.task_done(run.task, run.worker, Form(8, b"sum", 8), 1.0, node.now)
+    node.submit("tiny", "tiny")
+    assert any(isinstance(command, StartTask) for command in scheduler.decide(node.now))
+    assert scheduler.jobs["tiny"].admitted and not scheduler.jobs["paused"].pinned
+
+    node.submit("later", "later", model_bytes=3 * GB)
+    scheduler.decide(node.now)
+    assert not scheduler.jobs["later"].admitted
+    scheduler.heard("other", End("other", "succeeded"), node.now)
+    node.decide()
+    assert scheduler.jobs["paused"].pinned == blocks
+
+
 def test_the_cache_keeps_to_a_quarter_however_many_callers_there_are():
     node = Node(2, memory=10 * GB)
     for user in "abcdef":

@@ -22,6 +22,12 @@ def fail(_):
     raise OSError(5, "Input/output error")
 os.fdatasync = fail
 """
+HUNG_SYNC = """
+def hang(_):
+    open({note!r}, "w").close()
+    threading.Event().wait()
+os.fdatasync = hang
+"""
 NO_FALLOCATE = """
 import fcntl
 def emulated(fd, offset, nbytes, real=os.posix_fallocate):
@@ -78,6 +84,20 @@ def test_a_failed_write_back_is_named():
         pytest.raises(treefold.OutOfMemory, match=r"cannot write to the disk .* Input/output error"),
     ):
         gather_beyond_memory(node)
+
+
+@pytest.mark.parametrize("op", [operator.add, lambda a, b: a + b + 0], ids=["an add", "a merge"])
+def test_a_job_with_memory_to_spare_does_not_wait_for_a_hung_disk(op, tmp_path):
+    note = tmp_path / "hung"
+
+    def shot(item):
+        while item == 5 and not note.exists():
+            time.sleep(0.01)
+        return np.full(72 * MB // 8, float(item))
+
+    with AlteredNode(HUNG_SYNC.format(note=str(note)), workers=4) as node:
+        total = node.cluster.map_reduce(shot, op, range(64), timeout=90)
+    assert total.min() == total.max() == sum(range(64))
 
 
 def test_a_file_system_without_fallocate_takes_a_spill():

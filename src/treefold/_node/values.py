@@ -1,9 +1,11 @@
 """The partials and pages that a node has stored, and what its own threads do to them: add them, and spill them."""
 
+import asyncio
 import contextlib
 import functools
 import time
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from .._core.form import NOT_CHECKED, Checking, Form
 from .._core.messages import Failure, JobId
@@ -22,6 +24,18 @@ from .disk import NoRoom
 from .job_transfers import JobTransfers
 from .owners import TRY_AGAIN_S, Owners
 
+DISK_PATIENCE_S = 5.0  # for each value of a spill that the job can do without
+
+
+@dataclass
+class _Spilling:
+    """What has yet to reach the disk."""
+
+    command: Spill
+    values: dict[ValueId, tuple[Storage, Segment]]
+    blocks: list[Block]
+    is_settled: bool = False
+
 
 class Values:
     def __init__(self, scheduler: Scheduler, owners: Owners, blocks: BlockStore, chores: Threads) -> None:
@@ -30,6 +44,8 @@ class Values:
         self._slice_adders = Threads(scheduler.cores, "treefold-slice")
         self.segments: dict[ValueId, Segment] = {}
         self._sending: dict[Scope, tuple[JobId, Span]] = {}
+        self._spills = 0
+        """How many have a thread."""
 
     def allocate(self, job: JobId, value: ValueId, nbytes: int, storage: Storage) -> Segment | None:
         """For another thread. While the system refuses, the job sheds workers. None if the value is not wanted."""
@@ -76,8 +92,14 @@ class Values:
 
     def spill(self, command: Spill, jobs: dict[JobId, JobTransfers]) -> None:
         kept = ((job, value) for job, value in command.values if job in jobs and value in self.segments)
-        held = [(value, jobs[job].client.storage, self.segments[value]) for job, value in kept]
-        self._chores.submit(self._spill, command, held, self._blocks.held(command.blocks))
+        held = {value: (jobs[job].client.storage, self.segments[value]) for job, value in kept}
+        spill = _Spilling(command, held, self._blocks.held(command.blocks))
+        if command.is_optional and self._spills:  # The disk has yet to answer for one that was given up.
+            self._owners.post(None, lambda: self._settle(spill))
+            return
+        self._spills += 1
+        self._chores.submit(self._spill, spill)
+        self._await_headway(spill)
 
     @contextlib.contextmanager
     def sending(self, job: JobId, piece: Span, channel: Channel) -> Iterator[None]:
@@ -114,29 +136,46 @@ class Values:
         operands.clear()  # so that their memory is free by the time the scheduler hears
         self._owners.post(task.job, lambda: self.task_done(task, None, result, form, seconds))
 
-    def _spill(self, command: Spill, values: list[tuple[ValueId, Storage, Segment]], blocks: list[Block]) -> None:
-        def swap(value: ValueId, copy: Segment) -> None:
-            def replace() -> None:
-                if value in self.segments:
-                    self.segments[value] = copy
-                    self._stop_sending(value)
-
-            self._owners.post(None, replace)
-
-        def settle() -> None:
-            self._scheduler.ledger.unspill([value for value, _, _ in values], [block.key for block in blocks])
-            self._scheduler.spilled(is_refused=bool(values or blocks))
-
+    def _spill(self, spill: _Spilling) -> None:
         try:
-            while values:
-                value, storage, segment = values[-1]
-                swap(value, storage.copy_to_disk(segment))
-                values.pop()
-                del segment
-            while blocks:
-                self._blocks.spill(blocks[-1])
-                blocks.pop()
+            for value in reversed([*spill.values]):
+                if held := spill.values.get(value):
+                    copy = held[0].copy_to_disk(held[1])
+                    del held
+                    self._owners.post(None, functools.partial(self._swap, spill, value, copy))
+                    del copy
+            while spill.blocks:
+                self._blocks.spill(spill.blocks[-1])
+                spill.blocks.pop()
         except Exception as error:
-            if command.is_last_resort or not isinstance(error, NoRoom):
-                self._owners.blame(command.job, error)  # It comes before `settle`, or the spill would be tried again.
-        self._owners.post(None, settle)
+            if spill.command.is_last_resort or not isinstance(error, NoRoom):
+                # It comes before `_settle`, or the spill would be tried again.
+                self._owners.blame(spill.command.job, error)
+        self._owners.post(None, lambda: self._end(spill))
+
+    def _swap(self, spill: _Spilling, value: ValueId, copy: Segment) -> None:
+        if spill.values.pop(value, None) and value in self.segments:
+            self.segments[value] = copy
+            self._stop_sending(value)
+        self._await_headway(spill)
+
+    def _await_headway(self, spill: _Spilling) -> None:
+        def give_up_unless_moved() -> None:
+            if len(spill.values) == count:
+                self._settle(spill)
+
+        if spill.command.is_optional and (count := len(spill.values)):
+            asyncio.get_running_loop().call_later(DISK_PATIENCE_S, self._owners.post, None, give_up_unless_moved)
+
+    def _end(self, spill: _Spilling) -> None:
+        self._spills -= 1
+        self._settle(spill)
+
+    def _settle(self, spill: _Spilling) -> None:
+        """What is not on disk by now stays in memory."""
+        if not spill.is_settled:
+            self._scheduler.ledger.unspill(spill.values, [block.key for block in spill.blocks])
+            self._scheduler.spilled(
+                is_refused=bool(spill.values or spill.blocks), is_optional=spill.command.is_optional
+            )
+            spill.is_settled, spill.values, spill.blocks = True, {}, []

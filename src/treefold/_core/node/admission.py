@@ -27,12 +27,7 @@ class Admission:
 
         `silent` also has the jobs with nothing to run here. They may be waiting for a node that a queued job holds.
         """
-        for job in jobs:
-            if job.has_lost_its_promise and job.admitted and job not in silent:  # it has had its turn
-                if not self._budget.make(self._ledger.new_bytes(job.keys) + job.unnamed_bytes, job, silent):
-                    return job
-                admit(job)
-        states = {job.state for job in jobs}
+        states = {"asked" if job.is_held_back and job not in silent else job.state for job in jobs}
         is_due = now >= self._look_at or len(jobs) != self._job_count
         if not ("asked" in states or ("waiting" in states and is_due)):
             return None
@@ -44,25 +39,25 @@ class Admission:
         for_passers = math.inf
         for position, job in enumerate(present):
             is_continued = job.is_queued and job.call in self._holds.by_call  # a call takes its turn once
-            if job not in chosen and not is_continued:
+            if job not in chosen and not (is_continued or job.is_held_back):
                 if job.is_queued and job.orders:
                     job.state = "waiting"
                 continue
-            active = [other for other in present if other.admitted]
+            active = [other for other in present if other.admitted and not other.is_held_back]
             new = self._ledger.new_bytes(job.keys) + job.unnamed_bytes
             new += buffer_bytes(job.admit) if new else 0
             if job.unnamed_bytes and new + job.working_bytes > self._budget.free_bytes():
                 pass  # its names may show that the blocks are here already
             elif not is_continued and (job.needed_bytes > for_passers or not self._fits(job, active, silent)):
-                job.state = "waiting"
+                job.state = job.state if job.admitted else "waiting"
             elif self._budget.make(new, job, silent):
                 admit(job)
                 for_passers -= job.needed_bytes
             else:
                 self._look_at = now
                 return job
-            if job.state == "waiting" and for_passers == math.inf:
-                passers = (other for other in present[position:] if other.admitted)
+            if (job.state == "waiting" or job.is_held_back) and for_passers == math.inf:
+                passers = (other for other in present[position + 1 :] if other.admitted)
                 for_passers = self._usable - sum(other.needed_bytes for other in (job, *passers))
         self._look_at, self._job_count = now + LOOK_AGAIN_S, len(jobs)
         return None

@@ -146,7 +146,7 @@ class MemoryBudget:
             return True
         if not (self.spill or job.folding.is_merging()):
             values = job.folding.long_waiting_values(now if job.folding.running else inf)
-            self._begin_spill(surplus, values, set(), job, is_last_resort=False)
+            self._begin_spill(surplus, values, set(), job, is_optional=True)
         return not (job.folding.running or self.spill)
 
     def is_moving(self, values: Iterable[ValueId]) -> bool:
@@ -291,10 +291,16 @@ class MemoryBudget:
         return self.spill is not None
 
     def _begin_spill(
-        self, nbytes: int, values: list[ValueId], blocks_of: set[JobId], needy: NodeJob, is_last_resort: bool
+        self,
+        nbytes: int,
+        values: list[ValueId],
+        blocks_of: set[JobId],
+        needy: NodeJob,
+        is_last_resort: bool = False,
+        is_optional: bool = False,
     ) -> None:
         if needy.has_met_a_full_disk and not is_last_resort:
             return
         before = self._ledger.used_bytes
-        self.spill = self._ledger.spill(nbytes, values, blocks_of, needy.id, is_last_resort)
+        self.spill = self._ledger.spill(nbytes, values, blocks_of, needy.id, is_last_resort, is_optional)
         self._spilling_bytes = before - self._ledger.used_bytes

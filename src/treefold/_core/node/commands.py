@@ -190,6 +190,8 @@ class Spill:
     """The one that needs the room."""
     is_last_resort: bool = False
     """No task is running that could give memory back, so a full disk fails that job here."""
+    is_optional: bool = False
+    """Memory is not short, so a disk that makes no headway counts as one that refuses."""
 
 
 @dataclass(frozen=True)

@@ -97,6 +97,11 @@ class NodeJob:
         return self.state in ("asked", "waiting")
 
     @property
+    def is_held_back(self) -> bool:
+        """It takes its turn like a new job, and keeps the blocks that it has."""
+        return self.has_lost_its_promise and self.admitted
+
+    @property
     def user(self) -> str:
         return self.admit.user or self.driver
 

@@ -232,10 +232,16 @@ class Ledger:
         self.evict(self.cached_bytes - share, keep | self._oversized | self._awaited, most_blocks)
 
     def spill(
-        self, nbytes: int, values: Iterable[ValueId], blocks_of: set[JobId], needy: JobId, is_last_resort: bool = False
+        self,
+        nbytes: int,
+        values: Iterable[ValueId],
+        blocks_of: set[JobId],
+        needy: JobId,
+        is_last_resort: bool = False,
+        is_optional: bool = False,
     ) -> Spill | None:
         """Move `nbytes` to disk: of `values`, then of the blocks that only `blocks_of` pin."""
-        spill, target = Spill([], [], needy, is_last_resort), self.used_bytes - nbytes
+        spill, target = Spill([], [], needy, is_last_resort, is_optional), self.used_bytes - nbytes
         for value in values:
             for part in filter(self.in_memory, self.with_parts([value])) if self.used_bytes > target else ():
                 self.resize(part, self._values[part].nbytes, on_disk=True)

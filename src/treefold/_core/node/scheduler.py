@@ -160,10 +160,10 @@ class Scheduler:
         if job := self.jobs.get(job_id):
             job.broken = [*job.broken[-31:], Broken(next(self._broken_serials), peer, round_id, unreachable)]
 
-    def spilled(self, *, is_refused: bool = False) -> None:
+    def spilled(self, *, is_refused: bool = False, is_optional: bool = False) -> None:
         if self.budget.spill and (job := self.jobs.get(self.budget.spill.job)):
             job.has_met_a_full_disk = is_refused
-        if is_refused:  # to fetch them again is better than to fail another job
+        if is_refused and not is_optional:  # to fetch them again is better than to fail another job
             self._holds.release(lambda call, _: call in self._holds.resting)
         self.budget.spilled()
 
@@ -321,6 +321,8 @@ class Scheduler:
         silent = [j for j in self.jobs.values() if j.driver in lost or now - self._heard_at[j.driver] > ABSENCE_S]
         for job in silent:
             job.has_lost_its_promise |= job.state == "fetching" and job.unnamed_bytes > 0
+            if job.is_held_back:
+                self.jobs[job.id] = self.jobs.pop(job.id)  # to the end of the queue
         if self.departure:
             self.departure.wind_down(self.jobs.values(), now)
         idle = [job for job in self.jobs.values() if job.state == "ready" and now - job.wanted_at > YIELD_S]
