@@ -11,6 +11,8 @@ import os
 import pathlib
 import shutil
 import struct
+import subprocess
+import sys
 import types
 
 import numpy as np
@@ -154,6 +156,35 @@ def test_types_and_shared_parts_come_back(tmp_path, is_the_sample):
     assert type(window) is treefold.Window and np.array_equal(window + window, 2 * expected["window"].part)
     assert (got["text"], type(got["long"])) == (expected["text"], np.longlong)
     assert got["records"].dtype.isalignedstruct and got["records"].dtype == expected["records"].dtype
+
+
+STATIONS = """
+import operator, sys, treefold
+class Station:
+    def __init__(self, name, line):
+        self.name, self.line = name, line
+        self._hash = {}
+    def __hash__(self):
+        return self._hash
+    def __eq__(self, other):
+        return (self.name, self.line) == (other.name, other.line)
+    def __repr__(self):
+        return self.name + "!"
+if sys.argv[2] == "1":
+    with treefold.Cluster.local(1, 1) as cluster:
+        cluster.map_reduce(lambda i: {{Station("ANMO", i): i}}, operator.or_, range(4), checkpoint=sys.argv[1])
+else:
+    assert treefold.read_checkpoint(sys.argv[1]).value == {{Station("ANMO", i): i for i in range(4)}}
+"""
+
+
+@pytest.mark.parametrize("kept", ["hash(name)", "hash(('station', line, name))", "hash(repr(self))"])
+def test_a_key_that_keeps_its_hash_is_found_under_another_seed(tmp_path, kept):
+    (script := tmp_path / "stations.py").write_text(STATIONS.format(kept))
+    for seed in "12":
+        subprocess.check_call(
+            [sys.executable, script, tmp_path / "saved", seed], env=os.environ | {"PYTHONHASHSEED": seed}
+        )
 
 
 def test_what_would_come_back_otherwise_is_refused():

@@ -28,6 +28,7 @@ from treefold._libraries.tensor_bits import bits_of, tensor_of_bits
 from treefold._libraries.torch import is_tensor, numbers_of, numpy_type, tensor_over
 from treefold._pack.arrays import extent_of
 from treefold._pack.identity import globals_of
+from treefold._pack.kept_hashes import hashes_from, recipes_to_save
 from treefold._pack.variables import is_plain_user_class
 from treefold._python.containers import attributes
 from treefold._python.objects import shows_all_its_state
@@ -189,7 +190,9 @@ class Encoded:
         if is_known and _is_a_named_tuple(kind) and not getattr(value, "__dict__", None):
             return ["namedtuple", *self._entries(dict(zip(kind._fields, value, strict=True))), *name]
         if is_known and _is_a_record(kind) and shows_all_its_state(value):
-            return ["object", *self._entries(attributes(value)), *name]
+            if recipes := recipes_to_save(value):
+                self.version = 2
+            return ["object", *self._entries(attributes(value)), *name, *([recipes] if recipes else [])]
         raise self._refusal(f"is a {'.'.join(name).removeprefix('builtins.').removeprefix('__main__.')}")
 
     def _array(self, array: Array) -> list[Any]:
@@ -326,9 +329,9 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
             case ["namedtuple", keys, values, module, name]:
                 kind = find(module, name, lambda kind: _is_a_named_tuple(kind) and list(kind._fields) == keys)
                 return tuple.__new__(kind or _named_tuple(*keys), map(build, values))
-            case ["object", keys, values, module, name]:
+            case ["object", keys, values, module, name, *recipes]:
                 kind, state = find(module, name, _is_a_record), entries(keys, values)
-                return _object(kind, state) if kind else stand_in(**state)
+                return _object(kind, state, *recipes) if kind else stand_in(**state)
         raise ValueError(f"it holds the unknown form {[*itertools.islice(form, 1)]}")
 
     return build(tree)
@@ -346,11 +349,15 @@ def _named_tuple(*fields: str) -> Any:
     return collections.namedtuple("Record", fields, rename=True)
 
 
-def _object(kind: type, held: dict[str, Any]) -> Any:
+def _object(kind: type, held: dict[str, Any], recipes: dict[str, Any] | None = None) -> Any:
     """It calls no constructor and no property."""
-    value: Any = object.__new__(kind)
+    value = _with_fields(object.__new__(kind), held)
+    return _with_fields(value, hashes_from(value, recipes)) if recipes else value
+
+
+def _with_fields(value: Any, held: dict[str, Any]) -> Any:
     for name, part in held.items():
-        if type(getattr(kind, name, None)) is types.MemberDescriptorType:
+        if type(getattr(type(value), name, None)) is types.MemberDescriptorType:
             object.__setattr__(value, name, part)
         else:
             vars(value)[name] = part

@@ -137,6 +137,30 @@ def with_new_hashes(obj: Any, parts: Any) -> Any:
     return make, arguments, state, *(None if each is None else iter(each) for each in (items, entries)), set_state
 
 
+def recipes_to_save(obj: Any) -> dict[str, tuple[str, tuple[int, ...]]]:
+    """For each kept hash that would differ in another process, how to work it out there."""
+    found: dict[str, tuple[str, tuple[int, ...]]] = {}
+    for name, number in sorted(({} if compares_by_identity(obj) else _kept_in(obj)).items()):
+        kept = _Hash(obj, number)
+        if (recipe := kept.recipe()) is None:
+            found |= {name: (show.__name__, ())} if (show := kept.showing()) else {}
+        elif not _is_numbers(kept.terms_of(recipe)):
+            found[name] = next(how for how, combine in _COMBINES.items() if combine is recipe[0]), recipe[1]
+    return found
+
+
+def hashes_from(obj: Any, recipes: dict[str, Any]) -> dict[str, int]:
+    """The numbers that `recipes_to_save` stands for. The object has all its fields, with the saved numbers."""
+    kept, found = _Hash(obj, 0), {}
+    for name, (how, places) in recipes.items():
+        with contextlib.suppress(IndexError):  # Its class has changed since.
+            if how in _SHOWS:
+                found[name] = hash(_SHOWS[how](obj))
+            else:
+                found[name] = _COMBINES[how](kept.terms_of((_COMBINES[how], places)))
+    return found
+
+
 def _kept_in(obj: Any) -> dict[str, int]:
     held = attributes(obj) if (names := hash_fields(type(obj))) else {}
     return {name: held[name] for name in names if type(held.get(name)) is int and abs(held[name]) >= _LEAST_HASH}
@@ -159,11 +183,20 @@ class _Hash:
                 return combine, places
         return None
 
+    def showing(self) -> Callable[[Any], str] | None:
+        """What gives the text whose hash it is."""
+        for show in _SHOWS.values():
+            with contextlib.suppress(Exception):
+                if hash(show(self._obj)) == self._number:
+                    return show
+        return None
+
     def terms_of(self, recipe: _Recipe) -> tuple[Any, ...]:
         return tuple(self._terms[place] for place in recipe[1])
 
     @functools.cached_property
     def _terms(self) -> list[Any]:
+        """Checkpoints name them by their places."""
         kind = type(self._obj)
         forms = itertools.chain.from_iterable(map(_hashable_forms, self._fields))
         own = [kind, kind.__name__, *forms][:_MOST_TERMS]
@@ -175,10 +208,8 @@ class _Hash:
             combine, used = recipe[0], self.terms_of(recipe)
             if not _leads_to(obj, used) or not _leads_to(obj, used := _with_stand_ins(used)):
                 return combine, (used,)
-        for show in (repr, str):
-            with contextlib.suppress(Exception):
-                if hash(text := show(obj)) == self._number:
-                    return hash, (text,)
+        if show := self.showing():
+            return hash, (show(obj),)
         if (all(map(_is_numbers, self._fields)) and not _tags_of(kind)) or _may_hash_as_it_loads(kind):
             return int, (self._number,)
         return _under_the_same_seed, (self._number, hash(__name__), kind.__qualname__)
@@ -234,6 +265,10 @@ def _of_the_first(terms: tuple[Any, ...]) -> int:
 
 def _of_each(terms: tuple[Any, ...]) -> int:
     return functools.reduce(operator.xor, map(hash, terms))
+
+
+_COMBINES: dict[str, _Combine] = {"one": _of_the_first, "tuple": hash, "xor": _of_each}
+_SHOWS: dict[str, Callable[[Any], str]] = {"repr": repr, "str": str}
 
 
 def _is_numbers(value: Any) -> bool:
