@@ -164,3 +164,25 @@ def test_sigint_from_another_process_is_passed_on_in_a_terminals_foreground():
 
 def test_the_command_has_the_descriptors_that_run_was_given():
     assert subprocess.run(["bash", "-c", f"{shlex.join(RUN)} cat <(echo shots)"], **PIPES).stdout == "shots\n"
+
+
+def test_ctrl_z_does_not_stop_a_run_that_no_shell_could_continue():
+    """As under `ssh -t`. The kernel drops the signal only for a group with no parent in its session."""
+    keyboard, terminal = pty.openpty()
+
+    def take_the_terminal():
+        signal.signal(signal.SIGTSTP, signal.SIG_DFL)
+        fcntl.ioctl(0, termios.TIOCSCTTY, 0)
+
+    command = [*RUN, "sh", "-c", "echo ready; read word; echo $word"]
+    options = {"stdin": terminal, "stdout": subprocess.PIPE, "start_new_session": True}
+    with subprocess.Popen(command, preexec_fn=take_the_terminal, **options) as run:
+        try:
+            assert run.stdout.readline() == b"ready\n"
+            os.write(keyboard, b"\x1aon\n")
+            assert run.communicate(timeout=60)[0] == b"on\n"
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(run.pid, signal.SIGKILL)
+            os.close(keyboard)
+            os.close(terminal)

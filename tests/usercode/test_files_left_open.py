@@ -25,10 +25,12 @@ class Archive:
     def __init__(self, path):
         self._file, self._itself, self.lines = os.open(path, os.O_WRONLY | os.O_CREAT), self, []
 
-    def __del__(self):
+    def close(self):
         time.sleep(0.3)
         os.write(self._file, "".join(self.lines).encode())
         os.close(self._file)
+
+    __del__ = close
 
 
 @functools.cache
@@ -88,6 +90,10 @@ def as_attributes(file):
     return file, lambda item: setattr(file, f"shot{item}", item)
 
 
+def as_lines(archive):
+    return archive, lambda item: archive.lines.append(f"{item}\n")
+
+
 def attributes_of(path):
     with importlib.import_module("netCDF4").Dataset(path) as file:
         return [file.getncattr(name) for name in file.ncattrs()]
@@ -100,6 +106,7 @@ def words_of(path):
 KEPT = {
     "gzip": (lambda path: as_text(gzip.open(path, "wt")), words_of),  # noqa: SIM115
     "appended": (lambda path: as_text(gzip.open(path, "at")), words_of),  # noqa: SIM115
+    "over a descriptor": (lambda path: as_lines(Archive(path)), lambda path: path.read_text().split()),
     "zipfile": (lambda path: as_members(zipfile.ZipFile(path, "w")), lambda path: zipfile.ZipFile(path).namelist()),
     "netCDF4": (lambda path: as_attributes(importlib.import_module("netCDF4").Dataset(path, "w")), attributes_of),
 }

@@ -2,7 +2,8 @@
 
 It stays in the process group of both, so the terminal works as it would without them. A signal that reaches it too
 was sent to more than `run`, and so has reached that group by itself. SIGKILL to the group would leave nobody to end
-the rest of the tree, so its parent, the *guard*, waits in a group of its own.
+the rest of the tree, so its parent, the *guard*, waits in a session of its own. In the same one, it would let
+Ctrl-Z stop a group that no shell can continue.
 """
 
 import contextlib
@@ -40,7 +41,7 @@ def guard(run: int, argv: list[str]) -> int:
     own_pid = os.getpid()
     if not (keeper := os.fork()):
         return keep(own_pid, argv)
-    os.setpgid(0, 0)
+    os.setsid()
     status = 1
     while os.getppid() == run:
         if (code := _reap(keeper)) is not None:

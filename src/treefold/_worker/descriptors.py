@@ -1,13 +1,15 @@
 """The files and sockets that user code has left open in a worker."""
 
+import atexit
 import contextlib
 import fcntl
+import functools
 import io
 import os
 import stat
 import sys
-from collections.abc import Container
-from typing import NamedTuple
+from collections.abc import Callable, Container
+from typing import Any, NamedTuple
 
 from treefold._libraries.open_files import mappings
 from treefold._pack.left_behind import reopener_for
@@ -17,6 +19,21 @@ _NOT_DATA = ("/proc/", "/sys/", "/dev/", f"{sys.prefix}/lib/")
 _FLUSHED = (io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
 """These need no closing."""
 Descriptors = dict[int, os.stat_result]
+
+
+_closers: list[Callable[[], object]] = []
+"""The `close` methods that were left to `atexit`. A worker runs no other exit handler, which may delete files."""
+
+
+def note_closers() -> None:
+    register = atexit.register
+
+    def note_and_register(function: Any, /, *arguments: Any, **options: Any) -> Any:
+        if getattr(function, "__name__", "") == "close" and not (arguments or options):
+            _closers.append(function)
+        return register(function, *arguments, **options)
+
+    vars(atexit)["register"] = functools.update_wrapper(note_and_register, register)
 
 
 class Handle(NamedTuple):
@@ -78,6 +95,12 @@ class OpenFiles:
         if not all(each.only_reads() for each in files):
             collector.collect()  # One that the task has dropped may be in a cycle, and the worker may be killed.
 
+    def run_closers(self) -> bool:
+        """While the job's code is still loaded. True if any ran, after which the worker has to end."""
+        if is_needed := bool(_closers and self) and not all(each.only_reads() for each in self._files):
+            _call_all([_closers.pop() for _ in range(len(_closers))])
+        return is_needed
+
     def close(self) -> bool:
         """Once the job is unloaded. False if the worker has to end, since something else has kept one."""
         if self:
@@ -93,7 +116,11 @@ class OpenFiles:
         wrappers = (each for each in holders if isinstance(each, io.IOBase))
         if all(each.is_a_log() for each in self._files) and all(type(each) in _FLUSHED for each in wrappers):
             return True
-        for each in holders:  # Exit handlers would, but a worker runs none: a module's may delete the caller's files.
-            with contextlib.suppress(Exception):
-                each.close()
+        _call_all([each.close for each in holders])
         return False
+
+
+def _call_all(closers: list[Callable[[], object]]) -> None:
+    for close in closers:
+        with contextlib.suppress(Exception):
+            close()

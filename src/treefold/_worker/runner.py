@@ -145,7 +145,7 @@ class Runner:
 
     def close(self) -> bool:
         """Unload the job. False if user code has kept one of its inputs, or of its files."""
-        self._guard = None
+        is_spent, self._guard = self.open_files.run_closers(), None
         while self._jobs:
             self._discard(self._jobs[-1])
         LoadedJob.undo_variables_of(self._manifest)
@@ -154,9 +154,9 @@ class Runner:
         first = collector.collect if gpu_arrays.has_own_gpus else collector.collect_if_due
         for step in (first, collector.collect, self._cut_leftovers):  # Each is needed less often.
             step()
-            if not any(mapping.is_in_use() for mapping in self._mappings):
-                return self.open_files.close()
-        return False
+            if is_released := not any(mapping.is_in_use() for mapping in self._mappings):
+                break
+        return self.open_files.close() and is_released and not is_spent
 
     def _try_a_last_run(self, span: Span, job: LoadedJob) -> None:
         """The end of the items may cut a trial's run short."""
