@@ -15,3 +15,5 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | None: `scratch=` may list what `fn` reads. |
 | `child_python_that_logs_never_resumes` | Its import system lists the folder again, and only the first listing is known to be that. | Tell it by the next call, which looks at the next folder of the search path. |
+| `exit_handler_that_writes_never_runs` | Other exit handlers may delete what the caller has yet to read. | Refuse a written descriptor that is still open after the closing, unless it is plain. |
+| `seeds_in_a_parallel_kernel_take_the_gil` | Each compiled `seed` is noted through a Python callback. | A native shim that sets a flag. |
