@@ -21,6 +21,14 @@ fn = lambda row: wells.geo.depth(row)
 PROGRAMS = {
     "pandas accessor": ACCESSOR.format("pandas", "api.extensions.register_dataframe_accessor", "DataFrame"),
     "xarray accessor": ACCESSOR.format("xarray", "register_dataset_accessor", "Dataset"),
+    "hdf5plugin under xarray": """
+        # needs: xarray h5netcdf hdf5plugin
+        import hdf5plugin, xarray
+        model = xarray.Dataset({"v": (("x", "z"), np.ones((COUNT, 5000)))})
+        model.to_netcdf("model.nc", engine="h5netcdf", encoding={"v": dict(hdf5plugin.Bitshuffle())})
+        model = xarray.open_dataset("model.nc", engine="h5netcdf")
+        fn = lambda row: int(model.v[row].sum())
+    """,
     "sympy's cache": """
         # needs: sympy
         import sympy

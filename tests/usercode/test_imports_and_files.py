@@ -19,7 +19,7 @@ import pytest
 
 import treefold
 from treefold._environment import VARIABLES_AT_START
-from treefold._worker import landlock
+from treefold._worker import import_guard, landlock
 
 PRELUDE = """
 import bz2, ctypes, io, logging.handlers, os, pathlib, shutil, sqlite3, subprocess, threading
@@ -64,6 +64,8 @@ SKIPPED = {
     "compiled code reads": "file = c('open', b'a', os.O_RDWR)\n"
     "assert c('read', file, bytes(9), 9) == 9; c('close', file)",
     "a program writes in place": "os.system('exec 2>/dev/null; printf x 1<>a')",
+    "a program's own file": "subprocess.run('name=$(mktemp -p .); echo 1 >$name; rm $name', shell=True, check=True)",
+    "a program gives up its lock": "os.system('echo new >$$.lock; mv $$.lock a 2>/dev/null || rm $$.lock')",
     "read a child": "assert subprocess.check_output(['echo', 'x']) == b'x\\n' and not os.system('true >/dev/null')",
 }
 REFUSED = {
@@ -151,6 +153,24 @@ def test_a_program_that_the_import_starts_can_remove_and_empty_nothing(cluster, 
     loaded, before = import_and_save(module, start.format("(rm -f a; echo >b) 2>/dev/null"))
     assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
     assert contents() == before
+
+
+@pytest.mark.parametrize("command", ["rm -f uv.lock", "echo >uv.lock", "echo >$$; mv $$ uv.lock || rm $$"])
+def test_a_program_that_the_import_starts_keeps_a_lock_file_that_was_there(cluster, module, command):
+    loaded = module(f"os.system('exec 2>/dev/null; {command}')")
+    Path("uv.lock").write_text("pins")
+    assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
+    assert contents() == {Path("uv.lock"): b"pins"}
+
+
+def test_without_a_tracer_landlock_keeps_a_program_from_removing_and_emptying(tmp_path):
+    if landlock.version() < 3:
+        pytest.skip("needs Landlock as Linux 6.2 has it")
+    (tmp_path / "a").write_text("results")
+    guard = import_guard.Guard("")
+    guard.free_folders = []
+    import_guard._start(guard, subprocess.call, "exec 2>/dev/null; rm -f a; echo >a", shell=True, cwd=tmp_path)
+    assert (tmp_path / "a").read_text() == "results"
 
 
 @pytest.mark.parametrize("statement", ["create table if not exists picks (shot)", "delete from picks"])

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import fcntl
+import importlib
 import operator
 import os
 import secrets
@@ -169,3 +170,37 @@ def test_a_new_zygote_with_another_build_is_refused(start_node, tmp_path, name):
         os.kill(zygote, signal.SIGKILL)
         with pytest.raises(treefold.EnvironmentMismatch, match=f"{name} is 99 there"):
             cluster.map_reduce(abs, max, range(3))
+
+
+def test_a_worker_that_did_without_a_package_is_replaced_once_that_is_installed(start_node, tmp_path):
+    def fn(_):
+        import front
+
+        return front.BUILD, os.getpid()
+
+    node = start_node(site := tmp_path / "site")
+    (site / "front.py").write_text("try:\n    from solver import BUILD\nexcept ImportError:\n    BUILD = 0")
+    (info := site / "front-1.dist-info").mkdir()
+    (info / "METADATA").write_text("Metadata-Version: 2.1\nName: front\nVersion: 1\n")
+    (info / "RECORD").write_text("front.py,,\n")
+    with treefold.Cluster(node.address) as cluster:
+        build, worker = cluster.map_reduce(fn, max, range(1))
+        assert cluster.map_reduce(fn, max, range(1)) == (build, worker) == (0, worker)
+        install(site, 1)
+        assert cluster.map_reduce(fn, max, range(1))[0] == 1
+
+
+def test_a_package_that_is_upgraded_and_reloaded_is_the_new_build(start_node, tmp_path, monkeypatch, request):
+    install(site := tmp_path / "site", 1)
+    monkeypatch.syspath_prepend(site)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    solver = importlib.import_module("solver")
+    request.addfinalizer(lambda: sys.modules.pop("solver"))
+    with treefold.Cluster(start_node(site).address) as cluster:
+        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 1
+        install(site, 2)
+        for _ in range(2):  # The first refusal may import something.
+            with pytest.raises(treefold.EnvironmentMismatch, match="solver is 2 there"):
+                cluster.map_reduce(lambda _: solver.BUILD, max, range(2))
+        importlib.reload(solver)
+        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 2

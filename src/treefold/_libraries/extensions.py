@@ -15,5 +15,6 @@ def accessors(library: Any, names: Set[str], _: Set[str]) -> Iterator[str]:
 
 
 def hdf5_filters(_: Any, __: Set[str], modules: Set[str]) -> Iterator[str]:
-    if "h5py" in modules and "hdf5plugin" in sys.modules:
+    uses_h5py = modules & {"h5py", "h5netcdf"} or ("xarray" in modules and "h5netcdf" in sys.modules)
+    if uses_h5py and "hdf5plugin" in sys.modules:
         yield "hdf5plugin"

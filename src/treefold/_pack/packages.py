@@ -128,11 +128,12 @@ def builds_for(modules: Iterable[str]) -> Builds:
     if not (tops := frozenset(map(top_of, modules)) - sys.stdlib_module_names - {*SCRIPT_NAMES, *ALWAYS_COMPARED}):
         return {}
     installed.look_again()
-    return _builds_for(tops, len(sys.modules))
+    specs = frozenset(id(getattr(sys.modules.get(top), "__spec__", None)) for top in tops)  # A reload replaces one.
+    return _builds_for(tops, len(sys.modules), specs)
 
 
 @functools.lru_cache(maxsize=64)
-def _builds_for(tops: frozenset[str], modules_loaded: int) -> Builds:
+def _builds_for(tops: frozenset[str], modules_loaded: int, specs: frozenset[int]) -> Builds:
     found: Builds = {}
     pending = sorted(tops)
     while pending:

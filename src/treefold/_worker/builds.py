@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from importlib.machinery import PathFinder
 from typing import Any
 
-from treefold._machine import ALWAYS_COMPARED
+from treefold._machine import ALWAYS_COMPARED, Installs, installs
 from treefold._pack.packages import OTHER_SOFTWARE, Builds, differences, installed, is_installed
 from treefold._python.contexts import around_users_code
 from treefold._worker.looks import OtherFiles
@@ -15,6 +15,8 @@ known_modules = set(sys.stdlib_module_names)
 """Those that every worker has."""
 _at_import: Builds = {}
 _not_found: set[str] = set()
+_searched: dict[tuple[str, ...], Installs] = {}
+"""The search paths on which an import has failed, with what was installed there then."""
 _checked: set[str] = set()
 """The loaded modules that some job has been asked about, or has named."""
 
@@ -33,6 +35,8 @@ def note_import(top: str) -> None:
 def note_failed_import(top: str) -> None:
     """Code may go on without it, and compute something else than where it is installed."""
     _not_found.add(top)
+    if (path := tuple(entry or "." for entry in sys.path if isinstance(entry, str))) not in _searched:
+        _searched[path] = installs(path)
 
 
 def builds_of(top: str) -> dict[str, str]:
@@ -40,6 +44,8 @@ def builds_of(top: str) -> dict[str, str]:
 
 
 def has_outdated_builds() -> bool:
+    if any(installs(path) != then for path, then in _searched.copy().items()):  # What it did without may have come.
+        return True
     if loaded := [top for top in _at_import.copy() if top in sys.modules]:
         installed.look_again()
     return any(_at_import[top] != installed.on_disk(top) for top in loaded)

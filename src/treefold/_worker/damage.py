@@ -43,8 +43,7 @@ class Damage:
     def refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The call will fail too.
             if path := self._victim(thread, call, arguments):
-                is_ours = os.path.exists(f"/proc/{self._importer}/task/{thread}")
-                is_grave = is_ours and not path.startswith(self._settings) and os.lstat(path).st_size > 0
+                is_grave = self._is_ours(thread) and not path.startswith(self._settings) and os.lstat(path).st_size > 0
                 self.refusals[path] = self.refusals.get(path) or is_grave
                 return True
         return False
@@ -54,15 +53,16 @@ class Damage:
         if call.startswith(("open", "creat")):
             flags = flags_of_an_open(thread, call, arguments)
             if flags & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT) and not flags & (os.O_PATH | os.O_DIRECTORY):
-                return self._opened(os.path.realpath(path_in(thread, arguments[:width]) or "/"), flags)
+                return self._opened(thread, os.path.realpath(path_in(thread, arguments[:width]) or "/"), flags)
         elif call == "truncate":
             path = os.path.realpath(path_in(thread, arguments[:1]) or "/")
-            return self._opened(path, os.O_WRONLY) or (path if arguments[1] < self._sizes.get(path, 0) else "")
+            return self._opened(thread, path, os.O_WRONLY) or (path if arguments[1] < self._sizes.get(path, 0) else "")
         elif call.startswith(("unlink", "rmdir")):
-            return path if self._is_precious(path := _entry(thread, arguments[:width])) else ""
+            return path if self._must_stay(thread, path := _entry(thread, arguments[:width])) else ""
         elif call.startswith("rename"):
             old, new = _entry(thread, arguments[:width]), _entry(thread, arguments[width : 2 * width])
-            return self._renamed(old, new, may_replace=not (call == "renameat2" and arguments[4] & _NO_REPLACING))
+            may_replace = not (call == "renameat2" and arguments[4] & _NO_REPLACING)
+            return self._renamed(thread, old, new, may_replace=may_replace)
         elif call.startswith(("mkdir", "link", "symlink")):
             first = {"link": width, "symlink": 1}.get(call.removesuffix("at"), 0)
             self._note_made(_entry(thread, arguments[first : first + width]))
@@ -70,22 +70,32 @@ class Damage:
             return self._written(thread, call, arguments)
         return ""
 
-    def _is_precious(self, path: str) -> bool:
-        return path not in self._own and not _HOLDS_NO_DATA.search(path) and is_precious(path, self._free_starts)
+    def _must_stay(self, thread: int, path: str) -> bool:
+        """A program may not remove or empty a lock file either, since one such as `uv.lock` holds data."""
+        if path in self._own or not is_precious(path, self._free_starts):
+            return False
+        return not (_HOLDS_NO_DATA.search(path) and self._is_ours(thread))
+
+    def _is_ours(self, thread: int) -> bool:
+        return os.path.exists(f"/proc/{self._importer}/task/{thread}")
 
     def _note_made(self, path: str) -> None:
         if not os.path.lexists(path):
             self._own.add(path)
 
-    def _opened(self, path: str, flags: int) -> str:
+    def _opened(self, thread: int, path: str, flags: int) -> str:
         if flags & os.O_CREAT:
             self._note_made(path)
-        if flags & os.O_EXCL or not (os.path.isfile(path) and self._is_precious(path)):
+        if _HOLDS_NO_DATA.search(path):
+            if flags & os.O_EXCL:  # Another worker may give the lock up before the call.
+                self._own.add(path)
+            return path if flags & os.O_TRUNC and self._must_stay(thread, path) and os.path.getsize(path) else ""
+        if flags & os.O_EXCL or not (os.path.isfile(path) and self._must_stay(thread, path)):
             return ""
         return path if self._sizes.setdefault(path, os.path.getsize(path)) and flags & os.O_TRUNC else ""
 
-    def _renamed(self, old: str, new: str, *, may_replace: bool) -> str:
-        victim = next(filter(self._is_precious, (old, new)[: 1 + may_replace]), "")
+    def _renamed(self, thread: int, old: str, new: str, *, may_replace: bool) -> str:
+        victim = next((each for each in (old, new)[: 1 + may_replace] if self._must_stay(thread, each)), "")
         if not victim and not os.path.lexists(new):
             self._own |= {new, *(new + each.removeprefix(old) for each in self._own if each.startswith(f"{old}/"))}
         return victim

@@ -87,6 +87,7 @@ class Guard:
         self.refusal: JobError | None = None
         self.held: list[str] = []
         """What the import has asked to write to, and can only read."""
+        self.has_tracer = False
         self._unwritable: set[int] = set()
         caches = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
         folders = ("/proc", "/sys", caches, tempfile.gettempdir())
@@ -107,8 +108,11 @@ class Guard:
             tracing.tell_if_traced("spare", path)  # Another worker may make it first.
 
     def trace_this_thread(self, is_on: bool) -> None:
-        with contextlib.suppress(OSError):
+        try:
             tracing.ask("guard", self._key, self._free_starts if is_on else None)
+            self.has_tracer = True
+        except OSError:
+            self.has_tracer = False
 
     def stop_tracing(self) -> None:
         staying = [thread.native_id for thread, guard in [*_guards.items()] if guard is self]
@@ -369,6 +373,8 @@ def _rename(guard: Guard, rename: Callable[..., None], src: Any, dst: Any, **fol
 def _start(guard: Guard, start: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
     guard.held.append("any file through a program that it starts")
     with tracing.starting_a_traced_program():
+        if guard.has_tracer and is_traced():  # Landlock would not let it remove even its own files, such as git's lock.
+            return start(*arguments, **options)
         return landlock.confined(functools.partial(start, *arguments, **options), guard.free_folders)
 
 
