@@ -42,6 +42,16 @@ OBJECTS = {
         (made := Filter()).gain = 3
         fn = lambda i: made.gain * made.taper(i)
     """,
+    "interned by __new__": """
+        class Filter:
+            def __new__(cls, gain=1, known={}):
+                vars(known.setdefault(gain, object.__new__(cls))).setdefault("gain", gain)
+                return known[gain]
+            def __getstate__(self):
+                return {"gain": self.gain}
+        made = [Filter(gain) for gain in (2, 3, 5)]
+        fn = lambda i: made[i % 3].gain
+    """,
     "key that is hashed by a field called id": """
         class Station:
             __eq__, __hash__ = lambda self, other: self.id == other.id, lambda self: hash(self.id)

@@ -512,3 +512,14 @@ def test_a_field_is_derived_only_if_a_question_without_arguments_fills_it():
             self.last = self.data
 
     assert derived_fields(Regression) == {"inverse"}
+
+
+def test_a_field_is_not_spared_for_the_name_of_a_methods_variable():
+    layer = pytest.importorskip("torch").nn.Linear(2, 2)
+
+    def count(item):
+        layer.result = getattr(layer, "result", 0) + 1
+        return layer.result
+
+    with treefold.Cluster.local(workers=1) as cluster, pytest.raises(treefold.ImpureFunction):
+        cluster.map_reduce(count, operator.add, range(8))

@@ -9,6 +9,7 @@ import numpy as np
 import psutil
 from traced_job import MB, Trace, TracedJob, wait_until
 
+import treefold
 from testbed.cluster import BedCluster
 
 MBIT = 80
@@ -158,7 +159,12 @@ def _whole_round(stage, start):
     assert stage.received()[DRIVER] < 0.05 * BULK  # it is sending to a node, so this is not the last hop
     yield victim
     assert stage.sent()[victim] < BULK
-    assert stage.received()[DRIVER] < 0.05 * BULK
+    if stage.call.done() and isinstance(stage.call.exception(), treefold.JobTimeout):
+        # In its many seconds the driver also gets the padded answers of nodes that it has suspected.
+        report = stage.cluster.run(lambda cluster: cluster.last_report)
+        assert report.driver_partial_bytes_received == report.driver_bytes_relayed == 0
+    else:
+        assert stage.received()[DRIVER] < 0.05 * BULK
 
 
 def _last_hop(stage, start):

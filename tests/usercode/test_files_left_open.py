@@ -112,8 +112,12 @@ KEPT = {
 }
 
 
-@pytest.mark.parametrize("kind", KEPT)
-def test_a_file_that_is_left_to_atexit_is_closed_too(warm, folder, kind):
+@pytest.mark.parametrize(
+    ("kind", "keep"),
+    [(kind, lambda file: atexit.register(file.close)) for kind in KEPT]
+    + [(kind, lambda file: atexit.register(id, file)) for kind in KEPT if kind != "over a descriptor"],
+)
+def test_a_file_that_something_keeps_is_closed_too(warm, folder, kind, keep):
     if kind == "netCDF4":
         pytest.importorskip(kind)
     make, read = KEPT[kind]
@@ -121,7 +125,7 @@ def test_a_file_that_is_left_to_atexit_is_closed_too(warm, folder, kind):
     @functools.cache
     def writer():
         file, write = make(f"{folder}/{os.getpid()}")
-        atexit.register(file.close)
+        keep(file)
         return write
 
     assert warm.map_reduce(lambda item: (writer()(item), item)[1], operator.add, range(6), scratch=[writer]) == 15

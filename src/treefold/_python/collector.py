@@ -31,6 +31,11 @@ def closable(is_innermost: Callable[[Any], object]) -> list[Any]:
     layer = [*filter(is_innermost, left)]
     while layer:
         found |= {id(each): each for each in layer}
+        inside = layer  # A file's own buffer may refer back to it.
+        while inside:
+            parts = {id(part) for each in inside for part in _fields(each)}
+            inside = [each for each in left if id(each) in parts]
+            left = [each for each in left if id(each) not in parts]
         layer = [each for each in left if id(each) not in found and any(id(part) in found for part in _fields(each))]
     return [*reversed(found.values())]
 

@@ -20,8 +20,17 @@ def derived_fields(kind: type) -> frozenset[str]:
             if _needs_an_argument(function) or function.__name__ == "__next__":
                 given |= assigned
             elif _returns_an_answer(function.__code__):
-                derived |= assigned
+                derived |= _assigned_to_self(function.__code__)
     return frozenset(derived - given)
+
+
+def _assigned_to_self(code: types.CodeType) -> set[str]:
+    """From Python 3.13 on, one step may load two variables."""
+    steps = itertools.pairwise(each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG")
+    stores = ((step.argval, following.argval) for step, following in steps if following.opname == "STORE_ATTR")
+    return {
+        name for owner, name in stores if (owner[-1:] if type(owner) is tuple else (owner,)) == code.co_varnames[:1]
+    }
 
 
 def _needs_an_argument(function: types.FunctionType) -> bool:
