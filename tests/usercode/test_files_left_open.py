@@ -7,6 +7,8 @@ import importlib
 import operator
 import os
 import secrets
+import subprocess
+import sys
 import time
 import zipfile
 from pathlib import Path
@@ -25,12 +27,10 @@ class Archive:
     def __init__(self, path):
         self._file, self._itself, self.lines = os.open(path, os.O_WRONLY | os.O_CREAT), self, []
 
-    def close(self):
+    def __del__(self):
         time.sleep(0.3)
         os.write(self._file, "".join(self.lines).encode())
         os.close(self._file)
-
-    __del__ = close
 
 
 @functools.cache
@@ -90,10 +90,6 @@ def as_attributes(file):
     return file, lambda item: setattr(file, f"shot{item}", item)
 
 
-def as_lines(archive):
-    return archive, lambda item: archive.lines.append(f"{item}\n")
-
-
 def attributes_of(path):
     with importlib.import_module("netCDF4").Dataset(path) as file:
         return [file.getncattr(name) for name in file.ncattrs()]
@@ -106,17 +102,13 @@ def words_of(path):
 KEPT = {
     "gzip": (lambda path: as_text(gzip.open(path, "wt")), words_of),  # noqa: SIM115
     "appended": (lambda path: as_text(gzip.open(path, "at")), words_of),  # noqa: SIM115
-    "over a descriptor": (lambda path: as_lines(Archive(path)), lambda path: path.read_text().split()),
     "zipfile": (lambda path: as_members(zipfile.ZipFile(path, "w")), lambda path: zipfile.ZipFile(path).namelist()),
     "netCDF4": (lambda path: as_attributes(importlib.import_module("netCDF4").Dataset(path, "w")), attributes_of),
 }
 
 
-@pytest.mark.parametrize(
-    ("kind", "keep"),
-    [(kind, lambda file: atexit.register(file.close)) for kind in KEPT]
-    + [(kind, lambda file: atexit.register(id, file)) for kind in KEPT if kind != "over a descriptor"],
-)
+@pytest.mark.parametrize("keep", [lambda file: atexit.register(file.close), lambda file: atexit.register(id, file)])
+@pytest.mark.parametrize("kind", KEPT)
 def test_a_file_that_something_keeps_is_closed_too(warm, folder, kind, keep):
     if kind == "netCDF4":
         pytest.importorskip(kind)
@@ -130,6 +122,64 @@ def test_a_file_that_something_keeps_is_closed_too(warm, folder, kind, keep):
 
     assert warm.map_reduce(lambda item: (writer()(item), item)[1], operator.add, range(6), scratch=[writer]) == 15
     assert sorted(int(each) for path in folder.iterdir() for each in read(path)) == [*range(6)]
+
+
+WRITER = """
+import os
+
+class Writer:
+    def __init__(self, path):
+        self._file, self._lines = os.open(path, os.O_WRONLY | os.O_CREAT), []
+        self.write = self._lines.append
+
+    def close(self):
+        os.write(self._file, "".join(self._lines).encode())
+"""
+SURVEY = """
+import atexit, functools, os, tables_writer
+
+class Workspace:
+    def __init__(self):
+        self.log = open(f"log {os.getpid()}", "w")
+        atexit.register(self.close)
+
+    def close(self):
+        if os.getpid() != int(os.environ["CALLER"]):
+            os.remove("model")
+
+workspace, own_workspace = Workspace(), functools.cache(Workspace)
+
+@functools.cache
+def writer():
+    atexit.register((own := tables_writer.Writer(f"out/{os.getpid()}")).close)
+    return own
+
+def pick(item):
+    own_workspace()
+    writer().write(f"{item}\\n")
+    return item
+"""
+
+
+def test_a_librarys_close_is_run_and_the_users_is_not(tmp_path, folder):
+    """A Parquet writer has a descriptor of its own. The user's method may clear away what the caller still needs."""
+    (site := tmp_path / "site-packages").mkdir()
+    (site / "tables_writer.py").write_text(WRITER)
+    (info := site / "tables_writer-1.dist-info").mkdir()
+    (info / "METADATA").write_text("Name: tables_writer\nVersion: 1\n")
+    (info / "RECORD").write_text("tables_writer.py,,\n")
+    (tmp_path / "survey.py").write_text(SURVEY)
+    (tmp_path / "model").touch()
+    script = """
+import os
+os.environ["CALLER"] = str(os.getpid())
+import survey, treefold
+with treefold.Cluster.local(workers=2) as cluster:
+    assert cluster.map_reduce(survey.pick, max, range(6), scratch=True) == 5
+"""
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env=os.environ | {"PYTHONPATH": str(site)}, check=True)
+    assert (tmp_path / "model").exists()
+    assert written(folder) == [*range(6)]
 
 
 def test_another_jobs_item_neither_holds_up_a_file_nor_takes_it_along_when_cancelled(tmp_path, folder):

@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import fcntl
 import functools
+import inspect
 import io
 import os
 import stat
@@ -13,7 +14,9 @@ from typing import Any, NamedTuple
 
 from treefold._libraries.open_files import mappings
 from treefold._pack.left_behind import reopener_for
+from treefold._pack.packages import is_library_module
 from treefold._python import collector
+from treefold._worker import import_guard
 
 _NOT_DATA = ("/proc/", "/sys/", "/dev/", f"{sys.prefix}/lib/")
 _FLUSHED = (io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
@@ -22,14 +25,17 @@ Descriptors = dict[int, os.stat_result]
 
 
 _closers: list[Callable[[], object]] = []
-"""The `close` methods that were left to `atexit`. A worker runs no other exit handler, which may delete files."""
+"""Libraries' `close` methods that tasks have left to `atexit`. A worker runs no other exit handler."""
 
 
 def note_closers() -> None:
     register = atexit.register
 
     def note_and_register(function: Any, /, *arguments: Any, **options: Any) -> Any:
-        if getattr(function, "__name__", "") == "close" and not (arguments or options):
+        is_a_closer = getattr(function, "__name__", "") == "close" and _is_a_librarys(
+            getattr(function, "__self__", sys)
+        )
+        if is_a_closer and not (arguments or options or import_guard.of_this_thread()):
             _closers.append(function)
         return register(function, *arguments, **options)
 
@@ -95,12 +101,6 @@ class OpenFiles:
         if not all(each.only_reads() for each in files):
             collector.collect()  # One that the task has dropped may be in a cycle, and the worker may be killed.
 
-    def run_closers(self) -> bool:
-        """While the job's code is still loaded. True if any ran, after which the worker has to end."""
-        if is_needed := bool(_closers and self) and not all(each.only_reads() for each in self._files):
-            _call_all([_closers.pop() for _ in range(len(_closers))])
-        return is_needed
-
     def close(self) -> bool:
         """Once the job is unloaded. False if the worker has to end, since something else has kept one."""
         if self:
@@ -116,11 +116,12 @@ class OpenFiles:
         wrappers = (each for each in holders if isinstance(each, io.IOBase))
         if all(each.is_a_log() for each in self._files) and all(type(each) in _FLUSHED for each in wrappers):
             return True
-        _call_all([each.close for each in holders])
+        for close in [*reversed(_closers), *(each.close for each in holders if _is_a_librarys(each))]:
+            with contextlib.suppress(Exception):
+                close()
         return False
 
 
-def _call_all(closers: list[Callable[[], object]]) -> None:
-    for close in closers:
-        with contextlib.suppress(Exception):
-            close()
+def _is_a_librarys(obj: Any) -> bool:
+    """The user's own `close` may also clear away files that the caller has yet to read."""
+    return is_library_module(type(obj).__module__) and not inspect.ismodule(obj)

@@ -145,7 +145,7 @@ class Runner:
 
     def close(self) -> bool:
         """Unload the job. False if user code has kept one of its inputs, or of its files."""
-        is_spent, self._guard = self.open_files.run_closers(), None
+        self._guard = None
         while self._jobs:
             self._discard(self._jobs[-1])
         LoadedJob.undo_variables_of(self._manifest)
@@ -156,7 +156,7 @@ class Runner:
             step()
             if is_released := not any(mapping.is_in_use() for mapping in self._mappings):
                 break
-        return self.open_files.close() and is_released and not is_spent
+        return self.open_files.close() and is_released
 
     def _try_a_last_run(self, span: Span, job: LoadedJob) -> None:
         """The end of the items may cut a trial's run short."""

@@ -1,6 +1,6 @@
-"""What fn buffers over a descriptor of its own, and leaves to an exit handler other than `close`, is never written.
+"""What fn buffers over a descriptor of its own, and leaves to its own exit handler, is never written.
 
---control names the handler `close`.
+--control registers none, and so lets `__del__` write.
 """
 
 import atexit
@@ -21,14 +21,15 @@ class Picks:
     def finish(self):
         os.write(self.file, "".join(self.lines).encode())
 
-    def close(self):
+    def __del__(self):
         self.finish()
 
 
 @functools.cache
 def picks():
     own = Picks()
-    atexit.register(own.close if "--control" in sys.argv else own.finish)
+    if "--control" not in sys.argv:
+        atexit.register(own.finish)
     return own
 
 
