@@ -17,3 +17,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `child_python_that_logs_never_resumes` | Its import system lists the folder again, and only the first listing is known to be that. | Tell it by the next call, which looks at the next folder of the search path. |
 | `exit_handler_that_writes_never_runs` | Other exit handlers may delete what the caller has yet to read. | Refuse a written descriptor that is still open after the closing, unless it is plain. |
 | `seeds_in_a_parallel_kernel_take_the_gil` | Each compiled `seed` is noted through a Python callback. | A native shim that sets a flag. |
+| `stale_jax_trace_goes_unnoticed` | `kept_traces` skips a trace from another context, and what `vmap` lowered is another jaxpr. | Trace again under the trace's own context. |
+| `solvers_log_in_a_work_folder_is_refused` | `made_up` takes every unread file for an output. | One that a later item has overwritten is none. |
+| `reshape_in_a_librarys_object_is_missed` | The watch squeezes a library's small arrays, since scipy broadcasts its bounds on a read. | Spare only a broadcast. |

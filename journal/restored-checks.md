@@ -49,3 +49,6 @@ The least that is right is 1.3, and the bound has the old 0.2 over the least. Wh
 - An overlap is excused for 3 s after a fault, or for as long as it lasted, up to the old 5 s. TCP's back-off keeps a node silent that long.
 - "Once" is exactly one model by the report, under any fault. By the kernel it stays 1.1, which covers headers and [what a damaged frame wastes](bugs/damaged_frames_resend_a_fifth.md).
 - A memory peak still needs two samples. One sample reads the processes in turn, and counts twice what moves between them meanwhile.
+
+**A check that was wrong.** `test_nothing_is_left_behind[timeout-whole_round]` failed about 1 run in 6 on a busy machine, at b040fc4 too. It showed that the last hop had not begun by the driver's bytes, which were to stay under 1 MB.
+In 12 s on links of 1 Mbit/s the driver suspects nodes, and got 0.2 to 1.2 MB with nothing relayed; by reading, those are the padded answers to its challenges. After a timeout the check now requires that no byte of a partial has reached the driver, by its report.

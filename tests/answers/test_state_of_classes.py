@@ -1,6 +1,6 @@
 """Objects whose state or identity plain pickling would lose."""
 
-from program_tables import table
+from program_tables import Program, table
 
 BORG = """
 class Borg:
@@ -153,3 +153,17 @@ def test_an_object_is_what_it_was(check, program):
 @table(LIBRARIES)
 def test_so_is_a_librarys(script, program):
     script(program)
+
+
+def test_a_cache_works_under_the_highest_recursion_limit(script):
+    text = """
+        import functools, sys
+        sys.setrecursionlimit(2**31 - 1)
+        @functools.cache
+        def paths(steps):
+            return 1 if steps < 2 else paths(steps - 1) + paths(steps - 2)
+        def program(run):
+            paths.cache_clear()
+            return run(paths, operator.add, range(10))
+    """
+    script(Program(text))

@@ -177,7 +177,8 @@ import survey, treefold
 with treefold.Cluster.local(workers=2) as cluster:
     assert cluster.map_reduce(survey.pick, max, range(6), scratch=True) == 5
 """
-    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env=os.environ | {"PYTHONPATH": str(site)}, check=True)
+    path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env=os.environ | {"PYTHONPATH": path}, check=True)
     assert (tmp_path / "model").exists()
     assert written(folder) == [*range(6)]
 

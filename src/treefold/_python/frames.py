@@ -40,7 +40,8 @@ def running_globals() -> list[dict[str, Any]]:
 
 def add_to_recursion_limit(frames: int) -> None:
     """For a wrapper that the user's recursion passes through. It is one call, so no other thread comes between."""
-    next(map(sys.setrecursionlimit, map(frames.__add__, iter(sys.getrecursionlimit, 0))))
+    if sys.getrecursionlimit() < 1 << 30:  # A higher one stands for none, and might overflow.
+        next(map(sys.setrecursionlimit, map(frames.__add__, iter(sys.getrecursionlimit, 0))))
 
 
 def without_our_frames(error: BaseException) -> BaseException:

@@ -155,7 +155,8 @@ def _reduce_from_a_factory(obj: Any) -> Any:
 def _new_of_exactly(kind: Any) -> Any:
     """The class's own hooks may count on what its `__new__` sets up, so that is tried first."""
     with contextlib.suppress(Exception):
-        if type(obj := kind.__new__(kind)) is kind and obj is not kind.__new__(kind):  # It may be interned.
+        obj, another = kind.__new__(kind), kind.__new__(kind)
+        if type(obj) is kind and obj is not another:  # It may be interned.
             return obj
     return object.__new__(kind)
 

@@ -1,6 +1,6 @@
 """What fn buffers over a descriptor of its own, and leaves to its own exit handler, is never written.
 
---control registers none, and so lets `__del__` write.
+Nor can a script's `__del__` do it, since its globals have gone by then. --control writes in each item.
 """
 
 import atexit
@@ -20,21 +20,20 @@ class Picks:
 
     def finish(self):
         os.write(self.file, "".join(self.lines).encode())
-
-    def __del__(self):
-        self.finish()
+        self.lines.clear()
 
 
 @functools.cache
 def picks():
     own = Picks()
-    if "--control" not in sys.argv:
-        atexit.register(own.finish)
+    atexit.register(own.finish)
     return own
 
 
 def pick(shot):
     picks().lines.append(f"{shot}\n")
+    if "--control" in sys.argv:
+        picks().finish()
     return 1
 
 
