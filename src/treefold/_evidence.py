@@ -26,6 +26,8 @@ BLANK, FILLED = "blank", "filled"
 """A file that an open would have made, and that was missing or empty. One that a task has then filled is an output."""
 IN_MEMORY = "in memory"
 """Said of a file that was read, if a write through a map need not move its times."""
+PACKAGE = "package"
+"""An installed one, of which some process has used a file. Only the worker can tell its version."""
 BYTES, DATE = "bytes", "date"
 CONTENT_OF = {"read": BYTES, "looked": DATE, "dated": DATE}
 """What a way of using a file shows of it. If that is the same, its other times do not matter."""
@@ -50,7 +52,7 @@ class Use(NamedTuple):
 
 class Event(NamedTuple):
     how: str
-    """Also "source" (the worker's own read of a Python file), "updating", "wrote" or "emptied"."""
+    """Also "source" (the worker's own read of a Python file), `PACKAGE`, "updating", "wrote" or "emptied"."""
     name: str
     state: str = ""
     real: str = ""
@@ -73,7 +75,7 @@ def inputs_among(events: Iterable[Event], written: set[str], *, is_complete: boo
     """
     own, used = set[str](), list[Event]()
     for event in events:
-        if event.how in ("emptied", "wrote", "updating"):
+        if event.how in ("emptied", "wrote"):
             written.add(event.real)
         if event.how == "emptied":
             own.add(event.real)
@@ -94,7 +96,7 @@ def uses_left_in(tail: bytes, *, is_cut: bool) -> list[Use]:
     _, told, log = tail.rpartition(b"\0")
     with contextlib.suppress(ValueError, TypeError, AttributeError):  # User code can write there too.
         if told or not is_cut:
-            return inputs_among(events_in(log), set(), is_complete=False)
+            return [use for use in inputs_among(events_in(log), set(), is_complete=False) if use.how != PACKAGE]
     return [Use("unwatched", "a worker died with more files in use than its node can tell of", SPECIAL)]
 
 

@@ -3,6 +3,7 @@
 import operator
 import os
 import platform
+import shutil
 import signal
 import sqlite3
 import subprocess
@@ -147,6 +148,47 @@ INPUTS = {
         "fn = lambda i: sqlite3.connect(f'line{i * 0}.db').execute('select * from t').fetchone()[0]",
     ),
     "a file open for updating": (GAIN, "fn = lambda i: int(open(f'gain{i * 0}', 'r+').read())"),
+    "an empty file open for updating": (
+        lambda folder, gain: GAIN(folder, gain if gain > 1 else ""),
+        "fn = lambda i: int(open(f'gain{i * 0}', 'r+').read() or 1)",
+    ),
+    "the size of a file open for updating": (
+        lambda folder, gain: GAIN(folder, "x" * gain),
+        "fn = lambda i: open(f'gain{i * 0}', 'r+').close() or os.path.getsize(f'gain{i * 0}')",
+    ),
+    "a folder that a rename fails to replace": (
+        text("shot/gain0"),
+        """
+        import contextlib, tempfile
+        def fn(i):
+            with tempfile.TemporaryDirectory(dir=".") as own, contextlib.suppress(OSError):
+                pathlib.Path(own, "gain0").write_text("3")
+                os.rename(own, "shot")
+            return int(np.loadtxt(f"shot/gain{i * 0}"))
+        """,
+    ),
+    "a file that a rename fails to replace": (
+        GAIN,
+        """
+        import contextlib
+        def fn(i):
+            with contextlib.suppress(FileNotFoundError):
+                os.replace("draft", f"gain{i * 0}")
+            return int(np.loadtxt(f"gain{i * 0}"))
+        """,
+    ),
+    "a file that mv may not replace": (
+        GAIN,
+        """
+        def fn(i):
+            os.system(f"echo 3 >draft{i}; mv -n draft{i} gain0; rm draft{i}")
+            return int(np.loadtxt(f"gain{i * 0}"))
+        """,
+    ),
+    "a folder that is not empty enough to remove": (
+        lambda folder, gain: [text(f"shot{i}/{each}")(folder, gain) for i in range(9) for each in range(gain)],
+        "fn = lambda i: os.mkdir(f'shot{i}/tmp') or os.removedirs(f'shot{i}/tmp') or len(os.listdir(f'shot{i}'))",
+    ),
     "a map for updating": (GAIN, "fn = lambda i: int(np.memmap(f'gain{i * 0}', 'u1', 'r+')[0]) - 48"),
     "HDF5": (
         hdf5,
@@ -287,6 +329,16 @@ OTHER_TIMES = {
     "other bytes under the old mtime": (LOADS, "touch -r gain0 gain1 && cp -p gain1 gain0", (63, 0)),
     "other rights": (RUNS_IT, "chmod +x gain0", (63, 0)),
     "chosen by its time": (BY_AGE, "touch gain1", (63, 0)),
+    "chosen by a default key": (
+        "key = lambda name, of=os.path.getmtime: of(name)\n" + BY_AGE.replace("os.path.getmtime", "key"),
+        "touch gain1",
+        (63, 0),
+    ),
+    "chosen by an attrgetter": (
+        "age = operator.attrgetter('st_mtime')\n" + BY_AGE.replace("os.path.getmtime", "lambda f: age(os.stat(f))"),
+        "touch gain1",
+        (63, 0),
+    ),
     "chosen by its time in another program": (BY_LS, "touch gain1", (63, 0)),
 }
 
@@ -366,6 +418,20 @@ def test_a_variable_that_the_nodes_inherit(run, reads):
     assert run(body, SURVEY_GAIN="7", **OWN_NODE) == (63, 0)
 
 
+def test_a_library_that_only_a_child_imports(run, tmp_path):
+    body = "fn = lambda i: int(subprocess.check_output([sys.executable, '-Pc', 'import rocks; print(rocks.GAIN)']))"
+    site, results = tmp_path / "site-packages", []
+    path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
+    for version in (1, 1, 70):
+        shutil.rmtree(site, ignore_errors=True)
+        # The names stay, since a listing of this folder counts. One of Python's own site-packages does not.
+        text("rocks.dist-info/METADATA", "Name: rocks\nVersion: {}\n")(site, version)
+        text("rocks.dist-info/RECORD", "rocks.py,,\n")(site, version)
+        text("rocks.py", MODULE)(site, version)
+        results.append(run(body, PYTHONPATH=path, **OWN_NODE))
+    assert results == [(9, 0), (9, 9), (630, 0)]
+
+
 def test_a_library_that_only_the_nodes_have(run, tmp_path):
     body = """
         os.environ["PYTHONPATH"] = os.environ["SITE"]
@@ -386,6 +452,9 @@ OUTPUTS = {
     "over an old file": "open(f'qc{i}', 'w').close()",
     "after a look": "os.path.exists(f'qc{i}') and os.remove(f'qc{i}'); pathlib.Path(f'qc{i}').write_text('new')",
     "a row of a shared file": "os.pwrite(os.open('qc0', os.O_RDWR), b'x', i)",
+    "a row, after a look": "os.stat('qc0'); os.pwrite(out := os.open('qc0', os.O_RDWR), b'x', i); os.close(out)",
+    "by mv": "os.system(f'echo 1 >draft{i}; mv draft{i} qc{i}')",
+    "in folders that are removed": "os.makedirs(f'work{i}/a/b'); os.removedirs(f'work{i}/a/b')",
     "in a new folder": "os.makedirs(f'out/{i}', exist_ok=True); np.save(f'out/{i}/image', i)",
     "by renaming": "open(f'draft{i}', 'w').close(); os.replace(f'draft{i}', f'qc{i}')",
     "beside another Python's modules": "subprocess.check_call([sys.executable, '-c', 'import colorsys'])",

@@ -10,6 +10,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -136,6 +137,27 @@ def in_c(path):
 
 def by_shell(command):
     return int(subprocess.check_output(command, shell=True))
+
+
+def through_a_link(read, parent):
+    with tempfile.TemporaryDirectory(dir=parent) as work:
+        os.symlink(os.path.abspath("statics/0.txt"), f"{work}/input")
+        os.symlink("output", f"{work}/latest")
+        Path(work, "latest").write_text(str(int(read(f"{work}/input"))))
+        return int(read(f"{work}/latest"))
+
+
+@pytest.mark.parametrize("parent", [".", None])
+def test_what_a_link_of_fns_leads_to_is_checked(folder, parent):
+    readers = [np.loadtxt, lambda path: by_shell(f"cat {path}")]
+    fns = [lambda _, read=read: through_a_link(read, parent) for read in readers]
+    wrapper, copy = with_the_copy(folder)
+    with nodes(wrapper) as (cluster, _):
+        assert [cluster.map_reduce(fn, operator.add, range(4)) for fn in fns] == [400, 400]
+        (copy / "statics/0.txt").write_text("999")
+        for fn in fns:
+            with pytest.raises(treefold.EnvironmentMismatch, match="other contents"):
+                cluster.map_reduce(fn, max, range(1))
 
 
 UNSEEN_BY_PYTHON = [

@@ -66,6 +66,8 @@ class Digester:
         self._class_names: dict[type, str] = {}
         self.classes: dict[str, str] = {}
         """A value's digest has only the names of the user's classes. These are the classes' own digests."""
+        self.library_names: set[str] = set()
+        """Those of the libraries' functions that it has met, and of the attributes that an `attrgetter` takes."""
         self.failure = ""
         """Why the last digest that nothing equals is so."""
 
@@ -186,6 +188,8 @@ class Digester:
             return "cache", (*recipe, *extras)
         if (essence_of := essence_for(kind)) and (essence := essence_of(obj)) is not NotImplemented:
             return "essence", (kind, essence)
+        if kind is operator.attrgetter:
+            self.library_names.update(obj.__reduce__()[1])
         if kind is OpenFile:
             return "open file", (obj.path, obj.arguments)  # A worker opens it, and so it counts as any file does.
         if reopen := reopener_for(kind):
@@ -195,6 +199,7 @@ class Digester:
 
     def _open_function(self, function: types.FunctionType) -> tuple[str, Any]:
         if is_library_function(function):
+            self.library_names.add(function.__qualname__)
             return "named", (function.__module__, function.__qualname__)
         space = module_space(held := function.__globals__)
         names = (

@@ -65,6 +65,8 @@ class Identity:
 
     @property
     def facts(self) -> dict[str, str]:
+        if any(map(_READS_TIMES.search, self._digester.library_names)):  # No code names a default or a partial's.
+            self._note([TIMES])
         return self._facts | {f"class {name}": digest for name, digest in self._digester.classes.items()}
 
     def update(self, *, is_remembered: bool = False) -> None:

@@ -8,6 +8,7 @@ import re
 import struct
 import sys
 import sysconfig
+import time
 from collections.abc import Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import PurePath
@@ -18,6 +19,7 @@ from treefold._evidence import (
     IN_MEMORY,
     LISTINGS,
     MISSING,
+    PACKAGE,
     SPECIAL,
     Event,
     contents_before_a_link,
@@ -48,7 +50,8 @@ _HOWS = {
 }
 _HOW = {call: how for how, calls in _HOWS.items() for call in calls.split()}
 _WAS_READ, _ONCE, _OVERFLOWED = 0x1, 0x80000000, 0x4000
-_MODE_OF_MKSTEMP = 0o600
+_MODE_OF_MKSTEMP, _RENAME_NOREPLACE = 0o600, 1
+_CLOCK_TICK_S = 0.05
 _OF_A_SYSTEM = ("bin", "sbin", "etc", "lib", "lib32", "lib64", "libexec")
 _NOTICE = struct.Struct("iIII")
 _IN_A_SITE = re.compile(r"(.*/(?:site|dist)-packages)/([^/]+)(/?)")
@@ -75,6 +78,8 @@ class Recorder:
         self._own = OwnFiles(worker, temporary)
         self._blank: dict[str, str] = {}
         """By real path, the files that this task would have made, had they not been there, and has found empty."""
+        self._unwritten: dict[str, str] = {}
+        """By real path, the states of the files that this task has opened for updating, and may only be reading."""
         self._devices: dict[int, bool] = {}
         self._inotify: int | None = None
         self._updating: dict[int, Event] = {}
@@ -116,10 +121,13 @@ class Recorder:
         if path.startswith(SIGNS):
             self._heed(thread, path.removeprefix(SIGNS))
         elif how == "moved":
-            self._moved(path, path_in(thread, rest[:width]))
+            may_replace = not (call == "renameat2" and rest[width] & _RENAME_NOREPLACE)
+            self._moved(path, path_in(thread, rest[:width]), may_replace)
         elif how == "linked":
             self._note(how, path)
             self._note("wrote", path_in(thread, rest[:width]), may_create=True)
+        elif call.startswith(("unlink", "rmdir")) and _has_entries(path):
+            self._note("wrote", path)  # The call fails, and what is in there does not become the task's.
         elif call.startswith("unlink"):
             self._removed(path)
         else:
@@ -146,8 +154,10 @@ class Recorder:
             self._note("emptied", path)
         self._own.forget_link(path)
 
-    def _moved(self, old: str, new: str) -> None:
+    def _moved(self, old: str, new: str, may_replace: bool) -> None:
         self._note("read", old)
+        if _has_entries(new) or not os.path.lexists(old) or (not may_replace and os.path.lexists(new)):
+            return  # The call fails.
         links, inside = self._own.beneath(old, new)
         self._removed(old)
         self._removed(new)
@@ -163,10 +173,14 @@ class Recorder:
         else:
             self._take_reads()
             self._seen.clear()
-            descriptors = os.listdir(f"/proc/{thread}/fd") if self._blank else ()
+            descriptors = os.listdir(f"/proc/{thread}/fd") if self._blank or self._unwritten else ()
             still_open = {path_of(thread, int(each)) for each in descriptors}  # A later task may fill those.
             blank = [real for real in self._blank if not self._tell_if_filled(real)]
             self._blank = {real: self._blank[real] for real in blank if real in still_open}
+            for real, state in self._unwritten.items():
+                if real in still_open or look_at(real)[0] != state:
+                    self._write(Event("wrote", real, real=real))
+            self._unwritten.clear()
             self._own.end_task()
             self._write(Event("wrote", sign))
 
@@ -185,7 +199,8 @@ class Recorder:
             if is_a_link and how not in ("emptied", "wrote") and not self._is_covered(how, plain):
                 self._write(Event("link", path, state_of("link", path), path))
             return
-        if is_blank(state) and ((takes_what_is_there and real not in self._own.of_the_task) or real in self._blank):
+        may_find_nothing = takes_what_is_there or (how == "updating" and state != MISSING)  # inotify skips that read.
+        if is_blank(state) and ((may_find_nothing and real not in self._own.of_the_task) or real in self._blank):
             # What it would have read there is an input, although it has made the file.
             self._blank.setdefault(real, "")
             if how in ("read", "updating"):
@@ -202,6 +217,11 @@ class Recorder:
             for kind, content in contents_before_a_link(path, with_any_ctime(state)) if is_of_a_file(state) else ():
                 self._write(Event(kind, path, content, real))
         event = Event(how, path, state_of(how, path) if how in LISTINGS else state, real)
+        if how == "updating" and is_of_a_file(state):
+            if may_create or _is_fresh(real):
+                self._write(event._replace(how="wrote"))
+            else:
+                self._unwritten.setdefault(real, state.partition(" -> ")[0])
         if how == "emptied":
             self._take_reads()
             self._updating = {watch: each for watch, each in self._updating.items() if each.real != real}
@@ -213,14 +233,18 @@ class Recorder:
         return is_filled
 
     def _is_covered(self, how: str, path: str) -> bool:
-        """By another fact: a library's version, or the source of a cached module."""
+        """By another fact: a library's version, or the source of a cached module. It logs which library."""
         if _NO_DATA.search(path) or (path in self._above and how not in LISTINGS) or is_beside_a_database(path, "-shm"):
             return True
         if not (found := _IN_A_SITE.match(path)):
             return f"{path}/".startswith(self._system)
         site, name, is_deeper = found.groups()
         is_there = bool(is_deeper) or os.path.lexists(path)
-        return is_there and site in self._sites and not _is_the_users(site, top_of(name))
+        is_a_librarys = is_there and site in self._sites and not _is_the_users(site, top := top_of(name))
+        if is_a_librarys and (PACKAGE, top) not in self._seen:
+            self._seen.add((PACKAGE, top))
+            self._write(Event(PACKAGE, top, SPECIAL))
+        return is_a_librarys
 
     # To stop at every `read` would be slow, so inotify tells which of the files that are open for updating are inputs.
 
@@ -260,6 +284,19 @@ class Recorder:
         if status.st_dev not in self._devices:
             self._devices[status.st_dev] = is_in_memory(status)
         return self._devices[status.st_dev]
+
+
+def _has_entries(path: str) -> bool:
+    with contextlib.suppress(OSError), os.scandir(path) as entries:
+        return not os.path.islink(path) and any(entries)
+    return False
+
+
+def _is_fresh(path: str) -> bool:
+    """Another write may then leave its times as they are."""
+    with contextlib.suppress(OSError):
+        return abs(time.time() - os.stat(path).st_ctime) < _CLOCK_TICK_S
+    return True
 
 
 def _how_opened(flags: int) -> str:

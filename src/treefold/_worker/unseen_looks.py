@@ -34,6 +34,7 @@ class UnseenLooks:
         self._settled: set[tuple[int, str, str]] = set()
         self._changed: set[str] = set()
         self._made: set[str] = set()
+        self._has_made_a_link = False
         self._last_named: dict[int, tuple[str, str]] = {}
 
     def settle(self, thread: int, paths: Sequence[str], look: str, left_to_check: UnseenLook | None) -> None:
@@ -63,6 +64,7 @@ class UnseenLooks:
             self._named(thread, arguments[:width], "changed" if call.startswith("rename") else "read")
             self._named(thread, arguments[width : 2 * width], "made")
         elif call.startswith("symlink"):
+            self._has_made_a_link = True
             self._named(thread, arguments[1 : 1 + width], "made")
         elif look := _look_of(thread, call, arguments):
             self._named(thread, arguments[:width], look)
@@ -75,6 +77,8 @@ class UnseenLooks:
         path = path_in(thread, arguments)
         plain = os.path.normpath(path)
         self._last_named[thread] = self._last_named.get(thread, ("", ""))[1], plain
+        if path and self._has_made_a_link and look == "read" and not plain.startswith(("/proc/", "/dev/")):
+            self._note_what_is_behind(plain, os.path.realpath(path))
         if not path or plain.startswith(self._not_ours):
             return
         if look in ("made", "asked for"):
@@ -84,6 +88,11 @@ class UnseenLooks:
         elif look != "asked for":
             name = os.fsdecode(text_at(thread, arguments[-1])).removeprefix("./")
             self._note(thread, UnseenLook(path, look, path == f"{self._folder.rstrip('/')}/{name}"))
+
+    def _note_what_is_behind(self, path: str, real: str) -> None:
+        """The task's own link is not compared, even by Python, but what it leads to must be."""
+        if real != path and real.startswith(f"{self._folder}/"):
+            self._looks[UnseenLook(real, "read")] = None
 
     def _note(self, thread: int, look: UnseenLook) -> None:
         plain = os.path.normpath(look.path)

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from treefold._core.position import POSITION_BYTES, item_at
-from treefold._evidence import FOLDER, MISSING, SPECIAL, Use, events_in, inputs_among, state_of
+from treefold._evidence import FOLDER, MISSING, PACKAGE, SPECIAL, Use, events_in, inputs_among, state_of
 from treefold._libc import punch_hole
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import LIBRARIES, missing_folder
@@ -94,7 +94,9 @@ class Uses:
         punch_hole(self._log, POSITION_BYTES, self._read_bytes - POSITION_BYTES)
         uses = inputs_among(events_in(log), self._written, is_complete=True)
         searched = {Use("read", folder, state) for folder in sys.path for state in (FOLDER, MISSING)}
-        uses = [use for use in uses if use not in searched]  # Every import looks at those.
+        of_children = [use.name for use in uses if use.how == PACKAGE and use.name not in sys.modules]
+        uses = [use for use in uses if use not in searched and use.how != PACKAGE]  # Every import looks at those.
+        uses += (Use("library", *each) for top in of_children for each in builds_of(top).items())
         uses += (Use("read", folder, MISSING) for folder in missing_folder)  # Any relative path may have failed for it.
         return [use for use in uses if use not in self._told]
 
