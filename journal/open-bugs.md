@@ -20,3 +20,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `stale_jax_trace_goes_unnoticed` | `kept_traces` skips a trace from another context, and what `vmap` lowered is another jaxpr. | Trace again under the trace's own context. |
 | `solvers_log_in_a_work_folder_is_refused` | `made_up` takes every unread file for an output. | One that a later item has overwritten is none. |
 | `reshape_in_a_librarys_object_is_missed` | The watch squeezes a library's small arrays, since scipy broadcasts its bounds on a read. | Spare only a broadcast. |
+| `corrected_file_that_fn_made_resumes_stale` | `inputs_among` drops the failed look and the read, since the same task then made the file. | Keep the state at the task's end of what was looked for, made and read. Work files that later items rewrite must not count, and `shutil.copy` looks first too. |
+| `outputs_that_fn_makes_stop_a_resume` | h5py's second open, which creates the file, is already in `Recorder._seen`. `OwnFiles.add_link` does not cancel the failed look before it. | Both are easy to cancel, but mend the row above first: otherwise a corrected file or link resumes stale. |
+| `linked_input_of_a_stale_copy_is_used` | A hard link or `chmod` moves the ctime, so `Looks._is_the_jobs` takes the stale file for the job's. | Go by the tracer's list of what was written. The mtime will not do, because of `cp -p`. |
+| `unnamed_time_or_size_resumes_stale` | `stat()[8]` names no time, and the tracer does not stop at `lseek`. | Stop at an `lseek` from the end, and count it as a look. None for the index. |
