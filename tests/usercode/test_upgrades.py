@@ -204,3 +204,16 @@ def test_a_package_that_is_upgraded_and_reloaded_is_the_new_build(start_node, tm
                 cluster.map_reduce(lambda _: solver.BUILD, max, range(2))
         importlib.reload(solver)
         assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 2
+
+
+def test_a_library_in_use_is_found_after_its_folder_has_left_the_path(start_node, tmp_path, request):
+    install(extra := tmp_path / "extra", 1)
+    with pytest.MonkeyPatch.context() as patch, treefold.Cluster(start_node(tmp_path / "site").address) as cluster:
+        patch.syspath_prepend(extra)
+        solver = importlib.import_module("solver")
+        request.addfinalizer(lambda: sys.modules.pop("solver"))
+        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 1
+        patch.undo()
+        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 1
+    with treefold.Cluster(start_node(tmp_path / "site").address) as cluster:
+        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 1

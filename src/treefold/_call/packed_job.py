@@ -44,7 +44,7 @@ from treefold._pack.manifest import Imports, Manifest
 from treefold._pack.mapped_files import MappedFiles
 from treefold._pack.modules import catalogue
 from treefold._pack.moment import InThread, Moment
-from treefold._pack.packages import Builds, by_distribution, core_builds, is_library_module
+from treefold._pack.packages import Builds, by_distribution, core_builds, is_library_module, search_path
 from treefold._pack.packet import Packet, copy_memory, payload_for, to_message
 from treefold._pack.reach import Owner
 from treefold._pack.settings import (
@@ -145,7 +145,7 @@ class PackedJob:
         manifest = Manifest(
             threads=threads,
             files=payload_for(files, beside),
-            search_path=[os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)],
+            search_path=search_path(),
             settings=capture_settings(),
             standpoint=standpoint(),
             parts=[Packet.of(*part, beside) for part in parts],

@@ -177,11 +177,16 @@ def _needs(name: str) -> list[str]:
     return [need for need in needs if any(importlib.metadata.distributions(name=need))]
 
 
+def search_path() -> list[str]:
+    """`sys.path`, and the folders that have left it since a library in use was loaded from them."""
+    folders = [os.path.abspath(entry) for entry in sys.path if isinstance(entry, str)]
+    return folders + sorted(installed.folders_in_use().difference(folders))
+
+
 def added_folders() -> list[str]:
-    """Those on `sys.path` that are no part of this Python's own environment, as after `pip install --target`."""
+    """Those of the search path that are no part of this Python's own environment, as after `pip install --target`."""
     own = tuple(os.path.join(each, "") for each in (sys.prefix, sys.base_prefix, site.USER_SITE) if each)
-    folders = (os.path.abspath(entry) for entry in sys.path if isinstance(entry, str))
-    return [folder for folder in folders if not os.path.join(folder, "").startswith(own)]
+    return [folder for folder in search_path() if not os.path.join(folder, "").startswith(own)]
 
 
 class _Installed:
@@ -194,6 +199,8 @@ class _Installed:
         self._on_disk: dict[str, str] = {}
         self._loaded: dict[str, tuple[object, dict[str, str]]] = {}
         """By module, with its spec, which a reload replaces."""
+        self._folders: dict[str, tuple[object, str]] = {}
+        """Likewise, the folder of the search path that it came from."""
 
     def look_again(self) -> None:
         if (now := installs([entry or "." for entry in sys.path])) != self._installs:
@@ -213,7 +220,15 @@ class _Installed:
         if spec is None or spec is not known_spec or not builds:
             builds = {name: self._in_use(name, top, build) for name, build in self.on_disk(top).items()}
             self._loaded[top] = spec, builds
+            if builds and (origin := getattr(spec, "origin", None)):
+                folder = os.path.dirname(origin).removesuffix(os.sep + top)
+                if any(os.path.abspath(each) == folder for each, _ in self._installs):
+                    self._folders[top] = spec, folder
         return builds
+
+    def folders_in_use(self) -> set[str]:
+        noted = self._folders.copy().items()
+        return {folder for top, (spec, folder) in noted if getattr(sys.modules.get(top), "__spec__", None) is spec}
 
     def on_disk(self, top: str) -> dict[str, str]:
         return {name: build for name in _providers(top) if (build := self._read(name))}
