@@ -132,7 +132,10 @@ class Saver:
         if error:
             raise error
         self.last_s = time.monotonic() - began
-        work.merge(functools.partial(merge_on_a_worker, save_meanwhile))  # Each merge may have to wait for a core.
+        merged = None
+        while merged != self._added:  # Each merge may have to wait for a core, and stages come meanwhile.
+            merged = self._added
+            work.merge(functools.partial(merge_on_a_worker, save_meanwhile))
         self._save()
         self.items_saved = ranges.size(work.saved)
         on_saved(self._added)
