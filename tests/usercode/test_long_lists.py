@@ -13,6 +13,7 @@ from treefold._call import iterators
 from treefold._call.packed_job import PackedJob
 from treefold._call.pages import MOST_SURVEYED_ITEMS
 from treefold._options import with_defaults
+from treefold._pack import packages
 
 COUNT = 5 * MOST_SURVEYED_ITEMS
 UNSEEN = 20_001
@@ -124,10 +125,9 @@ def test_memory_that_many_items_use_is_sent_about_once(packed, views):
 
 def test_a_library_that_only_one_item_needs_is_compared_too(cluster, monkeypatch):
     pd = pytest.importorskip("pandas")
-    monkeypatch.setattr(cluster._session.builds, "ask", lambda *_: None)
-    for link in cluster._session.links.by_node.values():
-        monkeypatch.setitem(link.facts.versions, "pandas", "0.1")
-    with pytest.raises(treefold.EnvironmentMismatch, match=r"pandas is 0\.1"):
+    monkeypatch.setitem(packages.installed._loaded, "pandas", (pd.__spec__, {"pandas": "0.1"}))
+    monkeypatch.setattr(packages, "_builds_for", functools.cache(packages._builds_for.__wrapped__))
+    with pytest.raises(treefold.EnvironmentMismatch, match=r"pandas is .* there and 0\.1 here"):
         cluster.map_reduce(bool, max, with_one(pd.Timestamp(0)))
 
 

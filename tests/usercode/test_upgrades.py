@@ -21,12 +21,12 @@ import treefold
 
 def install(site, version):
     site.mkdir(exist_ok=True)
-    for old in site.glob("solver-*"):
+    for old in site.glob("wavelib-*"):
         shutil.rmtree(old)
-    (site / "solver.py").write_text(f"BUILD = {version}")
-    (info := site / f"solver-{version}.dist-info").mkdir()
-    (info / "METADATA").write_text(f"Metadata-Version: 2.1\nName: solver\nVersion: {version}\n")
-    (info / "RECORD").write_text("solver.py,,\n")
+    (site / "wavelib.py").write_text(f"BUILD = {version}")
+    (info := site / f"wavelib-{version}.dist-info").mkdir()
+    (info / "METADATA").write_text(f"Metadata-Version: 2.1\nName: wavelib\nVersion: {version}\n")
+    (info / "RECORD").write_text("wavelib.py,,\n")
     os.utime(site, ns=(version * 10**9,) * 2)  # The file system's clock may not have moved.
 
 
@@ -53,14 +53,14 @@ def pausing_at(item, folder):
     """An `fn` that waits in that item, after its import, until the gate is closed."""
 
     def fn(i):
-        import solver
+        import wavelib
 
         if i == item:
             with open(folder / "pid", "w") as file:
                 print(os.getpid(), file=file)
             with open(folder / "gate") as gate:  # A checkpoint sees no change in it.
                 fcntl.flock(gate, fcntl.LOCK_SH)
-        return collections.Counter([solver.BUILD])
+        return collections.Counter([wavelib.BUILD])
 
     return fn
 
@@ -114,24 +114,24 @@ def test_a_new_worker_with_the_new_build_adds_nothing_to_the_sum(start_node, gat
         else:
             os.kill(worker, signal.SIGKILL)
         gate.close()
-        with pytest.raises(treefold.EnvironmentMismatch, match="solver is 2 there and 1 where the job began"):
+        with pytest.raises(treefold.EnvironmentMismatch, match="wavelib is 2 there and 1 where the job began"):
             job.result()
 
 
 def test_a_node_that_is_upgraded_during_a_job_sits_out(start_node, tmp_path, monkeypatch):
     def fn(_):
-        import solver
+        import wavelib
 
-        Path(solver.__file__).with_name("pid").write_text(str(os.getpid()))
-        while not os.path.exists(tmp_path / "go") and solver.BUILD == 1:
+        Path(wavelib.__file__).with_name("pid").write_text(str(os.getpid()))
+        while not os.path.exists(tmp_path / "go") and wavelib.BUILD == 1:
             time.sleep(0.01)
-        return solver.BUILD
+        return wavelib.BUILD
 
     for name in "kept", "upgraded":
         install(tmp_path / name, 1)
     monkeypatch.syspath_prepend(tmp_path / "kept")
     addresses = [start_node(tmp_path / name).address for name in ("kept", "upgraded")]
-    with treefold.Cluster(addresses, min_nodes=2) as cluster, pytest.warns(UserWarning, match="solver is 2 there"):
+    with treefold.Cluster(addresses, min_nodes=2) as cluster, pytest.warns(UserWarning, match="wavelib is 2 there"):
         job = cluster.submit(fn, operator.add, range(16))
         worker = paused_worker(job, tmp_path / "upgraded")
         install(tmp_path / "upgraded", 2)
@@ -148,14 +148,14 @@ def test_nodes_with_and_without_an_optional_package_do_not_mix(start_node, tmp_p
         while len(os.listdir(tmp_path / "begun")) < 2:
             time.sleep(0.01)
         try:
-            import solver
+            import wavelib
         except ImportError:
             return collections.Counter([0])
-        return collections.Counter([solver.BUILD])
+        return collections.Counter([wavelib.BUILD])
 
     install(tmp_path / "with", 1)
     addresses = [start_node(tmp_path / name).address for name in ("with", "without")]
-    with treefold.Cluster(addresses, min_nodes=2) as cluster, pytest.warns(UserWarning, match="solver is"):
+    with treefold.Cluster(addresses, min_nodes=2) as cluster, pytest.warns(UserWarning, match="wavelib is"):
         assert cluster.map_reduce(fn, operator.add, range(8)) in ({0: 8}, {1: 8})
 
 
@@ -179,7 +179,7 @@ def test_a_worker_that_did_without_a_package_is_replaced_once_that_is_installed(
         return front.BUILD, os.getpid()
 
     node = start_node(site := tmp_path / "site")
-    (site / "front.py").write_text("try:\n    from solver import BUILD\nexcept ImportError:\n    BUILD = 0")
+    (site / "front.py").write_text("try:\n    from wavelib import BUILD\nexcept ImportError:\n    BUILD = 0")
     (info := site / "front-1.dist-info").mkdir()
     (info / "METADATA").write_text("Metadata-Version: 2.1\nName: front\nVersion: 1\n")
     (info / "RECORD").write_text("front.py,,\n")
@@ -194,26 +194,26 @@ def test_a_package_that_is_upgraded_and_reloaded_is_the_new_build(start_node, tm
     install(site := tmp_path / "site", 1)
     monkeypatch.syspath_prepend(site)
     monkeypatch.setattr(sys, "dont_write_bytecode", True)
-    solver = importlib.import_module("solver")
-    request.addfinalizer(lambda: sys.modules.pop("solver"))
+    wavelib = importlib.import_module("wavelib")
+    request.addfinalizer(lambda: sys.modules.pop("wavelib"))
     with treefold.Cluster(start_node(site).address) as cluster:
-        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 1
+        assert cluster.map_reduce(lambda _: wavelib.BUILD, max, range(2)) == 1
         install(site, 2)
         for _ in range(2):  # The first refusal may import something.
-            with pytest.raises(treefold.EnvironmentMismatch, match="solver is 2 there"):
-                cluster.map_reduce(lambda _: solver.BUILD, max, range(2))
-        importlib.reload(solver)
-        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 2
+            with pytest.raises(treefold.EnvironmentMismatch, match="wavelib is 2 there"):
+                cluster.map_reduce(lambda _: wavelib.BUILD, max, range(2))
+        importlib.reload(wavelib)
+        assert cluster.map_reduce(lambda _: wavelib.BUILD, max, range(2)) == 2
 
 
 def test_a_library_in_use_is_found_after_its_folder_has_left_the_path(start_node, tmp_path, request):
     install(extra := tmp_path / "extra", 1)
     with pytest.MonkeyPatch.context() as patch, treefold.Cluster(start_node(tmp_path / "site").address) as cluster:
         patch.syspath_prepend(extra)
-        solver = importlib.import_module("solver")
-        request.addfinalizer(lambda: sys.modules.pop("solver"))
-        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 1
+        wavelib = importlib.import_module("wavelib")
+        request.addfinalizer(lambda: sys.modules.pop("wavelib"))
+        assert cluster.map_reduce(lambda _: wavelib.BUILD, max, range(2)) == 1
         patch.undo()
-        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 1
+        assert cluster.map_reduce(lambda _: wavelib.BUILD, max, range(2)) == 1
     with treefold.Cluster(start_node(tmp_path / "site").address) as cluster:
-        assert cluster.map_reduce(lambda _: solver.BUILD, max, range(2)) == 1
+        assert cluster.map_reduce(lambda _: wavelib.BUILD, max, range(2)) == 1
