@@ -94,11 +94,14 @@ def _most_partials(world: Cluster, run: Run) -> int:
     return max(partials.values(), default=0)
 
 
+def _mishaps_of_the_fatal_item(world: Cluster, run: Run) -> list[Mishap]:
+    start, stop = run.coordinator.attempts.fatal.failure.span
+    return [mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= start and stop <= mishap.span[1]]
+
+
 def _has_run_out_of_tries(world: Cluster, run: Run) -> bool:
     """Only if no healthy node is left, or if passing faults have struck one item as often as a bad one is tried."""
-    mishaps = world.mishaps[run.id]
-    start, stop = run.coordinator.attempts.fatal.failure.span
-    mishaps = [mishap for mishap in mishaps if mishap.span[0] <= start and stop <= mishap.span[1]]
+    mishaps = _mishaps_of_the_fatal_item(world, run)
     if sum(mishap.has_passed or not run.spec.retries for mishap in mishaps) > run.spec.retries:
         return True
     return len(mishaps) > run.spec.retries and _has_no_sound_node(world, run, mishaps)
@@ -163,7 +166,7 @@ def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:
             left = [member for member in left if world.hosts[member.id].spec.gpus >= spec.gpus_per_worker]
             small = [each for each in left if world.hosts[each.id].spec.memory < _enough_memory(world, run, each.id)]
             if small and run.coordinator.attempts.fatal:  # the others are sick
-                return _has_no_sound_node(world, run, world.mishaps[run.id], counts_small=False)
+                return _has_no_sound_node(world, run, _mishaps_of_the_fatal_item(world, run), counts_small=False)
             return small == left
     return False
 

@@ -171,10 +171,11 @@ class Client:
 
     def _interrupt(self, number: int, spec: jobs.Spec, call: Callable[[], Any]) -> None:
         """Presses Ctrl-C, unless the call is over by then."""
-        is_calling = False
+        is_calling = has_struck = False
 
         def on_ctrl_c(*_: object) -> None:
-            if is_calling:
+            nonlocal has_struck
+            if has_struck := is_calling:
                 raise KeyboardInterrupt
 
         def press() -> None:
@@ -188,11 +189,10 @@ class Client:
                 is_calling = True
                 timer.start()
                 return call()
-            except KeyboardInterrupt:
-                self._record("cancel", call=number, accepted=True, at=pressed_at)
-                raise
             finally:
                 is_calling = False
+                if has_struck:  # also if the call has swallowed it
+                    self._record("cancel", call=number, accepted=True, at=pressed_at)
 
         signal.signal(signal.SIGINT, on_ctrl_c)
         pressed_at, timer = 0.0, threading.Timer(spec["stop_after_s"], press)

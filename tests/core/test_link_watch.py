@@ -50,3 +50,15 @@ def test_only_a_slow_link_is_blamed(rates, racks, culprits):
 @pytest.mark.parametrize(("ratio", "link_rate"), [(1, 2 * RATE), (3, 2 * RATE), (200, 0)])
 def test_compression_does_not_pass_for_a_fast_link(ratio, link_rate):
     assert watch({}, ratio=ratio)[1] == link_rate
+
+
+def test_a_link_that_stood_still_for_one_window_has_a_rate():
+    """With none, the node would never be worth an item."""
+    links = LinkWatch(32 << 10)
+    for second in range(1, 4):
+        for node in NODES:
+            received = RATE * (1 if node == "n5" else second)
+            traffic = Traffic([TreeTraffic(received, on_wire=received) for _ in range(2)])
+            links.observe(node, SimpleNamespace(clock=second, traffic=traffic), SOURCES[node])
+    assert links.culprits(lambda node: "") == {"n5"}
+    assert 0 < links.crawl_rate("n5") < RATE / 10

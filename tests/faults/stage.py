@@ -161,8 +161,7 @@ def _whole_round(stage, start):
     assert stage.sent()[victim] < BULK
     if stage.call.done() and isinstance(stage.call.exception(), treefold.JobTimeout):
         # In its many seconds the driver also gets the padded answers of nodes that it has suspected.
-        report = stage.cluster.run(lambda cluster: cluster.last_report)
-        assert report.driver_partial_bytes_received == report.driver_bytes_relayed == 0
+        assert stage.received()[stage.hosts].max() < BULK  # No node has another's partial yet, so none has the root.
     else:
         assert stage.received()[DRIVER] < 0.05 * BULK
 

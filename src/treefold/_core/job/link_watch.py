@@ -8,6 +8,7 @@ from ..blocks import TREES
 from ..messages import DRIVER, NodeId, Status
 
 CRAWL_SHARE = 0.25  # of the usual rate
+STILL_SHARE = 1 / 64  # for a flow that stood still in its window, as while TCP waits to send again
 WINDOW_S = 0.3
 WINDOW_CHUNKS = 16  # on slow links, a window must be long enough to be more than a few packets' luck
 MOST_RATIO = 8  # data that shrinks more than this does not fill a link, and so says nothing of its rate
@@ -97,7 +98,8 @@ class LinkWatch:
     def crawl_rate(self, culprit: NodeId) -> float:
         """Decoded bytes a second on its whole link, going by the slowest flow into or out of it."""
         flows = [key for key, window in self._windows.items() if culprit in (key[0], window.source)]
-        return 2 * min(self._rates[key].decoded for key in flows if self._crawls(key))
+        slowest = min(self._rates[key].decoded for key in flows if self._crawls(key))
+        return 2 * (slowest or STILL_SHARE * self._usual.decoded)
 
     def forget(self, node: NodeId) -> None:
         for tree in TREES:
