@@ -27,3 +27,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `dataset_of_a_renamed_file_reads_the_new_one`, `fresh_dataset_is_taken_for_a_replaced_one` | `xarray_files` cannot tell which descriptor is a handle's. A renamed file's link is not "(deleted)", and only the latest handle is trusted. No fix has been tried. | HDF5 shares a descriptor among handles, so counting will not do. `H5Fget_name` and `H5Fget_vfd_handle` give each open file's first path and its descriptor. |
 | `package_installed_in_a_session_is_refused` | `_Installed._in_use` takes `__version__` for the build of what was installed since the process began. The script's second half is mended. | Compare normalised versions. One that lags needs the time of the import. |
 | `import_may_not_remove_its_own_file` | `Guard._made` does not know the file that `shm_open` has made. The script's first half is mended, [where there is a tracer](bugs/program-of-an-import-kept-its-lock.md). | Ask the tracer, whose `_own` must first be parted from the databases that it spares. |
+| `input_behind_a_failed_call_resumes_stale` | The recorder guesses before a rename whether it will fail, and misses `EXDEV` and `ENOTDIR`. | When the file is next used, check that its inode has changed. |
+| `resumed_caller_waits_although_a_node_is_free` | A job that has lost its promise of memory still says "fetching", so the driver keeps that node as a relay. | Have it say that it waits. |
+| `key_that_hashes_only_numbers_is_refused` | With no recipe, every field has to be a number, also those that are not hashed. | Look only at the fields that the expression names. |
+| `node_counts_on_a_mapped_block` | Not traced. `WorkerTable.assign` forgets a job that is no longer admitted, which the worker may not have unloaded. | Forget it when the worker has. |

@@ -6,3 +6,4 @@
 - **Attempts that failed:** none.
 - **Cost:** such a value is a form of version 2. Keys that an earlier release saved keep their numbers.
 - **Test:** `tests/checkpoints/test_format.py::test_a_key_that_keeps_its_hash_is_found_under_another_seed`
+- **Later:** another tester showed a key with a field that is `None`, whose hash is an address before Python 3.12. Its recipe is now saved too.

@@ -162,7 +162,7 @@ STATIONS = """
 import operator, sys, treefold
 class Station:
     def __init__(self, name, line):
-        self.name, self.line = name, line
+        self.name, self.line, self.shot = name, line, None
         self._hash = {}
     def __hash__(self):
         return self._hash
@@ -178,7 +178,9 @@ else:
 """
 
 
-@pytest.mark.parametrize("kept", ["hash(name)", "hash(('station', line, name))", "hash(repr(self))"])
+@pytest.mark.parametrize(
+    "kept", ["hash(name)", "hash(('station', line, name))", "hash(repr(self))", "hash((line, self.shot))"]
+)
 def test_a_key_that_keeps_its_hash_is_found_under_another_seed(tmp_path, kept):
     (script := tmp_path / "stations.py").write_text(STATIONS.format(kept))
     for seed in "12":

@@ -4,6 +4,7 @@ import atexit
 import functools
 import gzip
 import importlib
+import logging.handlers
 import operator
 import os
 import secrets
@@ -99,7 +100,16 @@ def words_of(path):
     return gzip.decompress(path.read_bytes()).split()
 
 
+class Records(gzip.GzipFile):
+    pass
+
+
+def as_bytes(opened):
+    return opened, lambda item: opened.write(b"%d " % item)
+
+
 KEPT = {
+    "subclass": (lambda path: as_bytes(Records(path, "wb")), words_of),
     "gzip": (lambda path: as_text(gzip.open(path, "wt")), words_of),  # noqa: SIM115
     "appended": (lambda path: as_text(gzip.open(path, "at")), words_of),  # noqa: SIM115
     "zipfile": (lambda path: as_members(zipfile.ZipFile(path, "w")), lambda path: zipfile.ZipFile(path).namelist()),
@@ -204,6 +214,19 @@ def test_another_jobs_item_neither_holds_up_a_file_nor_takes_it_along_when_cance
         (tmp_path / "go").touch()
         assert writing.result() == 1
     assert written(folder) == [0, 1]
+
+
+def test_records_that_logging_buffers_are_written(folder):
+    def log(item):
+        if not (logger := logging.getLogger("buffered shots")).handlers:
+            target = logging.FileHandler(f"{folder}/{os.getpid()}")
+            logger.addHandler(logging.handlers.MemoryHandler(100, target=target))
+        logger.warning("%d", item)
+        return item
+
+    with treefold.Cluster.local(workers=2) as cluster:
+        assert cluster.map_reduce(log, operator.add, range(6)) == 15
+    assert written(folder) == [*range(6)]
 
 
 def test_no_worker_holds_a_file_that_a_library_has_kept(warm, folder):

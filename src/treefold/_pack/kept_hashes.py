@@ -144,7 +144,7 @@ def recipes_to_save(obj: Any) -> dict[str, tuple[str, tuple[int, ...]]]:
         kept = _Hash(obj, number)
         if (recipe := kept.recipe()) is None:
             found |= {name: (show.__name__, ())} if (show := kept.showing()) else {}
-        elif not _is_numbers(kept.terms_of(recipe)):
+        elif not _is_numbers(kept.terms_of(recipe), or_none=False):  # Before 3.12 its hash is its address.
             found[name] = next(how for how, combine in _COMBINES.items() if combine is recipe[0]), recipe[1]
     return found
 
@@ -271,10 +271,10 @@ _COMBINES: dict[str, _Combine] = {"one": _of_the_first, "tuple": hash, "xor": _o
 _SHOWS: dict[str, Callable[[Any], str]] = {"repr": repr, "str": str}
 
 
-def _is_numbers(value: Any) -> bool:
+def _is_numbers(value: Any, *, or_none: bool = True) -> bool:
     if isinstance(value, tuple | list | set | frozenset):
-        return all(map(_is_numbers, value))
-    return value is None or isinstance(value, numbers.Number)
+        return all(_is_numbers(each, or_none=or_none) for each in value)
+    return (or_none and value is None) or isinstance(value, numbers.Number)
 
 
 def _under_the_same_seed(number: int, probe: int, kind: str) -> int:

@@ -4,7 +4,6 @@ import atexit
 import contextlib
 import fcntl
 import functools
-import inspect
 import io
 import os
 import stat
@@ -124,4 +123,5 @@ class OpenFiles:
 
 def _is_a_librarys(obj: Any) -> bool:
     """The user's own `close` may also clear away files that the caller has yet to read."""
-    return is_library_module(type(obj).__module__) and not inspect.ismodule(obj)
+    owner = next((kind for kind in type(obj).__mro__ if "close" in vars(kind)), None)
+    return bool(owner and is_library_module(owner.__module__))

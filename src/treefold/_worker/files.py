@@ -4,6 +4,7 @@ import builtins
 import contextlib
 import functools
 import io
+import logging
 import sys
 import weakref
 from typing import Any
@@ -34,7 +35,15 @@ def install() -> None:
 
 def flush_all() -> None:
     """A worker may be killed at any time after its task, and then nothing flushes them."""
-    for file in filter(None, (sys.__stdout__, sys.__stderr__, *_written)):
+    for file in filter(None, (*_buffered_logs(), sys.__stdout__, sys.__stderr__, *_written)):
         with contextlib.suppress(OSError, ValueError):
             file.flush()
     flush_c_streams()
+
+
+def _buffered_logs() -> list[Any]:
+    """Those that `logging.shutdown` would write to a file."""
+    kind = getattr(sys.modules.get("logging.handlers"), "MemoryHandler", ())
+    handlers: list[Any] = [each() for each in vars(logging)["_handlerList"].copy()] if kind else []
+    buffers: list[Any] = [each for each in handlers if isinstance(each, kind)]
+    return [each for each in buffers if each.flushOnClose and isinstance(each.target, logging.FileHandler)]
