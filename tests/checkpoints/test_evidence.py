@@ -469,6 +469,26 @@ OUTPUTS = {
 }
 
 
+def test_an_output_folder_that_another_has_made_a_moment_later_is_no_input(run):
+    """As when two workers call `makedirs` at once."""
+    body = """
+import threading, time
+def make_when_asked():
+    while not os.path.exists("asked"):
+        time.sleep(0.01)
+    os.makedirs("out", exist_ok=True)
+threading.Thread(target=make_when_asked, daemon=True).start()
+def fn(i):
+    while not os.path.exists("out"):
+        open("asked", "w").close()
+        time.sleep(0.01)
+    open(f"out/{i}", "w").close()
+    return 1
+"""
+    run(body)
+    assert run(body) == (9, 9), run.said
+
+
 @pytest.mark.parametrize("how", OUTPUTS)
 def test_an_output_is_no_input(run, tmp_path, how):
     def write_all():

@@ -19,7 +19,9 @@ from tests.memory.gauge import wait_until
 from tests.nodes.test_connections import free_address, joined_node
 from treefold._core.timings import REGISTER_S
 from treefold._driver import links
+from treefold._node.membership import Membership
 from treefold._supervision.protocol import Fork
+from treefold._wire.protocol import Members, Register
 
 NODE = [sys.executable, "-m", "treefold", "node", "--workers=1", "--memory=1GB"]
 
@@ -186,3 +188,12 @@ def test_a_zygote_takes_orders_while_its_node_reads_nothing(tmp_path):
         for worker in range(40):
             socket.send_fds(ours, [msgspec.msgpack.encode(Fork(worker, []))], [nothing.fileno()] * 5)
         assert msgspec.msgpack.decode(ours.recv(256))
+
+
+def test_a_new_member_hears_of_those_that_its_seed_only_knows_of():
+    """Its seed may be lost before either has registered anywhere else."""
+    seed = Membership(None, lambda _: None)
+    seed.address, seed._lists = "second:1", {"first:1": Members(1, ["first:1", "second:1", "third:1"])}
+    heard = seed.register(Register("new:1", 0))
+    assert "third:1" in heard.addresses
+    assert seed.register(Register("new:1", heard.checksum)).addresses == ["new:1", "second:1"]

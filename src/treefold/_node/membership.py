@@ -69,12 +69,12 @@ class Membership:
                 self._lost_seeds.discard(each)
 
     def register(self, request: Register) -> Members:
-        """A member gets only first-hand entries, so that lists passed in a circle cannot keep the dead alive."""
+        """After its first list a member gets only first-hand entries, or lists in a circle would keep the dead."""
         with self._lock:
             if self._registered.pop(request.address, None) is None:
                 self._listings.clear()
             self._registered[request.address] = time.monotonic()
-            return self._listing(request.known, with_hearsay=False)
+            return self._listing(request.known, with_hearsay=not request.known)
 
     def everyone(self, known: int) -> Members:
         with self._lock:

@@ -80,6 +80,8 @@ class Recorder:
         """By real path, the files that this task would have made, had they not been there, and has found empty."""
         self._unwritten: dict[str, str] = {}
         """By real path, the states of the files that this task has opened for updating, and may only be reading."""
+        self._not_found: set[str] = set()
+        """The real paths that this task has looked for in vain."""
         self._devices: dict[int, bool] = {}
         self._inotify: int | None = None
         self._updating: dict[int, Event] = {}
@@ -173,6 +175,7 @@ class Recorder:
         else:
             self._take_reads()
             self._seen.clear()
+            self._not_found.clear()
             descriptors = os.listdir(f"/proc/{thread}/fd") if self._blank or self._unwritten else ()
             still_open = {path_of(thread, int(each)) for each in descriptors}  # A later task may fill those.
             blank = [real for real in self._blank if not self._tell_if_filled(real)]
@@ -208,6 +211,10 @@ class Recorder:
                 self._write(Event(BLANK, path, MISSING))
                 if state != MISSING and how == "read":
                     return
+        if state == MISSING and how == "looked":
+            self._not_found.add(real)
+        elif self._not_found and (may_create or how in ("emptied", "wrote")):
+            self._note_new_folders_above(real)
         if state == MISSING and may_create:
             how = "emptied"
         if not self._own.is_news(how, real, state, is_sure=not takes_what_is_there):
@@ -226,6 +233,12 @@ class Recorder:
             self._take_reads()
             self._updating = {watch: each for watch, each in self._updating.items() if each.real != real}
         self._write(event._replace(how="read") if how == "updating" and not self._awaits_a_read(event) else event)
+
+    def _note_new_folders_above(self, output: str) -> None:
+        """Another worker may have made one between our look and the task's own, so that the task did not."""
+        for folder in filter(os.path.isdir, self._not_found.intersection(map(str, PurePath(output).parents))):
+            self._not_found.remove(folder)
+            self._write(Event("wrote", folder, real=folder))
 
     def _tell_if_filled(self, real: str) -> bool:
         if is_filled := bool(self._blank.get(real)) and not is_blank(look_at(real)[0]):
