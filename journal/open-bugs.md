@@ -31,3 +31,4 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `resumed_caller_waits_although_a_node_is_free` | A job that has lost its promise of memory still says "fetching", so the driver keeps that node as a relay. | Have it say that it waits. |
 | `key_that_hashes_only_numbers_is_refused` | With no recipe, every field has to be a number, also those that are not hashed. | Look only at the fields that the expression names. |
 | `node_counts_on_a_mapped_block` | Not traced. `WorkerTable.assign` forgets a job that is no longer admitted, which the worker may not have unloaded. | Forget it when the worker has. |
+| `on_error_fails_with_few_good_items` | Not traced. It failed in one run of ten, at a load of about 50. | Find which rule gives the verdict before a sound item has been tried. |
