@@ -88,6 +88,29 @@ def test_a_module_that_only_workers_import_is_read_again_when_edited(cluster, wr
         assert each(cluster, through_a_library) == value
 
 
+@pytest.mark.parametrize(
+    ("first", "then"),
+    [
+        ("second/moving/data.txt", "second/moving.py"),
+        ("second/moving/data.txt", "second/moving/__init__.py"),
+        ("second/moving.py", "second/moving/__init__.py"),
+        ("second/moving.py", "first/moving.py"),
+    ],
+)
+def test_a_name_that_has_come_to_mean_another_file(cluster, write_module, monkeypatch, tmp_path, first, then):
+    def fn():
+        import moving
+
+        return getattr(moving, "VALUE", 1)
+
+    for folder in "second", "first":
+        (tmp_path / folder).mkdir()
+        monkeypatch.syspath_prepend(tmp_path / folder)
+    for value, name in enumerate([first, then], 1):
+        write_module(name, f"VALUE = {value}")
+        assert each(cluster, fn) == value
+
+
 def test_only_an_edit_or_a_thread_count_replaces_workers(packed, write_module):
     before = packed(int, max, range(2)).environment
     write_module("another.py", "def fn(i): return i")

@@ -54,7 +54,7 @@ class _Entry(NamedTuple):
 
     def is_current(self, name: str) -> bool:
         spec = getattr(sys.modules.get(name), "__spec__", None)
-        return spec is self.loaded_spec and (spec is not None or _stamp(self.file.path) == self.stamp)
+        return spec is self.loaded_spec and (spec is not None or _stamp(_find_spec(name)) == self.stamp)
 
 
 class _Catalogue:
@@ -151,12 +151,15 @@ class _Catalogue:
         return known
 
 
-def _stamp(path: str | None) -> object:
-    """It changes when the file does, or when the module's name may have come to mean another."""
+def _stamp(spec: ModuleSpec | None) -> object:
+    """It changes when the file does, or when the module's name has come to mean another."""
+    if spec is None:
+        return None
+    version = None
     with contextlib.suppress(OSError):
-        status = os.stat(path or "")
-        return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns, [*map(os.path.abspath, sys.path)]
-    return None
+        status = os.stat(spec.origin or "")
+        version = status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+    return spec.origin, list(spec.submodule_search_locations or ()), version, [*map(os.path.abspath, sys.path)]
 
 
 def _find_spec(name: str) -> ModuleSpec | None:
@@ -186,7 +189,7 @@ def _find_spec(name: str) -> ModuleSpec | None:
 def _read(name: str, spec: ModuleSpec) -> _Entry:
     path = spec.origin if spec.has_location else None
     folders = None if spec.submodule_search_locations is None else list(spec.submodule_search_locations)
-    file, stamp = ModuleFile(path, folders, b"", name in sys.modules, False), _stamp(path)
+    file, stamp = ModuleFile(path, folders, b"", name in sys.modules, False), _stamp(spec)
     imports: set[str] = set()
     defined: set[types.CodeType] = set()
     registered: tuple[str, ...] = ()
