@@ -5,5 +5,5 @@
 - **Cause:** xarray pickles an open file as its path.
 - **Fix:** If the caller's descriptors show that the open file is no longer at that path, a worker that reads it raises `NotSerializable`. Loaded values still travel.
 - **Attempts that failed:** None.
-- **Cost:** A listing of the descriptors for each open file. While a replaced file is open, only the latest handle of that path may be read. An old file that was renamed is not noticed once the new one is open too.
+- **Cost:** A listing of the descriptors for each open file. It [mistook some handles](xarray-handles-were-told-apart-by-guess.md).
 - **Test:** `tests/usercode/test_handles.py::test_xarray_never_reads_the_file_that_replaced_its_own`

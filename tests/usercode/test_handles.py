@@ -108,23 +108,29 @@ def test_a_part_of_an_hdf5_file_that_cannot_be_opened_again(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("old_name", [None, "kept.nc"])
-def test_xarray_never_reads_the_file_that_replaced_its_own(cluster, tmp_path, old_name):
+@pytest.mark.parametrize(
+    ("engine", "form"), [("netcdf4", "NETCDF4"), ("netcdf4", "NETCDF3_64BIT"), ("scipy", "NETCDF3_64BIT")]
+)
+def test_xarray_never_reads_the_file_that_replaced_its_own(cluster, tmp_path, old_name, engine, form):
     xr, path = pytest.importorskip("xarray"), tmp_path / "model.nc"
     pytest.importorskip("netCDF4")
-    xr.Dataset({"v": ("x", np.arange(4.0))}).to_netcdf(path)
-    xr.Dataset({"v": ("x", np.arange(4.0) + 10)}).to_netcdf(tmp_path / "next.nc")
-    with xr.open_dataset(path) as old:
+    pytest.importorskip("scipy")
+    xr.Dataset({"v": ("x", np.arange(4.0))}).to_netcdf(path, format=form)
+    xr.Dataset({"v": ("x", np.arange(4.0) + 10)}).to_netcdf(tmp_path / "next.nc", format=form)
+    with xr.open_dataset(path, engine=engine) as reopened, xr.open_dataset(path, engine=engine) as old:
         same_as_the_loop(cluster, lambda i: old["v"][i])
+        reopened.close()
         if old_name:
             os.rename(path, tmp_path / old_name)
         os.replace(tmp_path / "next.nc", path)
-        with pytest.raises(treefold.NotSerializable, match="replaced"):
-            same_as_the_loop(cluster, lambda i: old["v"][i])
-        with xr.open_dataset(path) as new:
-            same_as_the_loop(cluster, lambda i: new["v"][i])
-            if not old_name:
-                with pytest.raises(treefold.NotSerializable, match="replaced"):
-                    same_as_the_loop(cluster, lambda i: old["v"][i])
+        for _ in range(2):  # The second time, the new file is open too.
+            with pytest.raises(treefold.NotSerializable, match="replaced"):
+                same_as_the_loop(cluster, lambda i: old["v"][i])
+            same_as_the_loop(cluster, lambda i: reopened["v"][i])
+        with xr.open_dataset(path, engine=engine) as new:
+            same_as_the_loop(cluster, lambda i: new["v"][i] + reopened["v"][i])
+            with pytest.raises(treefold.NotSerializable, match="replaced"):
+                same_as_the_loop(cluster, lambda i: old["v"][i])
             old.load()
             same_as_the_loop(cluster, lambda i: new["v"][i] - old["v"][i])
 

@@ -7,6 +7,7 @@ import sys
 from typing import Any
 
 from treefold._errors import NotSerializable
+from treefold._libraries.netcdf_handles import descriptor_of
 
 _KEEP_A_DESCRIPTOR = ("netCDF4", "h5netcdf")
 
@@ -36,6 +37,28 @@ def _refuse(path: Any, *_: Any, **__: Any) -> None:
 def _has_a_replaced_file_open(manager: Any) -> bool:
     if manager._key not in manager._cache or not (path := _path_in(manager._key)) or not os.path.isdir("/proc/self/fd"):
         return False
+    if (descriptor := _descriptor_of(manager)) is not None:
+        return not _is_at(path, f"/proc/self/fd/{descriptor}")
+    return _seems_replaced(manager, path)
+
+
+def _descriptor_of(manager: Any) -> int | None:
+    """Each of xarray's own engines can be asked."""
+    with contextlib.suppress(KeyError, AttributeError, OSError, ValueError):
+        file = manager._cache[manager._key]
+        engine = {kind.__module__.partition(".")[0] for kind in type(file).__mro__}
+        if "netCDF4" in engine and not manager._kwargs.get("diskless"):
+            with sys.modules["xarray.backends.locks"].HDF5_LOCK:
+                return descriptor_of(file)
+        if "h5netcdf" in engine and file._h5file.driver == "sec2":
+            return int(file._h5file.id.get_vfd_handle())
+        if "scipy" in engine:
+            return int(file.fp.fileno())
+    return None
+
+
+def _seems_replaced(manager: Any, path: str) -> bool:
+    """By all of this process's descriptors."""
     links = _descriptors()
     has_the_old = f"{path} (deleted)" in links.values()
     if path not in links.values():

@@ -1,0 +1,51 @@
+"""Finds the descriptor that a netCDF4 dataset reads, for which the library has no function.
+
+Its C structures are read through /proc, so that another layout gives no answer, and no crash.
+"""
+
+import contextlib
+import ctypes
+import os
+import struct
+import sys
+from typing import Any
+
+_DISPATCH_DATA, _NCIOP, _FD = 16, 16, 4
+"""The places of `NC.dispatchdata`, `NC3_INFO.nciop` and `ncio.fd`."""
+_FILE_INFO_BYTES = 512
+"""`NC_FILE_INFO_T` is shorter. Near its end it points to a structure that begins with HDF5's identifier."""
+_H5I_FILE, _H5I_TYPE_SHIFT = 1, 56
+
+
+def descriptor_of(dataset: Any) -> int | None:
+    """No other thread may be in the library."""
+    if not dataset.isopen():
+        return None
+    with contextlib.suppress(OSError, AttributeError, OverflowError), open("/proc/self/mem", "rb", 0) as memory:
+        library, handle = ctypes.PyDLL(sys.modules["netCDF4._netCDF4"].__file__), ctypes.c_void_p()
+        if library.NC_check_id(dataset._grpid, ctypes.byref(handle)) or not handle.value:
+            return None
+        info = _read(memory, handle.value + _DISPATCH_DATA)
+        if dataset.disk_format == "NETCDF3":
+            descriptor = _read(memory, _read(memory, info + _NCIOP) + _FD, "i")
+            return descriptor if os.pread(descriptor, 3, 0) == b"CDF" else None
+        for place in range(info, info + _FILE_INFO_BYTES, 8) if dataset.disk_format == "HDF5" else ():
+            file = ctypes.c_int64(_read(memory, _read(memory, place)))
+            if file.value >> _H5I_TYPE_SHIFT == _H5I_FILE and library.H5Iis_valid(file) > 0:
+                return _of_hdf5(library, file)
+    return None
+
+
+def _of_hdf5(library: Any, file: ctypes.c_int64) -> int | None:
+    """Only the usual driver's handle is a descriptor."""
+    handle = ctypes.POINTER(ctypes.c_int)()
+    if library.H5Fget_vfd_handle(file, ctypes.c_int64(0), ctypes.byref(handle)) < 0 or not handle:
+        return None
+    return handle.contents.value if os.path.isfile(f"/proc/self/fd/{handle.contents.value}") else None
+
+
+def _read(memory: Any, address: int, kind: str = "q") -> int:
+    """0 where nothing is mapped."""
+    with contextlib.suppress(OSError, OverflowError, struct.error):
+        return int(struct.unpack(kind, os.pread(memory.fileno(), struct.calcsize(kind), address))[0])
+    return 0
