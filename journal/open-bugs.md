@@ -24,7 +24,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `outputs_that_fn_makes_stop_a_resume` | h5py's second open, which creates the file, is already in `Recorder._seen`. `OwnFiles.add_link` does not cancel the failed look before it. | Both are easy to cancel, but mend the row above first: otherwise a corrected file or link resumes stale. |
 | `linked_input_of_a_stale_copy_is_used` | A hard link or `chmod` moves the ctime, so `Looks._is_the_jobs` takes the stale file for the job's. | Go by the tracer's list of what was written. The mtime will not do, because of `cp -p`. |
 | `unnamed_time_or_size_resumes_stale` | `stat()[8]` names no time, and the tracer does not stop at `lseek`. | Stop at an `lseek` from the end, and count it as a look. None for the index. |
-| `package_installed_in_a_session_is_refused` | `_Installed._in_use` takes `__version__` for the build of what was installed since the process began. The script's second half is mended. | Compare normalised versions. One that lags needs the time of the import. |
 | `import_may_not_remove_its_own_file` | `Guard._made` does not know the file that `shm_open` has made. The script's first half is mended, [where there is a tracer](bugs/program-of-an-import-kept-its-lock.md). | Ask the tracer, whose `_own` must first be parted from the databases that it spares. |
 | `input_behind_a_failed_call_resumes_stale` | The recorder guesses before a rename whether it will fail, and misses `EXDEV` and `ENOTDIR`. | When the file is next used, check that its inode has changed. |
 | `resumed_caller_waits_although_a_node_is_free` | A job that has lost its promise of memory still says "fetching", so the driver keeps that node as a relay. | Have it say that it waits. |

@@ -5,5 +5,5 @@
 - **Cause:** Only the job that saw an import fail knew of it.
 - **Fix:** A worker notes what is installed on the search path when an import fails, and is replaced before its next job if that has changed.
 - **Attempts that failed:** None.
-- **Cost:** Any install replaces such a worker. Not covered: a worker that still holds another job, and a warm worker on a node that lacks the package, beside nodes that have it. Neither tells the next job what it did without.
+- **Cost:** Any install replaces such a worker. It [missed three cases](later-job-was-not-told-of-a-missing-package.md).
 - **Test:** `tests/usercode/test_upgrades.py::test_a_worker_that_did_without_a_package_is_replaced_once_that_is_installed`

@@ -40,6 +40,11 @@ def build_of(distribution: importlib.metadata.Distribution) -> str:
     return f"{distribution.version} (build {digest})" if files else distribution.version
 
 
+def build_in(folder: str, name: str) -> str:
+    """It is empty if the folder has no such distribution."""
+    return next(map(build_of, importlib.metadata.distributions(name=name, path=[folder])), "")
+
+
 def is_same_build(ours: str, theirs: str) -> bool:
     return ours == theirs or ours == theirs.partition(" (")[0] or theirs == ours.partition(" (")[0]
 

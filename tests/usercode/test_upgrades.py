@@ -19,15 +19,47 @@ import pytest
 import treefold
 
 
-def install(site, version):
+def install_files(site, name, version, files):
     site.mkdir(exist_ok=True)
-    for old in site.glob("wavelib-*"):
+    before = site.stat().st_mtime_ns
+    for old in site.glob(f"{name}-*"):
         shutil.rmtree(old)
-    (site / "wavelib.py").write_text(f"BUILD = {version}")
-    (info := site / f"wavelib-{version}.dist-info").mkdir()
-    (info / "METADATA").write_text(f"Metadata-Version: 2.1\nName: wavelib\nVersion: {version}\n")
-    (info / "RECORD").write_text("wavelib.py,,\n")
-    os.utime(site, ns=(version * 10**9,) * 2)  # The file system's clock may not have moved.
+    for path, text in files.items():
+        (site / path).parent.mkdir(exist_ok=True)
+        (site / path).write_text(text)
+    (info := site / f"{name}-{version}.dist-info").mkdir()
+    (info / "METADATA").write_text(f"Metadata-Version: 2.1\nName: {name}\nVersion: {version}\n")
+    (info / "RECORD").write_text("".join(f"{path},,\n" for path in files))
+    os.utime(site, ns=(before + 10**9,) * 2)  # The file system's clock may not have moved.
+
+
+def install(site, version):
+    install_files(site, "wavelib", version, {"wavelib.py": f"BUILD = {version}"})
+
+
+def install_front(site):
+    text = "try:\n    from wavelib import BUILD\nexcept ImportError:\n    BUILD = 0"
+    install_files(site, "front", 1, {"front.py": text})
+
+
+def fronts_build(_):
+    import front
+
+    return collections.Counter([front.BUILD])
+
+
+def meeting(folder, count):
+    """An `fn` that goes on once so many workers have begun it, and is too slow for one to overtake another."""
+
+    def fn(item):
+        build = fronts_build(item)
+        os.makedirs(folder / str(os.getpid()), exist_ok=True)
+        while len(os.listdir(folder)) < count:
+            time.sleep(0.01)
+        time.sleep(0.1)
+        return build
+
+    return fn
 
 
 @pytest.fixture
@@ -179,15 +211,92 @@ def test_a_worker_that_did_without_a_package_is_replaced_once_that_is_installed(
         return front.BUILD, os.getpid()
 
     node = start_node(site := tmp_path / "site")
-    (site / "front.py").write_text("try:\n    from wavelib import BUILD\nexcept ImportError:\n    BUILD = 0")
-    (info := site / "front-1.dist-info").mkdir()
-    (info / "METADATA").write_text("Metadata-Version: 2.1\nName: front\nVersion: 1\n")
-    (info / "RECORD").write_text("front.py,,\n")
+    install_front(site)
     with treefold.Cluster(node.address) as cluster:
         build, worker = cluster.map_reduce(fn, max, range(1))
         assert cluster.map_reduce(fn, max, range(1)) == (build, worker) == (0, worker)
         install(site, 1)
         assert cluster.map_reduce(fn, max, range(1))[0] == 1
+
+
+@pytest.mark.filterwarnings("ignore:.*wavelib is")
+def test_a_warm_worker_that_did_without_a_package_does_not_mix_with_nodes_that_have_it(start_node, tmp_path):
+    for name in "with", "without":
+        install_front(tmp_path / name)
+    install(tmp_path / "with", 1)
+    addresses = [start_node(tmp_path / name).address for name in ("with", "without")]
+    with treefold.Cluster(addresses, min_nodes=2) as cluster:
+        for call in "first", "second":
+            assert cluster.map_reduce(meeting(tmp_path / call, 2), operator.add, range(8)) in ({0: 8}, {1: 8})
+
+
+def test_a_worker_that_did_without_a_package_is_replaced_for_a_caller_that_adds_it(start_node, tmp_path, monkeypatch):
+    install_front(site := tmp_path / "site")
+    install(tmp_path / "extra", 1)
+    with treefold.Cluster(start_node(site).address) as cluster:
+        assert cluster.map_reduce(fronts_build, operator.add, range(2)) == {0: 2}
+        monkeypatch.syspath_prepend(tmp_path / "extra")
+        assert cluster.map_reduce(fronts_build, operator.add, range(2)) == {1: 2}
+
+
+@pytest.mark.filterwarnings("ignore:.*wavelib is")
+def test_a_worker_that_holds_another_job_tells_what_it_did_without(start_node, tmp_path):
+    install_front(site := tmp_path / "site")
+    (workers := tmp_path / "first").mkdir()
+    with treefold.Cluster([start_node(site).address for _ in range(2)], min_nodes=2) as cluster:
+        other = cluster.submit(meeting(workers, 2), operator.add, range(10**5))
+        while len(os.listdir(workers)) < 2:
+            time.sleep(0.01)
+        install(site, 1)
+        os.kill(int(os.listdir(workers)[0]), signal.SIGKILL)
+        try:
+            assert cluster.map_reduce(meeting(tmp_path / "second", 2), operator.add, range(8)) in ({0: 8}, {1: 8})
+        finally:
+            other.cancel()
+
+
+@pytest.mark.parametrize("upgraded", ["wavelib", "another"])
+def test_a_part_of_a_package_that_is_loaded_after_an_upgrade(start_node, gate, tmp_path, upgraded):
+    def install_in_parts(name, version):
+        files = {f"{name}/{part}.py": f"BUILD = {version}" for part in ("__init__", "late")}
+        install_files(tmp_path / "site", name, version, files)
+
+    def fn(i):
+        return pause(i) + collections.Counter([importlib.import_module("wavelib.late").BUILD] if i > 2 else [])
+
+    install_in_parts("wavelib", 1)
+    pause = pausing_at(2, tmp_path)
+    with treefold.Cluster(start_node(tmp_path / "site").address) as cluster:
+        job = cluster.submit(fn, operator.add, range(8))
+        paused_worker(job, tmp_path)
+        install_in_parts(upgraded, 2)
+        gate.close()
+        if upgraded == "wavelib":
+            with pytest.raises(treefold.EnvironmentMismatch, match="wavelib became 2 there"):
+                job.result()
+        else:
+            assert job.result() == {1: 13}
+
+
+@pytest.mark.parametrize(
+    ("loaded", "installed", "is_upgraded"),
+    [("1.0-beta.1", "1.0b1", False), ("2024.01.5", "2024.1.5", False), ("0.9", "1.0", False), ("1.1", "1.10", True)],
+)
+def test_a_package_that_was_installed_after_the_caller_began(
+    start_node, tmp_path, monkeypatch, request, loaded, installed, is_upgraded
+):
+    """Its `__version__` is then all that shows whether it was loaded before."""
+    text = f"__version__ = {loaded!r}" if loaded == "0.9" else f"__version__ = str({loaded!r})"
+    install_files(site := tmp_path / "site", "wavelib", loaded if is_upgraded else installed, {"wavelib.py": text})
+    monkeypatch.syspath_prepend(site)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    wavelib = importlib.import_module("wavelib")
+    request.addfinalizer(lambda: sys.modules.pop("wavelib"))
+    if is_upgraded:
+        install_files(site, "wavelib", installed, {"wavelib.py": f"__version__ = {installed!r}"})
+    refusal = pytest.raises(treefold.EnvironmentMismatch, match=r"1\.10 there and 1\.1 here")
+    with treefold.Cluster(start_node(site).address) as cluster, refusal if is_upgraded else contextlib.nullcontext():
+        assert cluster.map_reduce(lambda _: wavelib.__version__, max, range(2)) == loaded
 
 
 def test_a_package_that_is_upgraded_and_reloaded_is_the_new_build(start_node, tmp_path, monkeypatch, request):

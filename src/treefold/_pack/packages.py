@@ -29,6 +29,7 @@ SCRIPT_NAMES = (SCRIPT, "__mp_main__")
 """The second is its name in a process that `multiprocessing` has spawned."""
 _INSIDE_A_PACKAGE = re.compile(r"/(site|dist)-packages/[^/.]+/.")
 _TOP_OF_A_FILE = re.compile(r"^\w+(?=[/.])", re.MULTILINE)
+_SPELLINGS = {"alpha": "a", "beta": "b", "c": "rc", "pre": "rc", "preview": "rc", "r": "post", "rev": "post"}
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 
 
@@ -244,12 +245,35 @@ class _Installed:
     def _in_use(self, name: str, top: str, on_disk: str) -> str:
         own = getattr(sys.modules.get(top), "__dict__", {}).get("__version__")
         # It may have been loaded before anything looked, and replaced since. Otherwise `__version__` is no guide.
-        is_other = isinstance(own, str) and not on_disk.startswith(own.partition("+")[0])
-        return str(own) if is_other and self._installed_at(name) > STARTED_AT_NS else on_disk
+        if not isinstance(own, str) or self._installed_at(name) <= STARTED_AT_NS:
+            return on_disk
+        return on_disk if _is_the_version(own, on_disk) or _is_written_in(sys.modules[top], own) else own
 
     def _installed_at(self, name: str) -> int:
         entries = (entry for _, found in self._installs for entry in found)
         return next((at for folder, at in entries if canonical(folder.partition("-")[0]) == name), 0)
+
+
+def _is_the_version(own: str, build: str) -> bool:
+    """It may be spelt otherwise, as PEP 440 allows, or leave out the last numbers."""
+
+    def parts(version: str) -> list[str]:
+        found = re.findall(r"\d+|[a-z]+", re.split(r"\+| \(", version.lower().removeprefix("v"))[0])
+        return [_SPELLINGS.get(each) or each.lstrip("0") for each in found]
+
+    ours = parts(own)
+    return ours == (parts(build) + [""] * len(ours))[: len(ours)]
+
+
+def _is_written_in(module: Any, version: str) -> bool:
+    """Whether the files on disk give it that `__version__` too, as when their author forgot to raise it."""
+    files = [Path(file)] if isinstance(file := vars(module).get("__file__"), str) else []
+    for folder in vars(module).get("__path__", ()):
+        files += [*Path(folder).glob("*version*.py"), *Path(folder).glob("*about*.py")]
+    line = re.compile(rf"""^(__version__|version|VERSION)\b[\w :=]*= *["']{re.escape(version)}["']""", re.MULTILINE)
+    with contextlib.suppress(OSError):
+        return any(line.search(each.read_text(errors="replace")) for each in files if each.suffix == ".py")
+    return False
 
 
 installed = _Installed()

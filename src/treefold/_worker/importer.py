@@ -120,12 +120,14 @@ class _Finder(importlib.abc.MetaPathFinder):
         parent = name.rpartition(".")[0]
         if name in sys.stdlib_module_names and name not in self._files and name not in _SET_UP:
             return None
+        if parent and parent not in self._files:
+            builds.note_submodule(top_of(name))
         may_be_the_users = not parent or parent in self._files or name in LIBRARIES
         if name not in self._files and (may_be_the_users or import_guard.is_traced()):
             spec = find_elsewhere(name, path, self)
             if spec and not is_user_spec(spec):
                 if not parent and name not in sys.stdlib_module_names:
-                    builds.note_import(name)
+                    builds.note_import(spec)
                 if name in _SET_UP and may_be_the_users:
                     return call_after_import(spec, functools.partial(self._set_up, name), _setting_up)
                 is_traced = import_guard.is_traced() and top_of(name) not in sys.stdlib_module_names
