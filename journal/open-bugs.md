@@ -27,6 +27,5 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `import_may_not_remove_its_own_file` | `Guard._made` does not know the file that `shm_open` has made. The script's first half is mended, [where there is a tracer](bugs/program-of-an-import-kept-its-lock.md). | Ask the tracer, whose `_own` must first be parted from the databases that it spares. |
 | `input_behind_a_failed_call_resumes_stale` | The recorder guesses before a rename whether it will fail, and misses `EXDEV` and `ENOTDIR`. | When the file is next used, check that its inode has changed. |
 | `resumed_caller_waits_although_a_node_is_free` | A job that has lost its promise of memory still says "fetching", so the driver keeps that node as a relay. | Have it say that it waits. |
-| `key_that_hashes_only_numbers_is_refused` | With no recipe, every field has to be a number, also those that are not hashed. | Look only at the fields that the expression names. |
 | `node_counts_on_a_mapped_block` | Not traced. `WorkerTable.assign` forgets a job that is no longer admitted, which the worker may not have unloaded. | Forget it when the worker has. |
 | `on_error_fails_with_few_good_items` | Not traced. It failed in one run of ten, at a load of about 50. | Find which rule gives the verdict before a sound item has been tried. |

@@ -4,5 +4,5 @@
 - **Cause:** an object of numbers was taken to hash only numbers, a state that is a list was left alone, and any `__setstate__` was trusted. An attribute named `hash` counted as the built-in.
 - **Fix:** texts within the call of `hash` are terms too, and an object that has such texts and no recipe is refused. A list or tuple state is renewed. A `__setstate__` that only copies is not trusted. Only the global `hash` counts.
 - **Attempts that failed:** none.
-- **Cost:** a text that reaches `hash` through a local variable or another function is not seen if all the fields are numbers. Any other `__setstate__` is still trusted where no recipe fits.
+- **Cost:** any other `__setstate__` is still trusted where no recipe fits.
 - **Test:** `tests/answers/test_kept_hashes.py`

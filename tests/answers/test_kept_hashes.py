@@ -67,6 +67,11 @@ class Channel:
     "of numbers, beside other texts": channel(
         "assert gain < 9, 'gain'; self._hash = hash((gain, 7)); self.station = 0"
     ),
+    "of some numbers, beside a name": channel("self._hash = hash((round(gain, ndigits=3), 7))"),
+    "of some numbers, by a method": channel(
+        "self.note = None; self._hash = hash(self.key())", members="def key(self): return round(self.gain), 7"
+    ),
+    "of some numbers, by a variable": channel("key = (round(gain), 7); self._hash = hash(key)"),
     "that is only a field's name": channel(
         "self.hash, self.size = 'c0ffee', 5 * 10**9", "return hash((self.station, self.size))"
     ),
@@ -144,9 +149,31 @@ def test_other_keys_that_keep_their_hashes(check, program):
         channel("self._hash = hash(station.lower())"),
         channel("self.station = 0; self._hash = hash(f'{self.station}:{gain}')"),
         channel("self._hash = hash(station.lower())", members="def __setstate__(self, new): self.__dict__.update(new)"),
+        channel("self.station = 0; self._hash = hash(str(gain + 1))"),
+        channel("self.station = 0; key = ('channel', gain + 1); self._hash = hash(key)"),
+        channel("self.station = 0; self._hash = hash(self.key())", members="key = lambda self: ('a', self.gain + 1)"),
+        channel("self.station = 0; self._hash = hash((type(self), gain + 1))"),
+        channel("self.station, self.depth = 0, math.nan; self._hash = hash((self.depth, gain + 1))"),
+        channel("name = station; self._hash = hash((gain + 1, name))"),
     ],
-    ids=["a method's result", "numbers as text", "a state that is only copied"],
+    ids=[
+        "a method's result",
+        "numbers as text",
+        "a state that is only copied",
+        "the text of a number",
+        "a tag in a variable",
+        "a tag in a method",
+        "its class",
+        "a NaN",
+        "a parameter by another name",
+    ],
 )
 def test_one_whose_hash_cannot_be_worked_out_again_is_refused(check, text):
     program = Program(text + LOOKING_UP)
     check.refused(program, treefold.NotSerializable, "a Channel keeps its hash in a field")
+
+
+def test_one_that_hashes_none_is_found_or_refused(check):
+    """Before Python 3.12, the hash of None is its address."""
+    text = channel("self.station = None; self._hash = hash((self.station, gain + 1))")
+    check.same(Program(text + LOOKING_UP), unless=treefold.NotSerializable)

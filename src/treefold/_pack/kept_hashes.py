@@ -7,7 +7,6 @@ import contextlib
 import functools
 import inspect
 import itertools
-import numbers
 import operator
 import types
 import weakref
@@ -17,6 +16,7 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._pack.hashed_values import CONTENT, Hashed, find_hashed, unsteady_parts
 from treefold._pack.packages import is_library_module
 from treefold._python.containers import attributes
 from treefold._python.mentions import Mentions, arguments_of, mentions
@@ -32,6 +32,7 @@ _Recipe = tuple[_Combine, tuple[int, ...]]
 
 _fields = weakref.WeakKeyDictionary[type, frozenset[str]]()
 _tags = weakref.WeakKeyDictionary[type, list[str]]()
+_hashed = weakref.WeakKeyDictionary[type, Hashed]()
 _last_recipes = weakref.WeakKeyDictionary[type, _Recipe]()
 
 
@@ -74,6 +75,14 @@ def _methods(kind: Any) -> list[tuple[str, Any]]:
     return [(name, function) for name, member in _members(kind) if (function := _function_in(member))]
 
 
+def _keepers(kind: Any) -> Iterator[Any]:
+    """The methods that may assign a kept hash."""
+    for _, function in _methods(kind):
+        facts = mentions(function.__code__)
+        if not hash_fields(kind).isdisjoint({*facts.assigned, *facts.strings, function.__name__}):
+            yield function
+
+
 def _tags_of(kind: Any) -> list[str]:
     if kind not in _tags:
         _tags[kind] = _find_tags(kind)
@@ -83,18 +92,22 @@ def _tags_of(kind: Any) -> list[str]:
 def _find_tags(kind: Any) -> list[str]:
     """The texts that are no fields, and that its methods put into a hash that they keep."""
     found = []
-    for _, function in _methods(kind):
-        facts = mentions(function.__code__)
-        if not hash_fields(kind).isdisjoint({*facts.assigned, *facts.strings, function.__name__}):
-            for step in arguments_of(function.__code__, "hash"):
-                if step.opname == "LOAD_CONST":
-                    found.append(step.argval)
-                elif step.opname == "LOAD_GLOBAL":
-                    found.append(function.__globals__.get(step.argval))
-                elif step.opname == "LOAD_ATTR":
-                    found.append(inspect.getattr_static(kind, step.argval, None))
+    for function in _keepers(kind):
+        for step in arguments_of(function.__code__, "hash"):
+            if step.opname == "LOAD_CONST":
+                found.append(step.argval)
+            elif step.opname == "LOAD_GLOBAL":
+                found.append(function.__globals__.get(step.argval))
+            elif step.opname == "LOAD_ATTR":
+                found.append(inspect.getattr_static(kind, step.argval, None))
     parts = (part for each in found for part in (each if type(each) is tuple else [each]))
     return [*dict.fromkeys(part for part in parts if type(part) is str)]
+
+
+def _hashed_by(kind: Any) -> Hashed:
+    if kind not in _hashed:
+        _hashed[kind] = find_hashed(kind, _keepers(kind), dict(_methods(kind)))
+    return _hashed[kind]
 
 
 def _may_hash_as_it_loads(kind: Any) -> bool:
@@ -144,7 +157,7 @@ def recipes_to_save(obj: Any) -> dict[str, tuple[str, tuple[int, ...]]]:
         kept = _Hash(obj, number)
         if (recipe := kept.recipe()) is None:
             found |= {name: (show.__name__, ())} if (show := kept.showing()) else {}
-        elif not _is_numbers(kept.terms_of(recipe), or_none=False):  # Before 3.12 its hash is its address.
+        elif [*unsteady_parts(kept.terms_of(recipe))]:
             found[name] = next(how for how, combine in _COMBINES.items() if combine is recipe[0]), recipe[1]
     return found
 
@@ -171,8 +184,8 @@ class _Hash:
 
     def __init__(self, obj: Any, number: int) -> None:
         self._obj, self._number, kept = obj, number, _kept_in(obj)
-        self._fields = [value for name, value in attributes(obj).items() if name not in kept]
-        self._fields += [base(obj) for base in (dict, tuple, list, frozenset) if isinstance(obj, base)]
+        self._fields = {name: value for name, value in attributes(obj).items() if name not in kept}
+        self._fields.update((CONTENT, base(obj)) for base in (dict, tuple, list, frozenset) if isinstance(obj, base))
 
     def recipe(self) -> _Recipe | None:
         kind, terms = type(self._obj), self._terms
@@ -198,7 +211,7 @@ class _Hash:
     def _terms(self) -> list[Any]:
         """Checkpoints name them by their places."""
         kind = type(self._obj)
-        forms = itertools.chain.from_iterable(map(_hashable_forms, self._fields))
+        forms = itertools.chain.from_iterable(map(_hashable_forms, self._fields.values()))
         own = [kind, kind.__name__, *forms][:_MOST_TERMS]
         return [*_tags_of(kind)[:_MOST_TAGS], *own]
 
@@ -210,9 +223,9 @@ class _Hash:
                 return combine, (used,)
         if show := self.showing():
             return hash, (show(obj),)
-        if (all(map(_is_numbers, self._fields)) and not _tags_of(kind)) or _may_hash_as_it_loads(kind):
+        if _may_hash_as_it_loads(kind) or not (samples := _hashed_by(kind).unsteady(kind, self._fields)):
             return int, (self._number,)
-        return _under_the_same_seed, (self._number, hash(__name__), kind.__qualname__)
+        return _if_hashed_alike, (self._number, samples, hash(samples), kind.__qualname__)
 
 
 class _StandIn:
@@ -271,17 +284,11 @@ _COMBINES: dict[str, _Combine] = {"one": _of_the_first, "tuple": hash, "xor": _o
 _SHOWS: dict[str, Callable[[Any], str]] = {"repr": repr, "str": str}
 
 
-def _is_numbers(value: Any, *, or_none: bool = True) -> bool:
-    if isinstance(value, tuple | list | set | frozenset):
-        return all(_is_numbers(each, or_none=or_none) for each in value)
-    return (or_none and value is None) or isinstance(value, numbers.Number)
-
-
-def _under_the_same_seed(number: int, probe: int, kind: str) -> int:
-    if probe != hash(__name__):
+def _if_hashed_alike(number: int, samples: tuple[Any, ...], their_hash: int, kind: str) -> int:
+    if hash(samples) != their_hash:
         raise NotSerializable(
-            f"a {kind} keeps its hash in a field, and strings have other hashes in each process, so it would not be "
-            "found as a key. Work the hash out in __hash__ each time, or give the class a __reduce__ that calls its "
-            "constructor."
+            f"a {kind} keeps its hash in a field, and strings, classes, None and NaN have other hashes in each "
+            "process, so it would not be found as a key. Work the hash out in __hash__ each time, or give the class a "
+            "__reduce__ that calls its constructor."
         )
     return number
