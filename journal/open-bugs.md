@@ -14,18 +14,13 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `jax_trace_of_another_object_is_refused` | A worker knows a stale trace by shapes and literals only. | Send the tokens of static arguments that compare by identity. |
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | None: `scratch=` may list what `fn` reads. |
-| `child_python_that_logs_never_resumes` | Its import system lists the folder again, and only the first listing is known to be that. | Tell it by the next call, which looks at the next folder of the search path. |
 | `exit_handler_that_writes_never_runs` | Other exit handlers may delete what the caller has yet to read. | Refuse a written descriptor that is still open after the closing, unless it is plain. |
 | `seeds_in_a_parallel_kernel_take_the_gil` | Each compiled `seed` is noted through a Python callback. | A native shim that sets a flag. |
 | `stale_jax_trace_goes_unnoticed` | `kept_traces` skips a trace from another context, and what `vmap` lowered is another jaxpr. | Trace again under the trace's own context. |
 | `solvers_log_in_a_work_folder_is_refused` | `made_up` takes every unread file for an output. | One that a later item has overwritten is none. |
 | `reshape_in_a_librarys_object_is_missed` | The watch squeezes a library's small arrays, since scipy broadcasts its bounds on a read. | Spare only a broadcast. |
-| `corrected_file_that_fn_made_resumes_stale` | `inputs_among` drops the failed look and the read, since the same task then made the file. | Keep the state at the task's end of what was looked for, made and read. Work files that later items rewrite must not count, and `shutil.copy` looks first too. |
-| `outputs_that_fn_makes_stop_a_resume` | h5py's second open, which creates the file, is already in `Recorder._seen`. `OwnFiles.add_link` does not cancel the failed look before it. | Both are easy to cancel, but mend the row above first: otherwise a corrected file or link resumes stale. |
 | `linked_input_of_a_stale_copy_is_used` | A hard link or `chmod` moves the ctime, so `Looks._is_the_jobs` takes the stale file for the job's. | Go by the tracer's list of what was written. The mtime will not do, because of `cp -p`. |
-| `unnamed_time_or_size_resumes_stale` | `stat()[8]` names no time, and the tracer does not stop at `lseek`. | Stop at an `lseek` from the end, and count it as a look. None for the index. |
 | `import_may_not_remove_its_own_file` | `Guard._made` does not know the file that `shm_open` has made. The script's first half is mended, [where there is a tracer](bugs/program-of-an-import-kept-its-lock.md). | Ask the tracer, whose `_own` must first be parted from the databases that it spares. |
-| `input_behind_a_failed_call_resumes_stale` | The recorder guesses before a rename whether it will fail, and misses `EXDEV` and `ENOTDIR`. | When the file is next used, check that its inode has changed. |
 | `resumed_caller_waits_although_a_node_is_free` | A job that has lost its promise of memory still says "fetching", so the driver keeps that node as a relay. | Have it say that it waits. |
 | `node_counts_on_a_mapped_block` | Not traced. `WorkerTable.assign` forgets a job that is no longer admitted, which the worker may not have unloaded. | Forget it when the worker has. |
 | `on_error_fails_with_few_good_items` | Not traced. It failed in one run of ten, at a load of about 50. | Find which rule gives the verdict before a sound item has been tried. |

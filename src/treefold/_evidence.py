@@ -24,12 +24,18 @@ LISTINGS = ("listed", "searched")
 """Of a folder that was searched for modules, only those count."""
 BLANK, FILLED = "blank", "filled"
 """A file that an open would have made, and that was missing or empty. One that a task has then filled is an output."""
+MADE = "made"
+"""What a task has left where it had found nothing. It must be as it was left, or gone."""
+REWRITTEN = "rewritten"
+"""The real path of a file that a task found and changed. It is an output, whichever task made it or looked at it."""
+TIMED = "timed"
+"""The user's code has taken a `stat` apart without naming a field."""
 IN_MEMORY = "in memory"
 """Said of a file that was read, if a write through a map need not move its times."""
 PACKAGE = "package"
 """An installed one, of which some process has used a file. Only the worker can tell its version."""
 BYTES, DATE = "bytes", "date"
-CONTENT_OF = {"read": BYTES, "looked": DATE, "dated": DATE}
+CONTENT_OF = {"read": BYTES, "looked": DATE, "dated": DATE, MADE: BYTES}
 """What a way of using a file shows of it. If that is the same, its other times do not matter."""
 CONTENT, PENDING = "content ", "pending"
 _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
@@ -37,8 +43,8 @@ _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
 
 class Use(NamedTuple):
     how: str
-    """One of `LISTINGS`, `BLANK`, `IN_MEMORY`, "read", "looked", "dated" (another process looked), "link", "variable",
-    "library", and "unwatched", whose name says why.
+    """One of `LISTINGS`, `BLANK`, `MADE`, `REWRITTEN`, `TIMED`, `IN_MEMORY`, "read", "looked", "dated" (another process
+    looked), "link", "variable", "library", and "unwatched", whose name says why.
 
     With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
@@ -84,7 +90,7 @@ def inputs_among(events: Iterable[Event], written: set[str], *, is_complete: boo
     uses = []
     for how, name, state, real in used:
         is_a_look = how in ("looked", "dated")
-        if how == BLANK or not (real in written and (is_a_look or state == MISSING)):
+        if not (real and real in written and (is_a_look or state == MISSING)):
             uses.append(
                 Use("read" if how == "updating" or (is_a_look and not is_of_a_file(state)) else how, name, state)
             )
@@ -187,6 +193,8 @@ def state_of(how: str, name: str) -> str:
     with contextlib.suppress(OSError, ValueError):
         if how == "link":
             return os.path.realpath(name)
+        if how == MADE:
+            return _state_as_made(name)
         if how == BLANK:
             return MISSING if is_blank(state := look_at(name)[0]) else state
         if how not in LISTINGS:
@@ -195,6 +203,26 @@ def state_of(how: str, name: str) -> str:
         counted = (each for each in names if how == "listed" or _is_a_module(f"{name}/{each}"))
         return _digest(b"/".join(sorted(map(os.fsencode, counted))))
     return OUT_OF_REACH
+
+
+def entry_of(path: str) -> str:
+    """Without links, but for its last part."""
+    folder, name = os.path.split(path)
+    return os.path.join(os.path.realpath(folder), name)
+
+
+def _state_as_made(path: str) -> str:
+    try:
+        status = os.lstat(path := path.rstrip("/"))
+    except (FileNotFoundError, NotADirectoryError):
+        return MISSING
+    if stat.S_ISLNK(status.st_mode):
+        state = f"a link, {_digest(os.readlink(os.fsencode(path)))}"
+    elif stat.S_ISDIR(status.st_mode):
+        state = state_of("listed", path)
+    else:  # Each further hard link moves the ctime.
+        state = with_any_ctime(times_of(status)) if status.st_nlink > 1 else times_of(status)
+    return state if (real := entry_of(path)) == os.path.normpath(path) else f"{state} -> {real}"
 
 
 def _is_a_module(path: str) -> bool:

@@ -185,6 +185,34 @@ INPUTS = {
             return int(np.loadtxt(f"gain{i * 0}"))
         """,
     ),
+    "a file that a rename from another disk fails to replace": (
+        GAIN,
+        """
+        import contextlib, tempfile
+        def fn(i):
+            with tempfile.NamedTemporaryFile(dir="/dev/shm") as default, contextlib.suppress(OSError):
+                os.rename(default.name, f"gain{i * 0}")
+            return int(np.loadtxt(f"gain{i * 0}"))
+        """,
+    ),
+    "a file that rmdir fails to remove": (
+        GAIN,
+        "fn = lambda i: ctypes.CDLL(None).rmdir(b'gain0') and int(np.loadtxt(f'gain{i * 0}'))",
+    ),
+    "a file that an open fails to make": (
+        late("cache/gain0"),
+        """
+        import contextlib
+        def fn(i):
+            with contextlib.suppress(OSError):
+                open("cache/gain0", "x")
+            return int(np.loadtxt("cache/gain0")) if os.path.exists("cache/gain0") else 1
+        """,
+    ),
+    "the end of a file open for updating": (
+        lambda folder, gain: GAIN(folder, "x" * gain),
+        "fn = lambda i: open(f'gain{i * 0}', 'r+b').seek(0, 2)",
+    ),
     "a folder that is not empty enough to remove": (
         lambda folder, gain: [text(f"shot{i}/{each}")(folder, gain) for i in range(9) for each in range(gain)],
         "fn = lambda i: os.mkdir(f'shot{i}/tmp') or os.removedirs(f'shot{i}/tmp') or len(os.listdir(f'shot{i}'))",
@@ -259,7 +287,7 @@ INPUTS = {
         database_with_a_log,
         """
         def fn(i):
-            subprocess.run([sys.executable, "-Pc", HOLD], check=True)
+            subprocess.run([sys.executable, "-c", HOLD], check=True)
             return sqlite3.connect(f"line{i * 0}.db").execute("select * from t").fetchone()[0]
         HOLD = "import os, sqlite3; rows = sqlite3.connect('line0.db').execute('select * from t'); os._exit(0)"
         """,
@@ -270,6 +298,15 @@ INPUTS = {
     ),
     "another Python's listing": solver("import glob; print(1 + 6 * len(glob.glob('*.layer')))", late("b.layer")),
     "another Python's first listing": solver("import os; print(1 + 6 * ('b' in os.listdir()))", late("b")),
+    "another Python's listing after a look": solver(
+        "import os, sys, string; os.stat(sys.path[0]); print(1 + 6 * ('b' in os.listdir(sys.path[0]))); import json",
+        late("b"),
+    ),
+    "another Python's last listing": solver(
+        "import os, sys, string; os.stat(sys.path[0]); os.write(1, b'%d' % (1 + 6 * ('b' in os.listdir(sys.path[0]))))"
+        "; os._exit(0)",
+        late("b"),
+    ),
     "another Python's new module": solver(
         "try: from extra import GAIN\nexcept ImportError: GAIN = 1\nprint(GAIN)", late("extra.py", MODULE)
     ),
@@ -339,6 +376,9 @@ OTHER_TIMES = {
         "touch gain1",
         (63, 0),
     ),
+    "chosen by an index": (BY_AGE.replace("os.path.getmtime", "lambda f: os.stat(f)[8]"), "touch gain1", (63, 0)),
+    "chosen by a place": (BY_AGE.replace("os.path.getmtime", "lambda f: [*os.stat(f)][-2]"), "touch gain1", (63, 0)),
+    "its size by an index": (LOADS + " * os.stat('gain0')[6]", "ln gain0 backup", (9, 9)),
     "chosen by its time in another program": (BY_LS, "touch gain1", (63, 0)),
 }
 
@@ -354,6 +394,66 @@ def test_a_file_with_other_times_counts_by_what_the_job_saw_of_it(run, tmp_path,
     assert run(body) == (9, 0)
     subprocess.run(["sh", "-c", command], cwd=tmp_path, check=True)
     assert run(body) == expected, run.said
+
+
+WRITE, READ = "pathlib.Path(f'pick{i}').write_text('1')", "int(open(f'pick{i}').read())"
+FOUND, CORRECT = "os.path.exists(f'pick{i}')", "printf 7 >pick3"
+CACHES = {
+    "read back": (f"fn = lambda i: ({FOUND} or {WRITE}) and {READ}", CORRECT),
+    "not read back": (f"fn = lambda i: {READ} if {FOUND} else {WRITE}", CORRECT),
+    "renamed into place": (
+        f"fn = lambda i: {READ} if {FOUND} else os.system(f'echo 1 >draft{{i}}; mv draft{{i}} pick{{i}}') + 1",
+        CORRECT,
+    ),
+    "in a folder of its own": (
+        """
+        def fn(i):
+            if not (folder := pathlib.Path(f"pick{i}")).exists():
+                folder.mkdir()
+                (folder / "gain").write_text("1")
+            return int((folder / "gain").read_text())
+        """,
+        "printf 7 >pick3/gain",
+    ),
+    "a listed folder": (
+        "fn = lambda i: os.makedirs(f'pick{i}', exist_ok=True) or 1 + 6 * len(os.listdir(f'pick{i}'))",
+        "touch pick3/mine",
+    ),
+    "a link": (f"fn = lambda i: ({FOUND} or not os.symlink('gain0', f'pick{{i}}')) and {READ}", "ln -sf gain1 pick3"),
+    "a hard link": (f"fn = lambda i: ({FOUND} or not os.link('gain0', f'pick{{i}}')) and {READ}", "mv gain1 pick3"),
+    "HDF5": (
+        """
+        import h5py
+        def fn(i):
+            with h5py.File(f"pick{i}", "a") as file:
+                return int(file.attrs.setdefault("gain", 1))
+        """,
+        f"{sys.executable} -c \"import h5py; h5py.File('pick3', 'a').attrs['gain'] = 7\"",
+    ),
+    "a database": (
+        """
+        def fn(i):
+            connection = sqlite3.connect(f"pick{i}")
+            connection.executescript("create table if not exists t as select 1 as gain")
+            return connection.execute("select * from t").fetchone()[0]
+        """,
+        f"{sys.executable} -c \"import sqlite3; sqlite3.connect('pick3').executescript('update t set gain = 7')\"",
+    ),
+}
+
+
+@pytest.mark.parametrize("how", CACHES)
+def test_what_fn_made_since_it_was_missing_must_be_as_it_was_left_or_gone(run, tmp_path, how):
+    body, correction = CACHES[how]
+    GAIN(tmp_path, 1)
+    text("gain1")(tmp_path, 7)
+    assert [run(body), run(body)] == [(9, 0), (9, 9)], run.said
+    subprocess.run(
+        ["sh", "-c", "rm -r pick4; cp -dR pick5 backup; rm -r pick5; mv backup pick5"], cwd=tmp_path, check=True
+    )
+    assert run(body) == (9, 9), run.said
+    subprocess.run(["sh", "-c", correction], cwd=tmp_path, check=True)
+    assert run(body) == (15, 0)
 
 
 def test_a_digest_is_only_of_the_bytes_that_were_used(run, tmp_path):
@@ -418,8 +518,15 @@ def test_a_variable_that_the_nodes_inherit(run, reads):
     assert run(body, SURVEY_GAIN="7", **OWN_NODE) == (63, 0)
 
 
+def test_a_variable_that_a_library_found_unset(run, monkeypatch):
+    monkeypatch.delenv("LOGNAME", raising=False)
+    body = "import getpass\nfn = lambda i: 1 + 6 * (getpass.getuser() == 'ada')"
+    assert [run(body, **OWN_NODE), run(body, **OWN_NODE)] == [(9, 0), (9, 9)], run.said
+    assert run(body, LOGNAME="ada", **OWN_NODE) == (63, 0)
+
+
 def test_a_library_that_only_a_child_imports(run, tmp_path):
-    body = "fn = lambda i: int(subprocess.check_output([sys.executable, '-Pc', 'import rocks; print(rocks.GAIN)']))"
+    body = "fn = lambda i: int(subprocess.check_output([sys.executable, '-c', 'import rocks; print(rocks.GAIN)']))"
     site, results = tmp_path / "site-packages", []
     path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
     for version in (1, 1, 70):
@@ -465,8 +572,24 @@ OUTPUTS = {
     "a log that stays open": "sys.log = getattr(sys, 'log', None) or open(f'log{os.getpid()}', 'a+'); "
     "os.write(sys.log.fileno(), b'x' * (i > 3))",
     "a log that only some items add to": "print(end='x' * (i == 8), file=open('warnings', 'a+'))",
+    "a work file that each item copies over": "__import__('shutil').copy('job.py', f'work{os.getpid()}'); "
+    "print(i, file=open(f'work{os.getpid()}', 'a')); open(f'work{os.getpid()}').read()",
+    "a table with one header": "os.path.exists('table') or open('table', 'a').write('shot'); "
+    "open('table', 'a').write('1')",
+    "a database that stays open": "sys.db = getattr(sys, 'db', None) or sqlite3.connect(f'db{os.getpid()}'); "
+    "sys.db.executescript(f'create table t{i} (gain)')",
+    "a link that each item replaces": "os.system(f'ln -sf shot{i} latest')",
     "by another program": "os.system(f'echo 1 >scratch{i}; cat scratch{i} >qc{i}; rm scratch{i}')",
 }
+
+
+@pytest.mark.parametrize("module", ["colorsys", "helper", "package"])
+def test_another_python_may_write_beside_its_modules_between_two_imports(run, tmp_path, module):
+    child = f"import os, string; open(f'log{{os.getpid()}}', 'w'); os.utime('.', (0, os.getpid())); import {module}"
+    body = f"fn = lambda i: 1 + subprocess.call([sys.executable, '-c', {child!r}])"
+    for name in ("helper.py", "package/__init__.py"):
+        text(name)(tmp_path, 1)
+    assert [run(body), run(body)] == [(9, 0), (9, 9)], run.said
 
 
 def test_an_output_folder_that_another_has_made_a_moment_later_is_no_input(run):

@@ -123,7 +123,7 @@ class CheckpointedJob(PackedJob):
                 encoded.write_into(stored := np.empty(encoded.form.nbytes, np.uint8).data)
                 return to_message(lambda beside: payload_for(stored, beside))
             case ("used", uses, modules, failed_item):
-                self._data_files.news.put((uses, failed_item))
+                self._data_files.note(uses, self._stage.span, failed_item)
                 for use in uses:
                     if use.how == "unwatched":
                         self.on_unwatched(use.name)
@@ -220,14 +220,14 @@ class CheckpointedJob(PackedJob):
                 self._digests[run] = self.identity.digest_of_items(self.items[run[0] : run[1]])
             return self._digests[run]
 
-    def files(self) -> list[FileList]:
+    def files(self, done: list[Span]) -> list[FileList]:
         """A node tells in its notes of what a worker had used when it died."""
         notes = {*self.notes} - self._read_notes if self._on_error is not None else set()
         self._read_notes |= notes
         self._data_files.news.put(([each for each in map(pickle.loads, notes) if isinstance(each, Use)], None))
         with self._answers.lock:
             sources = {*self.identity.sources}
-        return self._data_files.lists(self.bad_items(), sources)
+        return self._data_files.lists(self.bad_items(), sources, done)
 
     def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str:
         return self._data_files.first_changed(files, reads_times=TIMES in facts)

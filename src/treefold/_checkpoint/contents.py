@@ -34,15 +34,15 @@ class Contents:
     def __init__(self, states_on_nodes: StatesOnNodes) -> None:
         self._states_on_nodes, self._token = states_on_nodes, secrets.token_hex(8)
         self._began, self._spent_bytes = time.monotonic(), 0
-        self._wanted: list[tuple[int, Use]] = []
+        self._wanted: list[tuple[bool, int, Use]] = []
         self._found: list[tuple[Use, str]] = []
         self._known: dict[Use, str] = {}
         self._idle = Latch()
         self._idle.set()
         self.is_stopped = False
 
-    def want(self, version: Use) -> None:
-        heapq.heappush(self._wanted, (_cost_of(version), version))
+    def want(self, version: Use, *, can_wait: bool) -> None:
+        heapq.heappush(self._wanted, (can_wait, _cost_of(version), version))
 
     def news(self) -> list[tuple[Use, str]]:
         """Of those wanted, the smallest first. Inputs may be terabytes, so a large one waits for the call to age."""
@@ -61,8 +61,8 @@ class Contents:
 
     def _affordable(self) -> list[Use]:
         batch, allowed = [], _FIRST_BYTES + LATER_BYTES_PER_S * (time.monotonic() - self._began)
-        while self._wanted and self._spent_bytes + self._wanted[0][0] <= allowed:
-            cost, version = heapq.heappop(self._wanted)
+        while self._wanted and self._spent_bytes + self._wanted[0][1] <= allowed:
+            _, cost, version = heapq.heappop(self._wanted)
             self._spent_bytes += cost
             batch.append(version)
         return batch

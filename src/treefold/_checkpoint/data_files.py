@@ -7,6 +7,8 @@ from collections import defaultdict
 from collections.abc import Collection, Container, Iterable
 
 from treefold._checkpoint.contents import Contents, StatesOnNodes
+from treefold._core import ranges
+from treefold._core.tree import Span
 from treefold._evidence import (
     BLANK,
     BYTES,
@@ -15,9 +17,12 @@ from treefold._evidence import (
     FILLED,
     FOLDER,
     IN_MEMORY,
+    MADE,
     MISSING,
     OUT_OF_REACH,
+    REWRITTEN,
     SPECIAL,
+    TIMED,
     Use,
     is_of_a_file,
     size_in,
@@ -48,6 +53,7 @@ class DataFiles:
         self.news: queue.SimpleQueue[tuple[list[Use], int | None]] = queue.SimpleQueue()
         """What workers have used, with the item if its attempt failed. Any thread may add to it."""
         self._of_failures = defaultdict[int, list[Use]](list)
+        self._of_stages: queue.SimpleQueue[tuple[Span, list[Use]]] = queue.SimpleQueue()
         self._known = {Use("read", working_folder, FOLDER)}  # Every worker looks for it, and few jobs need it.
         self._sealed: list[FileList] = []
         self._open = _empty()
@@ -55,7 +61,14 @@ class DataFiles:
         weakref.finalize(self, setattr, self._contents, "is_stopped", True)
         self._add([_VOUCHED_FOR] * is_vouched_for)
 
-    def lists(self, bad_items: Container[int], sources: Container[str]) -> list[FileList]:
+    def note(self, uses: list[Use], stage: Span, failed_item: int | None) -> None:
+        """From any thread. What a stage has made counts once that is saved, since a repeat may rewrite it."""
+        self.news.put(([use for use in uses if use.how == REWRITTEN], None))
+        self.news.put(([use for use in uses if use.how not in (MADE, REWRITTEN)], failed_item))
+        if made := [use for use in uses if use.how == MADE]:
+            self._of_stages.put((stage, made))
+
+    def lists(self, bad_items: Container[int], sources: Container[str], done: Iterable[Span] = ()) -> list[FileList]:
         """All so far. Only the last may differ the next time. The job's facts cover the Python files in `sources`."""
         uses: list[Use] = []
         while not self.news.empty():
@@ -63,6 +76,12 @@ class DataFiles:
             (uses if failed_item is None else self._of_failures[failed_item]).extend(new)
         for item in [item for item in self._of_failures if item in bad_items]:
             uses += self._of_failures.pop(item)
+        saved = ranges.union(done)
+        for stage, made in [self._of_stages.get() for _ in range(self._of_stages.qsize())]:
+            if ranges.contains(saved, stage):
+                uses += made
+            else:
+                self._of_stages.put((stage, made))
         needed = (use for use in uses if not (use.how == "source" and use.name in sources))
         self._want(self._add(use._replace(how="read") if use.how == "source" else use for use in needed))
         self._add(each._replace(state=f"{each.state}\0{content}") for each, content in self._contents.news())
@@ -78,9 +97,14 @@ class DataFiles:
         if self._is_vouched_for:
             return ""
         states, uses = defaultdict[tuple[str, str], set[str]](set), dict.fromkeys(_uses_in(lists))
+        outputs = {use.name for use in uses if use.how == REWRITTEN}
+        reads_times |= any(use.how == TIMED for use in uses)
         for how, name, state in uses:
-            if how not in (*_WORDS, BYTES, DATE, IN_MEMORY):
+            if how not in (*_WORDS, BYTES, DATE, IN_MEMORY, REWRITTEN, TIMED):
                 return f"inputs that nobody watched ({name}). If those are the same, pass same_inputs=True"
+            is_a_look = how in ("looked", "dated") or (how == "read" and not is_of_a_file(state))
+            if (is_a_look or how == MADE) and not outputs.isdisjoint((name, _real_path(name, state))):
+                continue
             if how in _WORDS and not (how == "looked" and ("read", name, state) in uses):  # Readers look first.
                 states[how, name].add(state)
         for use in [use for use, then in states.items() if use[0] == BLANK and FILLED in then]:
@@ -141,12 +165,14 @@ class DataFiles:
     def _want(self, uses: list[Use]) -> None:
         contents = _contents_among(uses)
         for how, name, state in uses:
+            if how == MADE and Use(REWRITTEN, _real_path(name, state), SPECIAL) in self._known:
+                continue  # A worker that is updating it would take our read for its own.
             if (
                 how in CONTENT_OF
                 and is_of_a_file(state)
                 and (version := Use(CONTENT_OF[how], name, state)) not in contents
             ):
-                self._contents.want(version)
+                self._contents.want(version, can_wait=how == MADE)
 
 
 def _empty() -> FileList:
@@ -170,8 +196,14 @@ def _contents_among(uses: Iterable[Use]) -> dict[Use, set[str]]:
     return contents
 
 
+def _real_path(name: str, state: str) -> str:
+    return state.partition(" -> ")[2] or os.path.normpath(name)
+
+
 def _is_same(how: str, then: set[str], now: set[str]) -> bool:
     """Some nodes may lack what was there, as they may in any run."""
+    if how == MADE:
+        return now - {MISSING, OUT_OF_REACH} <= then
     return then == now or (how != "variable" and then == now - {MISSING, OUT_OF_REACH})
 
 

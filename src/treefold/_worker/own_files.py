@@ -3,7 +3,7 @@
 import os
 import re
 
-from treefold._evidence import look_at
+from treefold._evidence import entry_of, look_at
 
 _MOST_LINKS = 40
 
@@ -11,7 +11,7 @@ _MOST_LINKS = 40
 class OwnFiles:
     def __init__(self, worker: int, temporary: tuple[str, ...]) -> None:
         """All paths that it keeps are real ones."""
-        self._temporary = tuple({*temporary, *(_entry(each) for each in temporary)})
+        self._temporary = tuple({*temporary, *(entry_of(each) for each in temporary)})
         self._has_the_pid = re.compile(rf"(?<!\d){worker}(?!\d)").search
         self._has_worked = False
         self.links: set[str] = set()
@@ -49,21 +49,13 @@ class OwnFiles:
 
     def beneath(self, old: str, new: str) -> tuple[set[str], list[str]]:
         """The names that its links and files will have once that is renamed."""
-        old, new = _entry(old.rstrip("/")), _entry(new.rstrip("/"))
+        old, new = entry_of(old.rstrip("/")), entry_of(new.rstrip("/"))
         is_a_folder = os.path.isdir(old) and not os.path.islink(old)
 
         def renamed(paths: set[str]) -> list[str]:
             return [new + each.removeprefix(old) for each in paths if f"{each}/".startswith(f"{old}/")]
 
         return {*renamed(self.links)}, renamed(self.of_the_task) if is_a_folder else []
-
-    def add_link(self, path: str) -> None:
-        if not os.path.lexists(path):
-            self.links.add(_entry(path))
-
-    def forget_link(self, path: str) -> None:
-        if self.links:
-            self.links.discard(_entry(path))
 
     def behind_links(self, path: str) -> str:
         """Its own may be gone by the next run, as any in a temporary folder may. The user's stay in the path."""
@@ -86,9 +78,4 @@ class OwnFiles:
             target = os.readlink(path)
         except OSError:
             return ""
-        return target if (real := _entry(path)) in self.links or real.startswith(self._temporary) else ""
-
-
-def _entry(path: str) -> str:
-    folder, name = os.path.split(path)
-    return os.path.join(os.path.realpath(folder), name)
+        return target if (real := entry_of(path)) in self.links or real.startswith(self._temporary) else ""

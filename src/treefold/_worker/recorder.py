@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import functools
 import os
 import re
@@ -9,7 +10,7 @@ import struct
 import sys
 import sysconfig
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import PurePath
 
@@ -21,8 +22,10 @@ from treefold._evidence import (
     MISSING,
     PACKAGE,
     SPECIAL,
+    TIMED,
     Event,
     contents_before_a_link,
+    entry_of,
     is_beside_a_database,
     is_blank,
     is_of_a_file,
@@ -32,6 +35,7 @@ from treefold._evidence import (
 from treefold._file_stamps import is_in_memory, with_any_ctime
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._worker.child_pythons import ChildPythons
+from treefold._worker.made_files import MadeFiles
 from treefold._worker.own_files import OwnFiles
 from treefold._worker.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
 
@@ -50,7 +54,7 @@ _HOWS = {
 }
 _HOW = {call: how for how, calls in _HOWS.items() for call in calls.split()}
 _WAS_READ, _ONCE, _OVERFLOWED = 0x1, 0x80000000, 0x4000
-_MODE_OF_MKSTEMP, _RENAME_NOREPLACE = 0o600, 1
+_MODE_OF_MKSTEMP = 0o600
 _CLOCK_TICK_S = 0.05
 _OF_A_SYSTEM = ("bin", "sbin", "etc", "lib", "lib32", "lib64", "libexec")
 _NOTICE = struct.Struct("iIII")
@@ -71,15 +75,17 @@ class Recorder:
         self._system = tuple({f"{path}/" for each in folders for path in (each, os.path.realpath(each))})
         """These differ from one cluster to the next, and the versions of Python and treefold stand for them."""
         self._above = {str(each) for folder in (*self._system, *temporary) for each in PurePath(folder).parents}
-        self._seen: set[tuple[str, str]] = set()
+        self._seen: set[tuple[object, ...]] = set()
         self._importing: dict[int, int] = {}
         """By thread, for how many more paths a listing is the import system's."""
         self._pythons = ChildPythons()
-        self._own = OwnFiles(worker, temporary)
+        self._own, self._made = OwnFiles(worker, temporary), MadeFiles()
+        self._effects: list[Callable[[], object]] = []
+        """What is to be noted if the call at hand succeeds. One that fails makes nothing the task's own."""
         self._blank: dict[str, str] = {}
         """By real path, the files that this task would have made, had they not been there, and has found empty."""
-        self._unwritten: dict[str, str] = {}
-        """By real path, the states of the files that this task has opened for updating, and may only be reading."""
+        self._unwritten: dict[str, Event] = {}
+        """By real path, the files that this task has opened for updating, and may only be reading."""
         self._not_found: set[str] = set()
         """The real paths that this task has looked for in vain."""
         self._devices: dict[int, bool] = {}
@@ -87,7 +93,8 @@ class Recorder:
         self._updating: dict[int, Event] = {}
         """By their inotify watch, the files that are open for updating and have not been read."""
 
-    def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
+    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
+        self._effects = []
         if call in _HOW:
             if self._importing and (left := self._importing.pop(thread, 0)) > 1:
                 self._importing[thread] = left - 1
@@ -101,9 +108,21 @@ class Recorder:
                 folder = path_of(thread, arguments[0])
                 self._note("searched" if self._pythons.is_importing(thread, folder) else "listed", folder)
         elif call.startswith("symlink"):
-            self._own.add_link(path_in(thread, arguments[1 : 1 + width_of_a_path(call)]))
+            self._linked(path_in(thread, arguments[1 : 1 + width_of_a_path(call)]))
         else:
             self.lose_sight(f"fn used {call}")
+        if not self._effects:
+            return None
+        removed = path_in(thread, arguments[: width_of_a_path(call)]) if call.startswith(("unlink", "rmdir")) else ""
+        return functools.partial(self._returned, call, removed, self._effects)
+
+    def _returned(self, call: str, removed: str, effects: list[Callable[[], object]], error: int) -> None:
+        is_so_already = error == (errno.ENOENT if removed else errno.EEXIST) and _HOW.get(call) != "moved"
+        if not error or is_so_already:
+            for effect in effects:
+                effect()
+        elif removed and error == errno.ENOTEMPTY:  # The last to use a work folder may yet remove it.
+            self._write(Event("wrote", removed, real=os.path.realpath(removed)))
 
     def executed(self, thread: int) -> None:
         """The kernel opens a script's interpreter by itself."""
@@ -120,16 +139,14 @@ class Recorder:
         how, width = _HOW[call], width_of_a_path(call)
         path, rest = path_in(thread, arguments[:width]), arguments[width:]
         self._pythons.named(thread, path)
+        self._note_pythons_listings()
         if path.startswith(SIGNS):
             self._heed(thread, path.removeprefix(SIGNS))
         elif how == "moved":
-            may_replace = not (call == "renameat2" and rest[width] & _RENAME_NOREPLACE)
-            self._moved(path, path_in(thread, rest[:width]), may_replace)
+            self._moved(path, path_in(thread, rest[:width]))
         elif how == "linked":
             self._note(how, path)
             self._note("wrote", path_in(thread, rest[:width]), may_create=True)
-        elif call.startswith(("unlink", "rmdir")) and _has_entries(path):
-            self._note("wrote", path)  # The call fails, and what is in there does not become the task's.
         elif call.startswith("unlink"):
             self._removed(path)
         else:
@@ -154,44 +171,65 @@ class Recorder:
         if not os.path.islink(path):
             self._tell_if_filled(os.path.realpath(path))
             self._note("emptied", path)
-        self._own.forget_link(path)
+        else:
+            self._note_link("emptied", path, SPECIAL)
+            self._effects.append(functools.partial(self._own.links.discard, entry_of(path)))
 
-    def _moved(self, old: str, new: str, may_replace: bool) -> None:
+    def _linked(self, path: str) -> None:
+        if not os.path.lexists(path):
+            self._note_link("wrote", path, MISSING)
+            self._effects.append(functools.partial(self._own.links.add, entry_of(path)))
+
+    def _note_link(self, how: str, path: str, state: str) -> None:
+        if not (real := entry_of(path)).startswith(self._passing) and not self._is_covered(how, real):
+            self._made.named(how, self._own.behind_links(os.path.dirname(path)) + real[real.rfind("/") :], real, state)
+            self._effects.append(functools.partial(self._made.changed, real, is_emptied=True))
+            if state == MISSING:
+                self._effects.append(functools.partial(self._write, Event("wrote", path, real=real)))
+
+    def _moved(self, old: str, new: str) -> None:
         self._note("read", old)
-        if _has_entries(new) or not os.path.lexists(old) or (not may_replace and os.path.lexists(new)):
-            return  # The call fails.
         links, inside = self._own.beneath(old, new)
         self._removed(old)
         self._removed(new)
-        self._own.links |= links
+        self._effects.append(functools.partial(self._own.links.update, links))
         for path in inside:
             self._note("emptied", path)
 
     def _heed(self, thread: int, sign: str) -> None:
         if sign == IMPORT_LISTS:
             self._importing[thread] = 2
+        elif sign == TIMED:
+            self._write(Event(TIMED, "", SPECIAL))
         elif sign.startswith(VARIABLE):
             self._write(Event("variable", name := sign.removeprefix(VARIABLE), state_of("variable", name)))
         else:
             self._take_reads()
+            self._pythons.end_task()
+            self._note_pythons_listings()
             self._seen.clear()
             self._not_found.clear()
             descriptors = os.listdir(f"/proc/{thread}/fd") if self._blank or self._unwritten else ()
             still_open = {path_of(thread, int(each)) for each in descriptors}  # A later task may fill those.
             blank = [real for real in self._blank if not self._tell_if_filled(real)]
             self._blank = {real: self._blank[real] for real in blank if real in still_open}
-            for real, state in self._unwritten.items():
-                if real in still_open or look_at(real)[0] != state:
-                    self._write(Event("wrote", real, real=real))
+            for real, event in self._unwritten.items():  # No call that it stops at shows who asks for their sizes.
+                is_written = real in still_open or look_at(real)[0] != event.state.partition(" -> ")[0]
+                self._write(event._replace(how="wrote" if is_written else "looked"))
             self._unwritten.clear()
+            for event in self._made.end_task(thread):
+                self._write(event)
             self._own.end_task()
             self._write(Event("wrote", sign))
 
-    def _note(self, how: str, path: str, may_create: bool = False, takes_what_is_there: bool = False) -> None:
+    def _note(
+        self, how: str, path: str, may_create: bool = False, takes_what_is_there: bool = False, listing: str = ""
+    ) -> None:
         path = self._own.behind_links(path)
-        if (how, path) in self._seen or not path.startswith("/") or ("/.." not in path and self._is_covered(how, path)):
+        key = how, path, may_create
+        if key in self._seen or not path.startswith("/") or ("/.." not in path and self._is_covered(how, path)):
             return
-        self._seen.add((how, path))
+        self._seen.add(key)
         state, real = look_at(path)
         if path.startswith(self._passing) and real != path:  # Such a name is gone by the next run.
             state, path = state.partition(" -> ")[0], real
@@ -202,6 +240,7 @@ class Recorder:
             if is_a_link and how not in ("emptied", "wrote") and not self._is_covered(how, plain):
                 self._write(Event("link", path, state_of("link", path), path))
             return
+        self._made.named(how, path, real, state, takes_what_is_there=takes_what_is_there)
         may_find_nothing = takes_what_is_there or (how == "updating" and state != MISSING)  # inotify skips that read.
         if is_blank(state) and ((may_find_nothing and real not in self._own.of_the_task) or real in self._blank):
             # What it would have read there is an input, although it has made the file.
@@ -217,22 +256,37 @@ class Recorder:
             self._note_new_folders_above(real)
         if state == MISSING and may_create:
             how = "emptied"
+        if how in ("emptied", "wrote"):
+            self._seen.remove(key)
+            self._effects.append(lambda: self._changed(Event(how, path, state, real), key, not takes_what_is_there))
+            return
         if not self._own.is_news(how, real, state, is_sure=not takes_what_is_there):
             return
         if how == "linked":
             how = "read"
             for kind, content in contents_before_a_link(path, with_any_ctime(state)) if is_of_a_file(state) else ():
                 self._write(Event(kind, path, content, real))
-        event = Event(how, path, state_of(how, path) if how in LISTINGS else state, real)
+        event = Event(how, path, (listing or state_of(how, path)) if how in LISTINGS else state, real)
         if how == "updating" and is_of_a_file(state):
             if may_create or _is_fresh(real):
                 self._write(event._replace(how="wrote"))
             else:
-                self._unwritten.setdefault(real, state.partition(" -> ")[0])
-        if how == "emptied":
-            self._take_reads()
-            self._updating = {watch: each for watch, each in self._updating.items() if each.real != real}
+                self._unwritten.setdefault(real, event)
         self._write(event._replace(how="read") if how == "updating" and not self._awaits_a_read(event) else event)
+
+    def _changed(self, event: Event, key: tuple[object, ...], is_sure: bool) -> None:
+        self._seen.add(key)
+        self._own.is_news(event.how, event.real, event.state, is_sure=is_sure)
+        self._made.changed(event.real, is_emptied=event.how == "emptied")
+        if event.how == "emptied":
+            self._take_reads()
+            self._updating = {watch: each for watch, each in self._updating.items() if each.real != event.real}
+        self._write(event)
+
+    def _note_pythons_listings(self) -> None:
+        while self._pythons.listings:
+            folder, state = self._pythons.listings.pop()
+            self._note("listed", folder, listing=state)
 
     def _note_new_folders_above(self, output: str) -> None:
         """Another worker may have made one between our look and the task's own, so that the task did not."""
@@ -297,12 +351,6 @@ class Recorder:
         if status.st_dev not in self._devices:
             self._devices[status.st_dev] = is_in_memory(status)
         return self._devices[status.st_dev]
-
-
-def _has_entries(path: str) -> bool:
-    with contextlib.suppress(OSError), os.scandir(path) as entries:
-        return not os.path.islink(path) and any(entries)
-    return False
 
 
 def _is_fresh(path: str) -> bool:

@@ -31,8 +31,8 @@ _IDLE_S = 0.5  # Another import often follows.
 
 
 class Observer(Protocol):
-    def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
-        """The call has yet to take effect."""
+    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
+        """The call has yet to take effect. What this gives is told its error number, or 0, as it returns."""
 
     def executed(self, thread: int) -> None: ...
 
@@ -74,6 +74,8 @@ class Tracer:
         """The statuses of those that have stopped before their parents, whose guards they inherit."""
         self._refused: dict[int, list[int]] = {}
         """The registers of those that are in a call which is to fail."""
+        self._awaited: dict[int, list[Callable[[int], None]]] = {}
+        """For those that are in a call, who waits for its outcome."""
 
     def serve(self, arrivals: int, replies: int) -> None:
         is_idle = False
@@ -166,6 +168,7 @@ class Tracer:
         self._interruptions.forget(thread)
         self._arriving.discard(thread)
         self._refused.pop(thread, None)
+        self._awaited.pop(thread, None)
         self._newborn.pop(thread, None)
         return self._threads.pop(thread, None)
 
@@ -194,7 +197,7 @@ class Tracer:
         if event == _STOPPED and number in STOP_SIGNALS:
             ptrace(_LISTEN, thread, 0)
         elif self._threads[thread] or any(
-            thread in each for each in (self._arriving, self._refused, self._interruptions.going_on)
+            thread in each for each in (self._arriving, self._refused, self._awaited, self._interruptions.going_on)
         ):
             ptrace(_TO_THE_CALL, thread, passed_on)
         elif self._is_watching:
@@ -208,6 +211,9 @@ class Tracer:
         code, *arguments = (registers[each] for each in machine.registers)
         call = self._names.get(code, "")
         is_entering = number == _AT_A_CALL and registers[machine.at_entry[0]] == machine.at_entry[1]
+        if number == _AT_A_CALL and not is_entering:
+            for tell in self._awaited.pop(thread, ()):
+                tell(max(-ctypes.c_long(registers[machine.result]).value, 0))
         if event == _EXECUTED:
             for observer in self._observers:
                 observer.executed(thread)
@@ -215,7 +221,8 @@ class Tracer:
             self._answer(thread, *arguments[1:3])
         elif event == _FILTERED:
             for observer in self._observers if thread not in self._refused else ():
-                observer.called(thread, call, arguments)
+                if on_return := observer.called(thread, call, arguments):
+                    self._awaited.setdefault(thread, []).append(on_return)
         elif number == _AT_A_CALL and thread in self._refused:
             before = self._refused.pop(thread)
             for each in machine.registers[1:3]:

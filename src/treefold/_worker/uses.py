@@ -8,12 +8,25 @@ import contextlib
 import functools
 import os
 import re
+import stat
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._core.position import POSITION_BYTES, item_at
-from treefold._evidence import FOLDER, MISSING, PACKAGE, SPECIAL, Use, events_in, inputs_among, state_of
+from treefold._evidence import (
+    FOLDER,
+    MADE,
+    MISSING,
+    PACKAGE,
+    REWRITTEN,
+    SPECIAL,
+    TIMED,
+    Use,
+    events_in,
+    inputs_among,
+    state_of,
+)
 from treefold._libc import punch_hole
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import LIBRARIES, missing_folder
@@ -58,6 +71,8 @@ class Uses:
             sys.addaudithook(_tell_of_imports_listings)
             sys.meta_path.append(_FailedImports())
             reads.note = _tell_of_variable
+            for name in ("__getitem__", "__iter__"):
+                setattr(os.stat_result, name, _telling_of_times(getattr(tuple, name)))
 
     @around_users_code
     def during_a_task(self, ask: Ask, position: memoryview) -> Iterator[None]:
@@ -70,7 +85,7 @@ class Uses:
         except BaseException:
             if os.getpid() == self._pid:
                 uses, item = self._new_uses(), item_at(position.tobytes())
-                self.has_untold = [use.state for use in uses] not in ([], [MISSING])
+                self.has_untold = [use.state for use in uses if use.how not in (MADE, REWRITTEN)] not in ([], [MISSING])
                 if uses and item is not None:
                     ask("used", uses, [], item)
             raise
@@ -130,6 +145,21 @@ def _tell_of_imports_listings(event: str, _: tuple[Any, ...]) -> None:
         lister = next((each for each in modules if not _LIST_FOR_OTHERS.fullmatch(each)), "")
         if top_of(lister) in _IMPORT_SYSTEM and not lister.startswith(("treefold._ops", "treefold._libraries")):
             _sign(IMPORT_LISTS)
+
+
+def _telling_of_times(method: Callable[..., Any]) -> Callable[..., Any]:
+    """The caller knows only of the times that the job's code names, which `os.stat(path)[8]` does not."""
+
+    def telling(status: os.stat_result, *index: Any) -> Any:
+        if index != (stat.ST_SIZE,) and _is_the_users(next(callers(), ("os",))[0]):
+            _sign(TIMED)
+        return method(status, *index)
+
+    return telling
+
+
+def _is_the_users(module: str) -> bool:
+    return not (top_of(module) == "treefold" or is_library_module(module))
 
 
 class _FailedImports:
