@@ -41,7 +41,7 @@ def fn(i):
 """
 NUMBA = """
 # needs: numba
-import numba
+import numba, threading
 seed, draw = numba.njit(lambda i: np.random.seed(i)), numba.njit(lambda: np.random.random())
 """
 
@@ -93,6 +93,12 @@ WRITES = {
     "draw under numba": (NUMBA + "fn = lambda i: draw()", "`numpy.random` under numba", False),
     "the same after a seed outside": (NUMBA + "fn = lambda i: np.random.seed(i) or draw()", "under numba", False),
     "the same before a seed": (NUMBA + "fn = lambda i: [draw(), seed(i)]", "under numba", False),
+    "draw under numba in another thread": (
+        NUMBA + "def fn(i):\n    seed(i), (other := threading.Thread(target=draw)).start(), other.join()\n    return i",
+        "`numpy.random` under numba",
+        False,
+    ),
+    "another item's seed under numba": (NUMBA + "fn = lambda i: [i == 7 or seed(i), draw()]", "under numba", False),
     "another item's seed": (
         "def fn(i):\n    if i != 701:\n        random.seed(0), random.seed(i)\n    return random.random()\n"
         "items = range(1000)",
@@ -137,6 +143,12 @@ WRITES = {
         "fn = lambda i: bounds.lb.put(1, -1) or i",
         "bounds`",
         True,
+    ),
+    "new axis in a library's object": (
+        "import argparse\ngiven = argparse.Namespace(weights=np.ones(3))\n"
+        "fn = lambda i: setattr(given, 'weights', given.weights[None]) or given.weights.ndim",
+        "given`",
+        False,
     ),
     "op": ("log = []\nfn, op = int, lambda a, b: log.append(a) or a + b", "log`", None),
 }
@@ -262,6 +274,13 @@ NO_WRITES = {
     "cached factory": "make = functools.cache(lambda n: lambda x, w=[n]: x * w[0])\nfn = lambda i: make(i % 3)(i)",
     "some items seed": "fn, items = lambda i: i % 3 and (random.seed(i) or random.randrange(9)), range(1000)",
     "seeded under numba": NUMBA + "fn = lambda i: [seed(i % 2), draw()]",
+    "seeded under numba in another thread": NUMBA
+    + textwrap.dedent("""
+        import concurrent.futures
+        def fn(i):
+            with concurrent.futures.ThreadPoolExecutor(1) as pool:
+                return pool.submit(lambda: [seed(i), *(draw() for _ in range(700))]).result()
+    """),
     "seeded in a parallel loop": NUMBA
     + textwrap.dedent("""
         @numba.njit(parallel=True)
@@ -449,6 +468,11 @@ READS = {
             lambda i: so.minimize(lambda x: ((x - i) ** 2).sum(), [0.5, 0.5], bounds=bounds).fun,
             lambda i: so.minimize(lambda x: ((x - i) ** 2).sum(), [0.5, 0.5], constraints=ring).fun,
         ]
+    """,
+    "obspy": """
+        import obspy.taup
+        model = obspy.taup.TauPyModel()
+        reads = [lambda i: model.get_travel_times(10.5 + 7 * i, 30, ["P"])[0].time]
     """,
     "xarray cftime": """
         import xarray as xr

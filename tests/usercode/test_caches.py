@@ -304,6 +304,42 @@ def test_only_a_stale_trace_that_an_item_would_use_is_refused(one_worker, is_hel
         one_worker.map_reduce(fn, max, [2])
 
 
+JAX_CALLS = {
+    "vmap": lambda jax, function: jax.vmap(function),
+    "named_axis": lambda jax, function: jax.vmap(function, axis_name="shots"),
+    "precision": lambda jax, function: jax.default_matmul_precision("highest")(function),
+    "nested": lambda jax, function: jax.jit(jax.vmap(function)),
+}
+
+
+@pytest.mark.parametrize("call", JAX_CALLS.values(), ids=JAX_CALLS)
+def test_a_stale_trace_is_found_however_it_was_called(one_worker, call):
+    jax, gain = pytest.importorskip("jax"), np.ones(1, "f4")
+    scale = call(jax, jax.jit(lambda x: x * gain))
+    job = functools.partial(one_worker.map_reduce, lambda size: float(scale(np.ones(size, "f4")).sum()), max, [2])
+    scale(np.ones(2, "f4"))
+    gain[:] = 5
+    with pytest.raises(treefold.NotSerializable, match="was traced when"):
+        job()
+    jax.clear_caches()
+    assert scale(np.ones(2, "f4")).sum() == job() == 10
+
+
+def test_a_stale_trace_for_another_object_is_no_obstacle(one_worker):
+    jax, spacing = pytest.importorskip("jax"), 0.5
+
+    class Grid:
+        slope = jax.jit(lambda self, u: u / spacing, static_argnums=0)
+
+    old, new = Grid(), Grid()
+    assert old.slope(1.0) == 2
+    spacing = 0.25
+    assert one_worker.map_reduce(lambda u: float(new.slope(u)), max, [1.0]) == 4
+    for fn, items in (lambda u: old.slope(u), [1.0]), (lambda grid: grid.slope(1.0), (each for each in [old])):
+        with pytest.raises(treefold.NotSerializable, match="was traced when"):
+            one_worker.submit(fn, max, items).result()
+
+
 def test_a_ufunc_does_not_keep_an_earlier_jobs_types(one_worker):
     delay = pytest.importorskip("numba").vectorize(lambda nanoseconds: nanoseconds + 1)
     for start in 1.0, 2**60 + 1:

@@ -7,7 +7,7 @@ import itertools
 import re
 import sys
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,8 +19,8 @@ _numbers: dict[int, int] = {}
 """Of the arrays that have been marked, by id."""
 _next_numbers = itertools.count()
 _TRACING = "jax._src.interpreters.partial_eval"
-_refused: weakref.WeakKeyDictionary[Any, tuple[list[str], Callable[[], object]]] = weakref.WeakKeyDictionary()
-"""In a worker, by function: the signatures for which the caller's trace is stale, and what raises."""
+_refused: weakref.WeakKeyDictionary[Any, Callable[["Traced"], None]] = weakref.WeakKeyDictionary()
+"""In a worker, by function: what raises if the caller's trace for those arguments is stale."""
 
 
 def reduce_jax_array(array: Any) -> Any:
@@ -57,35 +57,44 @@ def recipe_of_jax_function(obj: Any) -> Recipe | None:
 
 
 class Traced(NamedTuple):
-    """The arguments for which JAX keeps a function's trace."""
+    """The settings and the arguments for which JAX keeps a function's trace."""
 
+    context: tuple[Any, ...]
     arguments: tuple[Any, ...]
     keywords: dict[str, Any]
 
     def trace(self, function: Any) -> Any:
-        return sys.modules[_TRACING].trace_to_jaxpr(function, *self.arguments, **self.keywords)[0]
+        with _under(self.context):
+            return sys.modules[_TRACING].trace_to_jaxpr(function, *self.arguments, **self.keywords)[0]
 
     def signature(self) -> str:
-        """What another process can compare: shapes, types, and the static arguments that are literals."""
-        given = self.arguments[0]
+        """What another process can compare: shapes, types, precisions, and the static arguments that are literals."""
+        given, settings = self.arguments[0], _by_name(self.context)
         arrays = [(getattr(each, "shape", None), str(getattr(each, "dtype", ""))) for each in given.vals]
-        return repr((arrays, re.findall(r"Static\(val=([-\w.']+)\)\]", str(given.tree))))
+        precisions = [settings.get(name) for name in ("jax_enable_x64", "jax_default_matmul_precision")]
+        return repr((arrays, precisions, re.findall(r"Static\(val=([-\w.']+)\)\]", str(given.tree))))
+
+    def static_arguments(self) -> list[Any]:
+        found, nodes = [], [self.arguments[0].tree]
+        for node in nodes:
+            nodes += node.children()
+            if (data := node.node_data()) and data[0].__name__ == "Static":
+                found.append(data[1].val)
+        return found
 
 
 def kept_traces() -> dict[int, list[Traced]]:
-    """Those that a call here would use again, by their function's id. None for a release with another cache."""
+    """By their function's id. None for a release with another cache."""
     found: dict[int, list[Traced]] = {}
     with contextlib.suppress(AttributeError, LookupError, TypeError, ValueError):
-        context = _context()
         for key in sys.modules[_TRACING].trace_to_jaxpr.cache_keys():
-            if key[1] == context:
-                found.setdefault(id(key[0]()), []).append(Traced(*key[2:4]))
+            found.setdefault(id(key[0]()), []).append(Traced(*key[1:4]))
     return found
 
 
-def refuse_to_trace(function: Any, signatures: list[str], refuse: Callable[[], object]) -> None:
+def check_before_tracing(function: Any, check: Callable[[Traced], None]) -> None:
     _guard_tracing()
-    _refused[function] = signatures, refuse
+    _refused[function] = check
 
 
 @functools.cache
@@ -94,8 +103,8 @@ def _guard_tracing() -> None:
     plain = module.trace_to_jaxpr
 
     def trace(function: Any, *arguments: Any, **keywords: Any) -> Any:
-        if (refused := _refused.get(function)) and Traced(arguments, keywords).signature() in refused[0]:
-            refused[1]()
+        if check := _refused.get(function):
+            check(Traced(_context(), arguments, keywords))
         return plain(function, *arguments, **keywords)
 
     vars(trace).update({name: getattr(plain, name) for name in dir(plain) if not name.startswith("_")})
@@ -103,11 +112,19 @@ def _guard_tracing() -> None:
 
 
 def was_compiled_with_other_arrays(trace: Any) -> bool:
-    """A trace refers to numpy's arrays, but what JAX has lowered it to has copies."""
+    """A trace refers to numpy's arrays, but what JAX has lowered has copies.
+
+    It may have transformed the trace first, as `vmap` does. The new equations then have the tracebacks of the old.
+    """
     lowering, mlir = (sys.modules[f"jax._src.interpreters.{name}"] for name in ("pxla", "mlir"))
-    for pruned, *_ in _kept_by(lowering._dce_jaxpr, trace):
-        arrays = [each for each in pruned.consts if isinstance(each, np.ndarray) and each.size and all(each.strides)]
-        for module, *_ in _kept_by(lowering._cached_lowering_to_hlo, pruned) if arrays else ():
+    own = {id(each) for each in trace.consts if isinstance(each, np.ndarray) and each.size and all(each.strides)}
+    origins = _origins(trace)
+    for reference, context, arguments, keywords in lowering._cached_lowering_to_hlo.cache_keys() if own else ():
+        parts = list(_with_inner(lowered)) if (lowered := reference()) else []
+        arrays = [each for part in parts for each in getattr(part, "consts", ()) if id(each) in own]
+        if arrays and any(origins & _origins(part) for part in parts):
+            with _under(context):
+                module = lowering._cached_lowering_to_hlo(lowered, *arguments, **keywords)[0]
             text = module.operation.get_asm(enable_debug_info=False)
             with module.context, mlir.ir.Location.unknown():
                 for now in map(mlir._numpy_array_attribute, arrays):
@@ -116,14 +133,38 @@ def was_compiled_with_other_arrays(trace: Any) -> bool:
     return False
 
 
-def _kept_by(cache: Any, first: Any) -> list[Any]:
-    """The results of its calls with that first argument."""
-    own = first, _context()
-    return [cache(first, *key[2], **key[3]) for key in cache.cache_keys() if (key[0](), key[1]) == own]
+def _origins(trace: Any) -> set[int]:
+    return {id(equation.source_info.traceback) for equation in trace.eqns}
+
+
+def _with_inner(trace: Any) -> Iterator[Any]:
+    yield trace
+    for value in (value for equation in trace.eqns for value in equation.params.values()):
+        for each in value if type(value) is tuple else [value]:
+            yield from _with_inner(each) if hasattr(each, "eqns") else ()
 
 
 def _context() -> Any:
     return sys.modules["jax._src.config"].trace_context()
+
+
+def _by_name(context: tuple[Any, ...]) -> dict[str, Any]:
+    names: tuple[str, ...] = getattr(sys.modules["jax._src.config"], "trace_context_names", tuple)()
+    return dict(zip(names, context, strict=False))
+
+
+@contextlib.contextmanager
+def _under(context: tuple[Any, ...]) -> Iterator[None]:
+    """Give this thread the settings that one of JAX's caches has noted. It raises if they cannot be had."""
+    config, now = sys.modules["jax._src.config"], _by_name(_context())
+    with contextlib.ExitStack() as stack:
+        for name, value in _by_name(context).items():
+            if value != now[name]:
+                setting = (vars(sys.modules["jax._src.core"]) | vars(config) | config.config_states)[name]
+                stack.callback(setting.set_local, setting.swap_local(value))
+        if _context() != context:
+            raise LookupError("JAX has settings that cannot be found")
+        yield
 
 
 def digest_of_trace(trace: Any) -> bytes:

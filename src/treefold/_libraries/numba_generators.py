@@ -1,49 +1,119 @@
-"""The global generators of numba's compiled code, which are not those of `random` and numpy."""
+"""The global generators of numba's compiled code, which are not those of `random` and numpy.
+
+Each thread has its own, and uses them without the GIL. So they are watched by compiled code, which takes the place of
+three C functions of numba's `_random.c`. A state's `is_initialized`, which numba sets to 1 and only compares with 0,
+holds the number of the item that seeded it. One that another item seeded is marked as used up, so that its next draw
+has to shuffle it. To shuffle a state that this item has not seeded is then an unseeded draw.
+"""
 
 import ctypes
 import importlib
 import sys
-import threading
-import types
-from collections.abc import Callable
 from typing import Any
 
-from treefold._libraries.row import GlobalGenerator
+_NAMES = {"np": "numpy.random", "py": "random"}
+_FIELDS = """
+    %stamp_at = getelementptr %State, %State* %state, i32 0, i32 4
+    %item = load volatile i32, i32* @item
+"""
+_CODE = f"""
+%State = type {{i32, [624 x i32], i32, double, i32}}
+@item = global i32 2
+declare void @numbas_rnd_init(%State*, i32)
+declare void @numbas_rnd_shuffle(%State*)
 
-_MERSENNE_TWISTER_BYTES = 625 * 4
-_SEED = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_uint32)
-_callbacks: list[Any] = []
+define void @rnd_init(%State* %state, i32 %seed) {{
+    call void @numbas_rnd_init(%State* %state, i32 %seed)
+    {_FIELDS}
+    store i32 %item, i32* %stamp_at
+    ret void
+}}
+
+define void @rnd_shuffle(%State* %state) {{
+    call void @numbas_rnd_shuffle(%State* %state)
+    {_FIELDS}
+    %stamp = load i32, i32* %stamp_at
+    %is_seeded = icmp eq i32 %stamp, %item
+    br i1 %is_seeded, label %done, label %unseeded
+unseeded:
+    %met = sub i32 0, %item
+    store i32 %met, i32* %stamp_at
+    call void @note_np(%State* %state)
+    call void @note_py(%State* %state)
+    br label %done
+done:
+    ret void
+}}
+"""
+_CODE_OF_EACH = f"""
+@drawn_KIND = global i32 0
+declare %State* @numbas_get_KIND_random_state()
+
+define void @note_KIND(%State* %state) {{
+    %own = call %State* @numbas_get_KIND_random_state()
+    %is_own = icmp eq %State* %state, %own
+    br i1 %is_own, label %note, label %done
+note:
+    store volatile i32 1, i32* @drawn_KIND
+    br label %done
+done:
+    ret void
+}}
+
+define %State* @get_KIND_random_state() {{
+    %state = call %State* @numbas_get_KIND_random_state()
+    {_FIELDS}
+    %stamp = load i32, i32* %stamp_at
+    %met = sub i32 0, %item
+    %is_new = icmp eq i32 %stamp, 1
+    %is_seeded = icmp eq i32 %stamp, %item
+    %is_met = icmp eq i32 %stamp, %met
+    %is_this_items = or i1 %is_seeded, %is_met
+    %is_left = or i1 %is_new, %is_this_items
+    br i1 %is_left, label %done, label %use_up
+use_up:
+    %index_at = getelementptr %State, %State* %state, i32 0, i32 0
+    %has_gauss_at = getelementptr %State, %State* %state, i32 0, i32 2
+    store i32 624, i32* %index_at
+    store i32 0, i32* %has_gauss_at
+    store i32 %met, i32* %stamp_at
+    br label %done
+done:
+    ret %State* %state
+}}
+"""
+_REPLACED = ("rnd_init", "rnd_shuffle", *(f"get_{kind}_random_state" for kind in _NAMES))
+_LAST_ITEM = 2**31 - 1
 
 
-class _MainThreadsState:
-    """Each thread has its own."""
+class NumbasGenerators:
+    """Make it before any kernel is compiled."""
 
-    def __init__(self, find: Callable[[], int]) -> None:
-        self._find, self.address, self._first = find, 0, b""
+    def __init__(self, _: Any) -> None:
+        helpers, llvm = sys.modules["numba._helperlib"].c_helpers, importlib.import_module("llvmlite.binding")
+        llvm.initialize_native_target()
+        llvm.initialize_native_asmprinter()
+        for name in _REPLACED:
+            llvm.add_symbol(f"numbas_{name}", helpers[name])
+        code = llvm.parse_assembly(_CODE + "".join(_CODE_OF_EACH.replace("KIND", kind) for kind in _NAMES))
+        machine = llvm.Target.from_triple(llvm.get_process_triple()).create_target_machine(jit=True)
+        self._engine = llvm.create_mcjit_compiler(code, machine)
+        self._engine.finalize_object()
+        for name in _REPLACED:
+            helpers[name] = self._engine.get_function_address(name)
+            llvm.add_symbol(f"numba_{name}", helpers[name])
+        self._item = self._variable("item")
+        self._drawn = {name: self._variable(f"drawn_{kind}") for kind, name in _NAMES.items()}
 
-    def read(self) -> object:
-        """It is None until the first change, since another thread may have imported numba."""
-        if not self.address and threading.current_thread() is threading.main_thread():
-            self.address = self._find()
-            self._first = ctypes.string_at(self.address, _MERSENNE_TWISTER_BYTES)
-        now = ctypes.string_at(self.address, _MERSENNE_TWISTER_BYTES) if self.address else b""
-        return None if now == self._first else now
+    def _variable(self, name: str) -> ctypes.c_int32:
+        return ctypes.c_int32.from_address(self._engine.get_global_value_address(name))
 
+    def begin_item(self) -> None:
+        self._item.value = self._item.value + 1 if self._item.value < _LAST_ITEM else 2
 
-def numbas_generators(_: Any) -> dict[str, GlobalGenerator]:
-    """Kernels seed them through one C function, which is replaced before any is compiled."""
-    helpers = sys.modules["numba._helperlib"]
-    seed_in_c = _SEED(helpers.c_helpers["rnd_init"])
-    finders = {"numpy.random": helpers.rnd_get_np_state_ptr, "random": helpers.rnd_get_py_state_ptr}
-    owners = {
-        name: types.SimpleNamespace(state=_MainThreadsState(find), seed=lambda *arguments: seed_in_c(*arguments))
-        for name, find in finders.items()
-    }
+    def drawn(self) -> set[str]:
+        return {name for name, flag in self._drawn.items() if flag.value}
 
-    def seed(address: int, number: int) -> None:
-        next((each.seed for each in owners.values() if each.state.address == address), seed_in_c)(address, number)
-
-    _callbacks.append(callback := _SEED(seed))
-    helpers.c_helpers["rnd_init"] = address = ctypes.cast(callback, ctypes.c_void_p).value
-    importlib.import_module("llvmlite.binding").add_symbol("numba_rnd_init", address)
-    return {name: GlobalGenerator([each], "seed", each.state.read) for name, each in owners.items()}
+    def set_drawn(self, names: set[str]) -> None:
+        for name, flag in self._drawn.items():
+            flag.value = name in names

@@ -1,7 +1,7 @@
 """What can be known about a library. Each field has the value for one that needs nothing."""
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Set
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 Reducer = Callable[[Any], Any]
 WhatCounts = Callable[[], object]
@@ -42,6 +42,18 @@ class GlobalGenerator(NamedTuple):
     restore: str = ""
     """Their function that sets its whole state."""
     tell_seed: str = ""
+
+
+class CompiledGenerators(Protocol):
+    """Global generators that keep watch themselves."""
+
+    def begin_item(self) -> None:
+        """No earlier seed counts from now on."""
+
+    def drawn(self) -> set[str]:
+        """Those that have had an unseeded draw, by the name of the module that a user draws from."""
+
+    def set_drawn(self, names: set[str]) -> None: ...
 
 
 class OpenFile(NamedTuple):
@@ -87,6 +99,7 @@ class Library(NamedTuple):
     """For one that opens files in compiled code: it makes the module ask first."""
     global_generator: Callable[[Any], Mapping[str, GlobalGenerator]] | None = None
     """Its global generators, by the name of the module that a user draws from."""
+    compiled_generators: Callable[[Any], CompiledGenerators] | None = None
     has_own_pool: bool = False
     """Whether it has a thread pool that threadpoolctl cannot see, with `get_num_threads` and `set_num_threads`."""
     is_compiler: bool = False

@@ -28,7 +28,7 @@ from treefold._libraries.numba import (
     reduce_typed_dict,
     reduce_typed_list,
 )
-from treefold._libraries.numba_generators import numbas_generators
+from treefold._libraries.numba_generators import NumbasGenerators
 from treefold._libraries.open_files import (
     refuse_hdf5_identifier,
     reopen_hdf5,
@@ -195,6 +195,7 @@ TABLE = {
     "pylops": Library(
         lazy_fields={"LinearOperator": ["matvec_count", "rmatvec_count", "matmat_count", "rmatmat_count"]}
     ),
+    "obspy": Library(lazy_fields={"SlownessModel": ["critical_depths"]}),  # Only the building of a model reads it.
     "statsmodels": Library(lazy_fields={"ModelData": ["predict_start", "predict_end", "predict_dates"]}),
     "uncertainties": Library(lazy={"LinearCombination": never_written}, has_users_keys=True),
     "cftime": Library(lazy={"datetime": never_written}),  # It keeps its day of the week and of the year.
@@ -283,7 +284,7 @@ TABLE = {
     "numba": Library(
         reducers={"List": reduce_typed_list, "Dict": reduce_typed_dict},
         on_import=adapt_numba,
-        global_generator=numbas_generators,
+        compiled_generators=NumbasGenerators,
         has_own_pool=True,
         is_compiler=True,
         recipe_of=recipe_of_numba_kernel,

@@ -17,7 +17,7 @@ from treefold._errors import NotSerializable
 from treefold._libraries import table as libraries
 from treefold._libraries.c_libraries import OpenLibrary
 from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
-from treefold._libraries.jax import kept_traces, refuse_to_trace
+from treefold._libraries.jax import kept_traces
 from treefold._libraries.numba import may_hold_an_address, numba_overloads
 from treefold._libraries.row import OpenFile
 from treefold._libraries.table import row_of
@@ -28,7 +28,7 @@ from treefold._pack.bundles import LEAST_ARRAYS, Bundles
 from treefold._pack.hooks import has_hooks, in_order, reducers_in_reach
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.kept_hashes import hash_fields
-from treefold._pack.kernels import stale_signatures, stale_trace, why_stale
+from treefold._pack.kernels import refuse_to_trace, stale_signatures, stale_trace, why_stale
 from treefold._pack.left_behind import Culprit, culprits, refusal, reopener_for, stand_in
 from treefold._pack.members import base_of, has_a_reloaded_base
 from treefold._pack.modules import catalogue
@@ -129,7 +129,8 @@ class InputPickler(Pickler):
             stale := stale_signatures(function, traces)
         ):
             refuse = Call(receive, "unavailable", stale_trace(function))
-            self.reach.pending.append((None, "", Call(refuse_to_trace, function, stale, refuse)))
+            token_of = Call(receive, "__getattribute__", "token_of")
+            self.reach.pending.append((None, "", Call(refuse_to_trace, function, stale, refuse, token_of)))
 
     def _note_hooks(self, kind: type) -> None:
         self._looked_at.add(kind)

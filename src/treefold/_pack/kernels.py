@@ -4,12 +4,12 @@ import contextlib
 import functools
 import types
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 
-from treefold._libraries.jax import Traced, digest_of_trace, was_compiled_with_other_arrays
+from treefold._libraries.jax import Traced, check_before_tracing, digest_of_trace, was_compiled_with_other_arrays
 from treefold._libraries.numba import compiles_otherwise_now, is_copied_in
 from treefold._libraries.table import row_of
 from treefold._pack.caches import recipe_of
@@ -17,7 +17,10 @@ from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot, keep_in_memory
 from treefold._pack.variables import named_parts
 from treefold._python.mentions import mentions
-from treefold._python.objects import ATOMS, walk
+from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, walk
+
+Signature = tuple[str, dict[int, int]]
+"""That of a trace, and the tokens of its static arguments that compare by identity, by their places."""
 
 _first_seen: weakref.WeakKeyDictionary[Any, dict[str, tuple[Any, bytes]]] = weakref.WeakKeyDictionary()
 """By compiled version. The compiler keeps no record of a module's attributes, nor of what an array held."""
@@ -62,7 +65,7 @@ def _is_a_copied_array(value: Any) -> bool:
     return isinstance(value, np.ndarray) and is_copied_in(value)
 
 
-def stale_signatures(function: Any, traces: list[Traced]) -> list[str]:
+def stale_signatures(function: Any, traces: list[Traced]) -> list[Signature]:
     """JAX keeps no record of what it read. A copy is traced, so that its side effects reach nothing of the user's."""
     stale = []
     for traced in traces:
@@ -75,8 +78,28 @@ def stale_signatures(function: Any, traces: list[Traced]) -> list[str]:
                     if was_compiled_with_other_arrays(kept):
                         _first_digests[kept] = b""
             if _first_digests[kept] != digest_of_trace(now):
-                stale.append(traced.signature())
+                tokens = {at: id(each) for at, each in enumerate(traced.static_arguments()) if _has_a_token(each)}
+                stale.append((traced.signature(), tokens))
     return stale
+
+
+def _has_a_token(value: Any) -> bool:
+    is_the_users = not (is_library_module(type(value).__module__) or issubclass(type(value), CONSTANTS))
+    return is_the_users and compares_by_identity(value)
+
+
+def refuse_to_trace(
+    function: Any, stale: list[Signature], refuse: Callable[[], object], token_of: Callable[[Any], int | None]
+) -> None:
+    """In a worker. An object without a token may stand for any of the caller's."""
+
+    def check(traced: Traced) -> None:
+        signature, own = traced.signature(), dict(enumerate(map(token_of, traced.static_arguments())))
+        for other, tokens in stale:
+            if other == signature and all(own.get(at) in (token, None) for at, token in tokens.items()):
+                refuse()
+
+    check_before_tracing(function, check)
 
 
 def stale_trace(function: Any) -> str:

@@ -193,7 +193,7 @@ class LazyFields:
         """A library may broadcast an array of its own, or make it contiguous, when it first needs that."""
         if type(value) is not np.ndarray or value.dtype.kind not in "biufc" or self._is_scratch(value):
             return value
-        distinct = value[*(slice(None if stride else 1) for stride in value.strides), ...].squeeze()
+        distinct = value[*(slice(None if stride else 1) for stride in value.strides), ...]
         return value if distinct.nbytes > _SMALL_BYTES else (distinct.dtype.str, distinct.shape, distinct.tobytes())
 
 

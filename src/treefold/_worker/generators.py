@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._libraries.row import GlobalGenerator
+from treefold._libraries.row import CompiledGenerators, GlobalGenerator
 
 GLOBAL = "the global generator of "
 _MERSENNE_TWISTER_BYTES = 625 * 4
@@ -71,16 +71,18 @@ def _wrapped(function: Callable[..., Any], wrapper: Callable[..., Any]) -> Calla
 _generators: dict[str, _Generator] = {}
 _seeded: set[_Generator] = set()
 """By the running item."""
+compiled: dict[str, CompiledGenerators] = {}
+"""By library."""
 
 
 def install() -> None:
-    add("random", {"random": GlobalGenerator([random], "seed", random.getstate, "setstate")})
-    add("numpy.random", {"numpy.random": GlobalGenerator([np.random], "seed", _numpy_state, "set_state")})
+    add({"random": GlobalGenerator([random], "seed", random.getstate, "setstate")})
+    add({"numpy.random": GlobalGenerator([np.random], "seed", _numpy_state, "set_state")})
 
 
-def add(library: str, generators: Mapping[str, GlobalGenerator]) -> None:
+def add(generators: Mapping[str, GlobalGenerator]) -> None:
     for name, each in generators.items():
-        _generators[f"`{name}`" if name == library else f"`{name}` under {library}"] = _Generator(each)
+        _generators[f"`{name}`"] = _Generator(each)
 
 
 def watching(fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
@@ -89,6 +91,8 @@ def watching(fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
     def watched(item: Any) -> Any:
         while _seeded:
             _seeded.pop().begin_item()
+        for each in compiled.values():
+            each.begin_item()
         return fn(item)
 
     return watched
@@ -99,12 +103,15 @@ def begin_task() -> None:
     for each in _generators.values():
         each.was_used = False
         each.begin_item()
+    for own in compiled.values():
+        own.set_drawn(set())
 
 
 @contextlib.contextmanager
 def not_counted() -> Iterator[None]:
     """For an import that the caller has done too, or a library's. JAX's draws a number."""
     before, seeded = {each: each.look() for each in _generators.values()}, _seeded.copy()
+    drawn = {library: each.drawn() for library, each in compiled.items()}
     try:
         yield
     finally:
@@ -113,8 +120,12 @@ def not_counted() -> Iterator[None]:
         for each, was_used in before.items():
             each.was_used = was_used
             each.begin_item()
+        for library, own in compiled.items():
+            own.set_drawn(drawn.get(library, set()))
 
 
 def unseeded_draws() -> list[str]:
     """The generators that have had any since `begin_task`."""
-    return [GLOBAL + name for name, each in _generators.items() if each.look()]
+    names = [name for name, each in _generators.items() if each.look()]
+    names += [f"`{name}` under {library}" for library, each in compiled.items() for name in sorted(each.drawn())]
+    return [GLOBAL + name for name in names]

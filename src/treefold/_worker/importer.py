@@ -155,7 +155,9 @@ class _Finder(importlib.abc.MetaPathFinder):
         apply_settings(self.settings, [name])
         row = TABLE.get(name, Library())
         if row.global_generator:
-            generators.add(name, row.global_generator(sys.modules[name]))
+            generators.add(row.global_generator(sys.modules[name]))
+        if row.compiled_generators:
+            generators.compiled[name] = row.compiled_generators(sys.modules[name])
         if row.on_import:
             row.on_import(
                 sys.modules[name], WorkerFacts(self.nodes_temp_folder, self._is_as_sent, namespaces.fetch_for_callers)
@@ -170,7 +172,8 @@ class _Finder(importlib.abc.MetaPathFinder):
 
 _SET_UP = {
     *LIBRARIES,
-    *(name for name, row in TABLE.items() if row.on_import or row.guard_files or row.global_generator),
+    *(name for name, row in TABLE.items() if row.on_import or row.guard_files),
+    *(name for name, row in TABLE.items() if row.global_generator or row.compiled_generators),
 }
 finder = _Finder()
 
