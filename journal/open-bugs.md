@@ -6,7 +6,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 |---|---|---|
 | `untraced_import_empties_a_file`, `untraced_program_reads_a_stale_copy` | Only a tracer sees compiled code and other programs, and the node forbids `ptrace`. | None known. Landlock cannot be lifted, and a seccomp listener changes answers. |
 | `traced_recvmsg_is_cut_short` | The tracer cannot [go on with every call](bugs/tracing-cut-calls-short.md). | Keep ignored signals blocked, and hide that from the program. |
-| `returned_borg_has_its_own_state` | A value is copied, and its dict with it. | Let a result name a dict that is its class's attribute. An input cannot, since members are assigned last. |
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `output_that_is_read_back_goes_astray` | Writing a file and reading it back is just what work space is for. | None. See [the attempt](bugs/cached-unique-name-meant-otherwise.md). |
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |

@@ -5,5 +5,5 @@
 - **Cause:** pickle calls `__new__` with no arguments, for which a factory gives another class. It copies a `__dict__` into a new one. An object that has an `==` but is hashed by its address got no token.
 - **Fix:** A `__new__` that names a subclass, or a user's that takes arguments, is not run. A class that sets `__dict__` sends that very dict. A hash that is `id(self)` counts as an identity, and a variable that a worker makes and keeps is refused as any such key is.
 - **Attempts that failed:** Counting `object.__hash__` beside an `==` as an identity sent `uncertainties`' sums through a `__deepcopy__` that makes new variables.
-- **Cost:** None measured. A Borg that `fn` returns has the right state, but no longer shares it with the caller's.
+- **Cost:** None measured.
 - **Test:** `tests/answers/test_state_of_classes.py`

@@ -1,6 +1,7 @@
 """An object is itself wherever it has been, and no change to it is lost."""
 
 import operator
+import types
 
 import numpy as np
 from program_tables import table
@@ -8,6 +9,7 @@ from program_tables import table
 import treefold
 from treefold._call import iterators
 
+SERIAL = types.SimpleNamespace(map_reduce=treefold.serial_map_reduce)
 SHOT = """
 class Shot:
     def __init__(self, number):
@@ -138,6 +140,52 @@ ITSELF = {
     """,
 }
 
+IN_OP = {
+    "compared with is": "fn, op = lambda i: shots[i], lambda a, b: a if a is shots[2] else b",
+    "in a captured set": "DEAD = set(shots[::2])\n"
+    + "fn, op, items = lambda shot: [shot], lambda a, b: [each for each in a + b if each not in DEAD], shots",
+    "repeats are dropped": "fn, op = lambda i: [shots[i % 3]], lambda a, b: a + [each for each in b if each not in a]",
+    "repeats among items": "fn, op, items = lambda shot: [shot], lambda a, b: [*dict.fromkeys(a + b)], shots[:3] * 400",
+    "looked up": "FOLD = {shot: shot.number % 4 for shot in shots}\n"
+    + "fn, op, items = lambda shot: shot, lambda a, b: a if FOLD[a] >= FOLD[b] else b, shots",
+    "by a library's function": "FOLD = collections.Counter(shots[3:4])\n"
+    + "fn, op, items = lambda shot: shot, functools.partial(max, key=FOLD.__getitem__), shots",
+    "by a holder that op changes": """
+@dataclasses.dataclass
+class Seen:
+    shots: list
+    def __iadd__(self, other):
+        self.shots += [each for each in other.shots if each not in self.shots]
+        return self
+fn, op = lambda i: Seen([shots[i % 3]]), operator.iadd
+""",
+    "as initial": "EMPTY = Shot(-1)\n"
+    + "fn, op = lambda i: shots[i], lambda a, b: b if a is EMPTY else a\n"
+    + "options = dict(initial=EMPTY, check_op=False)",
+    "not one that op changes": """
+def op(a, b):
+    a.picks = {name: a.picks[name] + b.picks.get(name) for name in a.picks}
+    return a
+fn, items = lambda shot: shot, shots
+""",
+    "not a key that op changes": """
+def op(a, b):
+    (ours,), (theirs,) = a[0], b[0]
+    ours.number[0] += theirs.number[0]
+    return a[0], a[1] + [each for each in b[1] if each not in a[1]]
+def program(run):
+    keys, seen = run(lambda i: ({Shot([i])}, [shots[i % 2]]), op, range(COUNT), check_op=False)
+    return [each.number for each in (*keys, *seen)]
+""",
+}
+NUMBERS_OF_THE_RESULT = """
+def by_numbers(run):
+    total = run(fn, op, globals().get("items", range(COUNT)), **globals().get("options", {}))
+    found = [total] if type(total) is Shot else getattr(total, "shots", total)
+    return [(each.number, each.picks) for each in found]
+program = globals().get("program", by_numbers)
+"""
+
 STRAY_KEYS = {
     "from a cache": SHOT + "shot = functools.cache(Shot)\nfn, op = lambda i: {shot(i % 2): 1}, treefold.add",
     "in a tuple": SHOT + "shot = functools.cache(Shot)\nfn, op = lambda i: [{(0, shot(0))}], operator.add",
@@ -159,6 +207,12 @@ def test_a_changed_item_comes_back_with_the_change(check, program):
 @table(ITSELF)
 def test_an_object_is_itself(check, program):
     check.same(program)
+
+
+@table({name: SHOT + text + NUMBERS_OF_THE_RESULT for name, text in IN_OP.items()})
+def test_an_object_is_itself_to_op(check, program):
+    check.same(program)
+    assert check._replace(cluster=SERIAL).by_cluster(program) == check.by_loop(program)
 
 
 @table(STRAY_KEYS)

@@ -29,6 +29,18 @@ OBJECTS = {
     "borgs as items": BORG + "fn, items = lambda each: [each.gain, vars(each) is vars(first)], [Borg(), Borg()]",
     "borgs as values": BORG
     + "program = lambda run: [each.gain for each in run(lambda i: [Borg()], operator.add, [0, 1])]",
+    **{
+        f"returned borgs {name}": BORG
+        + f"{more}\ndef program(run):\n"
+        + "    borgs = run(lambda i: [Borg()], operator.add, range(COUNT))\n"
+        + "    first.gain = 4\n"
+        + "    return [each.gain for each in borgs]"
+        for name, more in {
+            "of numbers": "",
+            "with a list": "first.taps = [1]",
+            "with ==": "Borg.__eq__ = lambda *_: 1",
+        }.items()
+    },
     "factory's values": FACTORY + VALUES,
     "factory with hooks": FACTORY + "Filter.__setstate__ = lambda self, state: vars(self).update(state)\n" + VALUES,
     "set-up in __new__": """

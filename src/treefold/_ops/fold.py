@@ -27,6 +27,7 @@ from treefold._ops.initial import (
 )
 from treefold._ops.mixed_types import may_mix_types, refuse_mixed_types
 from treefold._ops.plan import OpPlan
+from treefold._ops.telling_apart import TellingApart
 from treefold._ops.thread_pools import in_one_thread
 from treefold._ops.trial import (
     LARGEST_TRIAL_BYTES,
@@ -83,6 +84,7 @@ class Folder:
         self.op = op
         self.plan = OpPlan(op)
         self.ownership = Ownership(op)
+        self._telling_apart = TellingApart(op, self.plan)
         self.first_values: dict[int, FirstValue] = {}
         """Copies for the trial of `op`, by index."""
         self._callers_errors = errors_that_raise()
@@ -237,7 +239,10 @@ class Folder:
             right = stack[-1]
             is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < SMALL_ARRAY_BYTES)
             del right
+            has_originals = self.ownership.origins.kinds and self._telling_apart.put_back(stack, self.ownership)
             stack.append((self.op if is_small else for_large)(stack.pop(-2), stack.pop()))
+            if has_originals:
+                stack.append(self.ownership.copy(stack.pop()))
             if not self.plan.listed or type(stack[-1]) not in _MERGED_WITHOUT_USER_CODE:
                 if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
                     reset_float_state()
@@ -261,7 +266,7 @@ class Folder:
             try:
                 with default_float_state():
                     run = operator.call if self.plan.listed else in_one_thread
-                    stack = [run(lambda: self.plan.on_owned(left.pop(), root))]
+                    stack = [run(lambda: self._apply_last([left.pop(), root]))]
             except BaseException as error:
                 note_place(error, "op on `initial` and the value of all the items")
                 raise
@@ -270,6 +275,10 @@ class Folder:
                 self.ownership.settle([], undo=True)
             root = stack.pop()
         return densify(with_lists(root))
+
+    def _apply_last(self, operands: list[Any]) -> Any:
+        self._telling_apart.put_back(operands, self.ownership)
+        return self.plan.on_owned(operands.pop(0), operands.pop())
 
     def try_op(self, start: int = 0, stop: int = sys.maxsize) -> None:
         """Call when all the items in that range have met. It does nothing a second time."""

@@ -12,7 +12,7 @@ import sys
 import types
 from collections import ChainMap
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
@@ -22,9 +22,9 @@ from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is
 from treefold._pack.pickling import NEXT_BUFFER, Call, Loader, Pickler, complete_classes, copy_of_globals, dump, receive
 from treefold._python.finalizers import has_users_finalizer, never_finalize
 from treefold._python.objects import needs_a_token
-from treefold._python.reductions import Reduction, fill
+from treefold._python.reductions import Reduction, fill, name_of_its_dict
 from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over
-from treefold._values.ownership import Ownership
+from treefold._values.ownership import Ownership, Token
 from treefold._values.sameness import are_same, have_same_parts
 from treefold._values.views import Views
 
@@ -58,12 +58,6 @@ class _Role(enum.IntEnum):
     KEY = enum.auto()
     LOAN = enum.auto()
     COPY = enum.auto()
-
-
-class _Token(NamedTuple):
-    """The origin of a copy that has come from another worker."""
-
-    number: int
 
 
 class Originals:
@@ -116,6 +110,9 @@ class Originals:
 
     def token_of(self, obj: Any) -> int | None:
         return self._tokens.of(self.objects).get(id(obj)) or self._local_tokens.of(self.local).get(id(obj))
+
+    def object_of(self, token: int, default: Any) -> Any:
+        return self.local.get(token, self.objects.get(token, default))
 
     # What pickles ask for
 
@@ -206,7 +203,7 @@ class _Arrivals:
         if ownership := self._originals.ownership:
             for obj, token, role in self._begun.values():
                 if obj is not self._known(token):
-                    ownership.origins.note(obj, _Token(token))
+                    ownership.origins.note(obj, Token(token))
                 elif role is _Role.LOAN:
                     ownership.lend(obj)
 
@@ -241,6 +238,14 @@ def _end(obj: Any, state: tuple[Any, ...]) -> None:
     receive("end", obj, *state)
 
 
+def _share_its_dict(obj: Any, state: tuple[str, Any, Any]) -> None:
+    """With its class again, unless it was changed."""
+    name, own, set_state = state
+    fill(obj, own, None, None, set_state)
+    if are_same(shared := getattr(type(obj), name, None), vars(obj)):
+        object.__setattr__(obj, "__dict__", shared)
+
+
 class ResultPickler(Pickler):
     def __init__(self, originals: Originals, reduce_first: Reducer | None = None, views: Views | None = None) -> None:
         """`reduce_first` gives None for the objects that it leaves to the usual rules."""
@@ -254,12 +259,12 @@ class ResultPickler(Pickler):
             return reduction
         if self._originals.ownership and has_users_finalizer(type(obj)):  # It lives on where it goes.
             never_finalize(obj)
-        if not needs_a_token(obj) or type(obj) is Call:
-            return super().reducer_override(obj)
         originals, ownership = self._originals, self._originals.ownership
         origin = ownership.origins.of(obj) if ownership else obj
-        if (token := origin.number if type(origin) is _Token else originals.token_of(origin)) is None:
-            return super().reducer_override(obj)
+        if not needs_a_token(obj) or type(obj) is Call:
+            return self._reduce_without_a_token(obj, origin)
+        if (token := origin.number if type(origin) is Token else originals.token_of(origin)) is None:
+            return self._reduce_without_a_token(obj, origin)
         role = _Role.COPY if origin is not obj else _Role.KEY
         role = _Role.LOAN if ownership and id(obj) in ownership.loans else role
         if role is _Role.KEY and token in originals.objects:
@@ -268,6 +273,12 @@ class ResultPickler(Pickler):
             return super().reducer_override(obj)
         number = next(self._numbers)
         return receive, ("begin", number, token, int(role), *parts[:2]), (number, *parts[2:]), None, None, _end
+
+    def _reduce_without_a_token(self, obj: Any, origin: Any) -> Any:
+        parts = super().reducer_override(obj)
+        if type(parts) is tuple and len(parts) == 6 and (name := name_of_its_dict(origin)):
+            return *parts[:2], (name, parts[2], parts[5]), *parts[3:5], _share_its_dict
+        return parts
 
     def reduction(self, obj: Any) -> Reduction | None:
         """None for an object that travels by its name."""

@@ -16,9 +16,9 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import NotSerializable
-from treefold._pack.hashed_values import CONTENT, Hashed, find_hashed, unsteady_parts
 from treefold._pack.packages import is_library_module
 from treefold._python.containers import attributes
+from treefold._python.hashed_values import CONTENT, Hashed, find_hashed, unsteady_parts
 from treefold._python.mentions import Mentions, arguments_of, mentions
 from treefold._python.objects import CONSTANTS, compares_by_identity, walk
 from treefold._python.reductions import reduction_of

@@ -173,6 +173,15 @@ def _sets_its_dict(kind: Any) -> bool:
     return is_set and bool(kind.__dictoffset__) and _is_made_by_pickle(kind)
 
 
+def name_of_its_dict(obj: Any) -> str:
+    """The attribute of its class that is its `__dict__`, as for a Borg, or "" if there is none."""
+    kind: Any = type(obj)
+    if not (kind.__flags__ & HEAP_TYPE and _sets_its_dict(kind)):
+        return ""
+    held = object.__getattribute__(obj, "__dict__")
+    return next((name for base in kind.__mro__ for name, each in vars(base).items() if each is held), "")
+
+
 def _reduce_with_its_dict(obj: Any) -> Any:
     held = object.__getattribute__(obj, "__dict__")
     slots = {name: each for name, each in attributes(obj).items() if name not in held}

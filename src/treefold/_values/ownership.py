@@ -13,7 +13,7 @@ import operator
 import types
 import weakref
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -30,6 +30,7 @@ from treefold._python.objects import (
     shows_all_its_state,
     walk,
 )
+from treefold._python.reductions import name_of_its_dict
 from treefold._python.references import is_private, is_private_attribute, other_references
 from treefold._values.add import add
 from treefold._values.arrays import owns_its_memory
@@ -44,6 +45,12 @@ _DEEPEST = 32
 _ANY_WIDTH = 1 << 62
 
 
+class Token(NamedTuple):
+    """The origin of a copy that has come from another worker."""
+
+    number: int
+
+
 class Origins:
     """For each copy of an object that compares by identity, that object or its token."""
 
@@ -52,6 +59,11 @@ class Origins:
         self._held: dict[int, Any] = {}
         """The copies that allow no weak reference."""
         self._sweep_at = 0
+        self.kinds = frozenset[type]()
+        """Of all the copies that there have been."""
+
+    def __bool__(self) -> bool:
+        return bool(self._origins)
 
     def of(self, duplicate: Any) -> Any:
         """Itself, if it is no copy."""
@@ -60,6 +72,8 @@ class Origins:
 
     def note(self, duplicate: Any, origin: Any) -> None:
         key, origins = id(duplicate), self._origins
+        if type(duplicate) not in self.kinds:
+            self.kinds |= {type(duplicate)}
         try:
             origins[key] = weakref.ref(duplicate, lambda _: origins.pop(key, None)), origin
         except TypeError:
@@ -74,7 +88,8 @@ class Origins:
 
 
 class Ownership:
-    def __init__(self, op: Any = None) -> None:
+    def __init__(self, op: Any = None, *, keeps_keys: bool = True) -> None:
+        self._keeps_keys = keeps_keys
         self._memo = TreeMemo if op is add or type(op) is elementwise else Memo
         # These write to no view, or to each on its own.
         self._keeps_views = self._memo is Memo and op is not operator.add and type(op) is not np.ufunc
@@ -84,6 +99,8 @@ class Ownership:
         self.origins = Origins()
         self.check_keys: Callable[[Any, Any], None] | None = None
         """In a worker. It is shown each item's value before that is copied."""
+        self.object_of: Callable[[int, Any], Any] = lambda token, default: default
+        """This process's object for a token."""
         self.mappings: list[Any] = []
         """What owns copy-on-write memory that need not be copied again, because the value is about to be stored."""
 
@@ -143,6 +160,8 @@ class Ownership:
                     kept[id(part)] = part
                 else:
                     copied.append(part)
+            elif name_of_its_dict(part):
+                copied.append(part)
         memo.update((key, part) for key, part in kept.items() if key not in memo.kept_keys)
         memo.update(replacements or {})
         memo.keep_alive(value)
@@ -153,14 +172,14 @@ class Ownership:
         except Exception as error:
             raise NotSerializable(f"a result of type {type(value).__qualname__} cannot be copied: {error}") from error
         for part in copied:
-            if memo.get(id(part), part) is not part:
+            if memo.get(id(part), part) is not part and id(part) not in (replacements or ()):
                 self.origins.note(memo[id(part)], self.origins.of(part))
         return value
 
     def _survey(self, whole: list[Any], memo: Memo) -> None:
         """What is a key in one part of a value must stay itself in the others."""
         parts = [*reachable(whole)]
-        memo.kept_keys, memo.parts = _keys_in(whole, parts), {*map(id, parts)}
+        memo.kept_keys, memo.parts = _keys_in(whole, parts) if self._keeps_keys else {}, {*map(id, parts)}
         memo.update(memo.kept_keys)
         memo.copy_enclosed_arrays(parts)
 

@@ -134,7 +134,7 @@ class LoadedJob(Originals):
         self.bad_items = BadItems(self.roots["on_error"], MAY_BE_THE_NODES) if "on_error" in self.roots else None
         self.folder = Folder(fn, op, initial, check_op, self.bad_items, position)
         self.ownership = self.folder.ownership
-        self.ownership.check_keys = KeyCheck(self.token_of, self.send)
+        self.ownership.check_keys, self.ownership.object_of = KeyCheck(self.token_of, self.send), self.object_of
         self.keys_may_differ = lambda: not manifest.check_fn
         try:
             if self.roots["setup"]:

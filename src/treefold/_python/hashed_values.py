@@ -4,12 +4,12 @@ import dis
 import inspect
 import itertools
 import numbers
+import sys
 import types
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
-from treefold._pack.packages import is_library_module
 from treefold._python.finalizers import is_users_function
 from treefold._python.mentions import arguments_of
 
@@ -135,7 +135,7 @@ def _assignments(code: types.CodeType, name: str) -> Iterator[list[dis.Instructi
 
 
 def _is_a_users_class(value: Any) -> bool:
-    return isinstance(value, type) and not is_library_module(value.__module__)
+    return isinstance(value, type) and value.__module__.partition(".")[0] not in sys.stdlib_module_names
 
 
 def _as_tuple(names: Any) -> tuple[str, ...]:

@@ -1,0 +1,69 @@
+"""Values hold copies, which `op` may change. An `op` that could tell a copy from its object gets the object instead.
+
+It is first run on other copies, to see which of them it changes. Those stay copies.
+"""
+
+import contextlib
+from collections.abc import Callable
+from typing import Any
+
+from treefold._errors import NotSerializable
+from treefold._ops.gathering import only_gathers
+from treefold._ops.plan import OpPlan
+from treefold._python.comparisons import may_compare_objects
+from treefold._python.objects import reachable
+from treefold._values.ownership import Ownership, Token
+from treefold._values.sameness import are_same
+
+
+class TellingApart:
+    def __init__(self, op: Callable[[Any, Any], Any], plan: OpPlan) -> None:
+        self._op, self._plan = op, plan
+        self._verdicts: dict[frozenset[type], bool] = {}
+
+    def put_back(self, stack: list[Any], ownership: Ownership) -> bool:
+        """Replace copies in the last two values by what they stand for, where that could matter. False if none was."""
+        if not ownership.origins or only_gathers(self._plan.gathering, stack[-1]):
+            return False
+        if not self._can_tell(ownership.origins.kinds | {*map(type, stack[-2:])}):
+            return False
+        firsts: dict[Token, Any] = {}
+        originals = [_originals_in(each, ownership, firsts) for each in stack[-2:]]
+        if not any(originals):
+            return False
+        changed = self._changed_by_op(stack[-2:])
+        for place, found in enumerate(originals, -2):
+            if found := {key: each for key, each in found.items() if key not in changed and id(each) not in changed}:
+                stack[place] = ownership.copy(stack[place], found)
+        return True
+
+    def _can_tell(self, kinds: frozenset[type]) -> bool:
+        if kinds not in self._verdicts:
+            self._verdicts[kinds] = may_compare_objects([self._op, *kinds])
+        return self._verdicts[kinds]
+
+    def _changed_by_op(self, operands: list[Any]) -> set[int]:
+        """The ids of those of their objects."""
+        trial = Ownership(self._op, keeps_keys=False)
+        try:
+            copies = [*map(trial.copy, operands)]
+        except NotSerializable:  # Only a key can be at fault, since the rest has been copied before.
+            copies = [*map((trial := Ownership(self._op)).copy, operands)]
+        pairs = trial.origins.pairs()
+        with contextlib.suppress(Exception):  # It may look a copy up in vain.
+            self._op(*copies)
+        changed = {id(each) for copy, each in pairs if not are_same(copy, each)}
+        trial.settle([], undo=True)
+        return changed
+
+
+def _originals_in(value: Any, ownership: Ownership, firsts: dict[Token, Any]) -> dict[int, Any]:
+    """By the copy's id. Where only another worker has the object, its first copy stands for it."""
+    found = {}
+    for part in reachable(value):
+        if (origin := ownership.origins.of(part)) is not part:
+            if type(origin) is Token:
+                origin = ownership.object_of(origin.number, firsts.setdefault(origin, part))
+            if are_same(part, origin):
+                found[id(part)] = origin
+    return found
