@@ -74,6 +74,32 @@ fn, items = lambda header: [gains[header["station"]] * header.pop("line")], read
                 return cls()
         fn, items = operator.attrgetter("fold"), map(Shot.read, range(COUNT))
     """,
+    "counter of a class that fn names too": """
+        class Shot:
+            made = 0
+            def __init__(self):
+                Shot.made += 1
+                self.is_first = Shot.made == 1
+        fn, items = lambda shot: int(isinstance(shot, Shot)), (Shot() for _ in range(COUNT))
+    """,
+    "place of a reader whose method is fn": """
+        class Survey:
+            def __init__(self):
+                self.place = 0
+            def __iter__(self):
+                for self.place in range(COUNT):
+                    yield self.place
+            def backwards(self):
+                for self.place in reversed(range(COUNT)):
+                    yield self.place
+            def migrate(self, shot):
+                return [shot]
+        def doubled(survey):
+            for shot in survey:
+                yield 2 * shot
+        survey = Survey()
+        fn, items = survey.migrate, doubled(survey)
+    """,
     "changed object on two paths": STATIONS
     + """
 def read():
@@ -176,6 +202,54 @@ REFUSED = {
         fn, items = lambda gather: [float(gather[-1])], read()
     """,
 }
+
+BANDS = """
+import contextlib, dataclasses
+@dataclasses.dataclass(eq=False, repr=False)
+class Band:
+    frequency: int = 0
+band = Band()
+class Solver:
+    def __init__(self, band):
+        self.frequency = band.frequency
+class Elastic(Solver):
+    pass
+def steps():
+    yield band.frequency
+@contextlib.contextmanager
+def session():
+    yield band.frequency
+def in_a_session():
+    with session() as value:
+        return value
+class Axis:
+    def __iter__(self):
+        yield band.frequency
+    def ticks(self):
+        yield band.frequency
+axis = Axis()
+class Shot:
+    def migrate(self):
+        return Solver(band)
+def bands(make=int):
+    for band.frequency in range(COUNT):
+        yield make()
+items = bands()
+"""
+READERS = {
+    "a constructor": "fn = lambda _: [Solver(band)]",
+    "an inherited constructor": "fn = lambda _: [Elastic(band)]",
+    "a constructor in a table": "KINDS = {'a': Solver}\nfn = lambda _: [KINDS['a'](band)]",
+    "a constructor that the items have too": "fn, items = lambda _: [Solver(band)], bands(lambda: Solver(band))",
+    "a constructor that an item calls": "fn, items = lambda shot: [shot.migrate()], bands(Shot)",
+    "a generator": "fn = lambda _: [*steps()]",
+    "a generator under another name": "source = steps\nfn = lambda _: [*source()]",
+    "a context manager": "fn = lambda _: [in_a_session()]",
+    "a generator method": "fn = lambda _: [*axis.ticks()]",
+    "a loop over an object": "fn = lambda _: [*axis]",
+    "astuple": "fn = lambda _: [dataclasses.astuple(band)]",
+}
+REFUSED |= {f"setting that is read by {name}": BANDS + reader for name, reader in READERS.items()}
 
 
 @table(RESTORED)

@@ -27,7 +27,7 @@ from treefold._pack.pickling import is_library_function
 from treefold._pack.snapshot import Snapshot, digest_of
 from treefold._pack.variables import is_a_generator
 from treefold._python.collector import no_collections
-from treefold._python.iterators import STORED, assigned_by, names_in, runs_no_code
+from treefold._python.iterators import STORED, code_of, names_in, runs_no_code
 from treefold._python.objects import ATOMS, CONSTANTS, is_immutable, is_larger, referents, walk
 from treefold._python.references import other_references
 from treefold._values.arrays import Array, bases_of
@@ -237,10 +237,10 @@ class _Drawing:
         self._reread_bytes = 0
 
     def draw(self, iterator: Iterator[Any], code: dict[str, Any]) -> Sequence[Any]:
-        assigned, items = assigned_by(iterator), list(itertools.islice(iterator, 1))
+        at_first, items = code_of(iterator), list(itertools.islice(iterator, 1))
         if not items:
             return items
-        surroundings = Surroundings(code, assigned)
+        surroundings = Surroundings(code, at_first | code_of(iterator))
         surroundings.note_code(self._save(items))
         for item in iterator:
             items.append(item)

@@ -3,17 +3,16 @@
 import contextlib
 import decimal
 import mmap
-import operator
 import os
 import pickle
-import re
 import sys
 import types
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from treefold._call.reading import NamesInUse, items_may_read
 from treefold._errors import InputChanged
 from treefold._file_stamps import opened, times_at
 from treefold._pack.code import Shipment
@@ -31,16 +30,15 @@ _CHECKS_BYTES, _CHECKS_BYTES_AN_ITEM, _LEAST_CHECK_BYTES = 256 << 20, 1 << 10, 1
 _CHECKS_GROWTH = 4
 _FIRST_CHECKS = 32
 """The settings are slow to read, so after so many checks they are read only at those that are far apart."""
-_BUILDING_METHODS = ("__init__", "__new__", "__post_init__")
 _ADVICE = "Items are all drawn before fn runs, so put the value in the item, as in `yield frequency, shot`."
 
 
 class Surroundings:
     """Make it once the first item has been drawn."""
 
-    def __init__(self, code: dict[str, Any], assigned: set[str]) -> None:
-        """`code` is `fn` and `op`, by name. See `assigned_by`."""
-        self._code, self._assigned, self._shipment = code, assigned, Shipment()
+    def __init__(self, code: dict[str, Any], iterators: set[types.CodeType]) -> None:
+        """`code` is `fn` and `op`, by name, and `iterators` the iterator's code."""
+        self._code, self._iterators, self._shipment = code, iterators, Shipment()
         self._check_bytes, self._checks, self._check_at = _LEAST_CHECK_BYTES, 0, 0
         self._known_code: set[Any] = set()
         self._add(code)
@@ -66,7 +64,7 @@ class Surroundings:
                 self._suspected = self._suspects()
 
     def _names(self) -> Counter[str]:
-        return Counter(name for each in self._variables() for name, _ in leaves(*each, ()))
+        return Counter(name for name, _ in self._leaves())
 
     def after_item(self, count: int) -> None:
         if self._suspected and self._suspected != (now := self._suspects()):
@@ -96,42 +94,27 @@ class Surroundings:
         frames, layout = self._shipment.add(roots, lenient=lenient)
         pickled_bytes = sum(map(len, frames)) + self._shipment.table_bytes - table_bytes
         self._check_bytes += sum(layout.sizes) + PICKLING_COST * pickled_bytes
+        self._in_use = NamesInUse(self._shipment.reach, self._leaves(), self._iterators, self._known_code)
+        assigned = (name for code in self._iterators for name in mentions(code).assigned)
+        self._assigned = {name for name in assigned if name.removesuffix("[") in self._in_use.mapping}
+
+    def _leaves(self) -> Iterator[tuple[str, Any]]:
+        return (leaf for each in self._variables() for leaf in leaves(*each, ()))
 
     def _variables(self) -> Variables:
         return [*self._code.items(), *self._shipment.reach.variables()]
 
     def _check_variables(self) -> None:
-        reach = self._shipment.reach
+        fns_variables, fns_names = self._fns_own
         for name in changes(self._marks, take_marks(self._variables())):
-            is_read = name in self._fns_own[0] or self._items_may_read(name)
-            if is_read and name.rpartition(".")[2] not in reach.drawing_names - reach.mapping_names:
+            fns_leaves = (part for each in self._code.items() for _, part in leaves(*each, ()))
+            is_read = name in fns_variables or items_may_read(name, self._shipment.reach, fns_names, fns_leaves)
+            if is_read and not self._in_use.is_only_the_iterators(name.rpartition(".")[2]):
                 raise InputChanged(f"the iterator changed `{name}`, which fn uses. {_ADVICE}")
-
-    def _items_may_read(self, variable: str) -> bool:
-        """False if only methods that nothing calls name it, such as those that read an item from its file."""
-        reach, named = self._shipment.reach, {*self._fns_own[1]}
-        for _, part in (leaf for each in self._code.items() for leaf in leaves(*each, ())):
-            if type(part) in (operator.attrgetter, operator.methodcaller):
-                named.update(re.findall(r"\w+", repr(part))[2:])
-        members = (
-            (name, getattr(each, "__func__", each)) for kind in reach.classes for name, each in vars(kind).items()
-        )
-        waiting = {each: name for name, each in members if type(each) is types.FunctionType}
-        called = [each for each in reach.originals.values() if type(each) is types.FunctionType and each not in waiting]
-        called += (each for each, name in waiting.items() if _is_special(name))
-        while True:
-            for code in (each.__code__ for each in called):
-                named.update(mentions(code).names, mentions(code).strings, code.co_freevars, code.co_varnames)
-            if not (called := [each for each, name in waiting.items() if name in named]):
-                break
-            waiting = {each: name for each, name in waiting.items() if each not in called}
-        return not named.isdisjoint([*variable.split("."), "getattr", "attrgetter", "methodcaller"])
 
     def _suspects(self) -> list[tuple[str, Any]]:
         """A mark for each variable that the iterator's code may set. These are looked at for every item."""
-        mapping_names = self._shipment.reach.mapping_names
-        assigned = {each for each in self._assigned if each.removesuffix("[") in mapping_names}
-        parts = (leaf for each in self._variables() for leaf in leaves(*each, ())) if assigned else ()
+        assigned, parts = self._assigned, self._leaves() if self._assigned else ()
         return [
             (name, take_marks([(name, part)]) if f"{name}[" in assigned or type(part) in ATOMS else id(part))
             for name, part in ((name.rpartition(".")[2], part) for name, part in parts)
@@ -163,10 +146,6 @@ class MappedWhileDrawn:
                         f"{os.fsdecode(path)} changed while the items were drawn, and an earlier item is a memory map "
                         "of it. Yield a copy, as in `np.array(gather)`, or write each item to a file of its own."
                     )
-
-
-def _is_special(name: str) -> bool:
-    return name.startswith("__") and name.endswith("__") and name not in _BUILDING_METHODS
 
 
 def _is_the_users(code: Any) -> bool:

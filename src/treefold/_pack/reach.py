@@ -4,7 +4,6 @@ import abc
 import builtins
 import copy
 import enum
-import inspect
 import itertools
 import sys
 import types
@@ -36,7 +35,6 @@ Setting = tuple[Owner | enum.Enum | None, str, Any]
 _LAZY_IMPORT = getattr(types, "LazyImportType", None)
 _MADE_WITH_A_MEMBER = ("__objclass__", "_sort_order_", "_inverted_")
 _LONGEST_NAME = 64
-_DRAWING_METHODS = ("__init__", "__iter__", "__next__")
 
 
 class Reach:
@@ -47,9 +45,6 @@ class Reach:
         self.names: set[str] = set()
         """Any of these may be read from a module that is used as an object."""
         self.strings: set[str] = set()
-        self.drawing_names: set[str] = set()
-        self.mapping_names: set[str] = set()
-        """These two are the names in code that builds objects or draws items, and those in all other code."""
         self.spaces: dict[Space, dict[str, Any]] = {}
         self.classes: dict[type, None] = {}
         self.unnamed_bases: dict[type, tuple[type, int]] = {}
@@ -65,7 +60,7 @@ class Reach:
         self.locate: Callable[[Array], tuple[Call, int] | None] = lambda array: None
         """See `MappedFiles.locate`."""
         self.as_objects: dict[Space, None] = {}
-        self._visited: set[tuple[Space, types.CodeType]] = set()
+        self.visited: set[tuple[Space, types.CodeType]] = set()
 
     def copy(self) -> "Reach":
         other = copy.copy(self)
@@ -102,16 +97,14 @@ class Reach:
     def add_code(self, function: types.FunctionType) -> tuple[Space, list[Setting]]:
         """The function's namespace, and the globals that it names and that have yet to be sent."""
         space = self.add_space(function.__globals__)
-        if (space, code := function.__code__) in self._visited or is_library_module(space):
+        if (space, code := function.__code__) in self.visited or is_library_module(space):
             return space, []
-        self._visited.add((space, code))
+        self.visited.add((space, code))
         facts = mentions(code)
         self.names |= facts.names | facts.strings
         self.strings |= facts.strings
         if "getattr" in facts.names:
             self.names |= _likely_names(function)
-        is_drawing = inspect.isgeneratorfunction(function) or code.co_name in _DRAWING_METHODS
-        (self.drawing_names if is_drawing else self.mapping_names).update(facts.names, facts.strings, code.co_freevars)
         for name in facts.absolute_imports(function.__globals__.get("__package__")):
             self.add_module(name, is_loaded=False)
             while name:

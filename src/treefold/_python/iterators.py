@@ -52,16 +52,17 @@ def names_in(iterator: Any) -> tuple[str, ...]:
     return iterator.gi_code.co_names if type(iterator) is types.GeneratorType else ()
 
 
-def assigned_by(iterator: Any) -> set[str]:
-    """The names that its code, or a function that this names, assigns, and `name[` where it sets an entry."""
-    assigned, seen, pending = set[str](), dict[int, Any](), [iterator]
+def code_of(iterator: Any) -> set[types.CodeType]:
+    """Its own, that of the iterators which it is reading now, and that of the functions which those name."""
+    found, seen, pending = set[types.CodeType](), dict[int, Any](), [iterator]
     while pending:
         if id(each := pending.pop()) in seen:
             continue
         seen[id(each)] = each
         if type(each) is types.GeneratorType and each.gi_frame:
             code, names = each.gi_code, each.gi_frame.f_globals
-            pending += (part for part in each.gi_frame.f_locals.values() if isinstance(part, Iterator))
+            held = (*each.gi_frame.f_locals.values(), *gc.get_referents(each))
+            pending += (part for part in held if isinstance(part, Iterator))
         elif type(each) is types.FunctionType:
             code, names = each.__code__, each.__globals__
             pending += filter(None, [vars(each).get("__wrapped__")])
@@ -72,7 +73,7 @@ def assigned_by(iterator: Any) -> set[str]:
             elif isinstance(each, Iterator):
                 pending.append(type(each).__next__)
             continue
-        assigned |= mentions(code).assigned
+        found.add(code)
         named = (names.get(name) for name in mentions(code).globals)
         pending += (part for part in named if type(part) is types.FunctionType)
-    return assigned
+    return found

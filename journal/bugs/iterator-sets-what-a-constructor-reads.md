@@ -1,0 +1,7 @@
+# Every item got the iterator's last setting, if only a constructor or a generator read it
+- **Found by:** an independent model tester.
+- **How it showed:** A generator set `cfg.freq` for each band, and `fn` built `Solver(cfg)`: 288 for 192, with no error. So it was with a helper generator, a context manager and `dataclasses.astuple`.
+- **Cause:** The change was seen, and excused: every `__init__` and every generator function counted as the iterator's own code, also those that `fn` calls.
+- **Fix:** Such code is the iterator's only while no other code may call it, by its name or under another. An item's constructor may still count its calls.
+- **Cost:** A job is refused if the iterator changes a variable that only a constructor names, and `fn` names that class or uses `type`, `vars` or `asdict`.
+- **Test:** `tests/answers/test_drawing.py`, the rows "setting that is read by ..."

@@ -1,0 +1,108 @@
+"""Whether the job's code may read a variable that the iterator has changed. It goes by the names in the code."""
+
+import gc
+import inspect
+import operator
+import re
+import types
+from collections.abc import Collection, Iterable
+from typing import Any
+
+from treefold._pack.reach import Reach
+from treefold._pack.variables import nearest_objects
+from treefold._python.mentions import mentions
+
+_BUILDING = ("__init__", "__new__", "__post_init__")
+_ITERATING = ("__iter__", "__next__")
+_READ_ANY = {"getattr", "attrgetter", "methodcaller"}
+_READ_ALL = {"vars", "__dict__", "asdict", "astuple"}
+_BUILD_ANY = {"type", "__class__", "replace"}
+_MOST_LOOKED_AT = 64
+
+
+class NamesInUse:
+    """Code that builds objects or draws items is the iterator's, unless other code may call it."""
+
+    def __init__(
+        self,
+        reach: Reach,
+        leaves: Iterable[tuple[str, Any]],
+        iterators: Collection[types.CodeType],
+        items: Collection[Any],
+    ) -> None:
+        """`leaves` are those of the job's variables, `iterators` is the iterator's code, and `items` the items'."""
+        waiting = {code for _, code in reach.visited if _is_drawing(code)}
+        self.mapping = _names_in(code for _, code in reach.visited if code not in waiting)
+        self._drawing = _names_in(waiting)
+        self._classes, self._iterated = reach.classes, {*map(_class_name, iterators)}
+        self._renamed = {
+            kind for name, leaf in leaves for kind in _classes_in(leaf) if name.rpartition(".")[2] != kind.__name__
+        }
+        assigned = {name.removesuffix("[") for code in iterators for name in mentions(code).assigned}
+        while called := {*filter(self._may_be_called, waiting)}:
+            waiting -= called
+            for code in called:
+                # The constructor of an item may count its calls. That is no setting of the iterator's.
+                is_an_items = any(kind in items for kind in self._built_by(code))
+                self.mapping |= _names_in([code]) & assigned if is_an_items else _names_in([code])
+
+    def is_only_the_iterators(self, name: str) -> bool:
+        return name in self._drawing and name not in self.mapping and self.mapping.isdisjoint(_READ_ALL)
+
+    def _may_be_called(self, code: types.CodeType) -> bool:
+        if code.co_name == "__init__":
+            return any(
+                kind in self._renamed or not self.mapping.isdisjoint({kind.__name__, *_BUILD_ANY})
+                for kind in self._built_by(code)
+            )
+        if code.co_name in _ITERATING:
+            return _class_name(code) not in self._iterated
+        return code.co_name in self.mapping or not (_class_name(code) or code.co_name in self._drawing)
+
+    def _built_by(self, code: types.CodeType) -> list[type]:
+        builders = ((kind, vars(base).get("__init__")) for kind in self._classes for base in kind.__mro__)
+        return [kind for kind, each in builders if each and getattr(inspect.unwrap(each), "__code__", None) is code]
+
+
+def items_may_read(variable: str, reach: Reach, fns_names: set[str], fns_leaves: Iterable[Any]) -> bool:
+    """False if only methods that nothing calls name it, such as those that read an item from its file."""
+    named = {*fns_names}
+    for part in fns_leaves:
+        if type(part) in (operator.attrgetter, operator.methodcaller):
+            named.update(re.findall(r"\w+", repr(part))[2:])
+    waiting: dict[types.FunctionType, set[str]] = {}
+    for kind in reach.classes:
+        for name, member in (each for base in kind.__mro__ if base in reach.classes for each in vars(base).items()):
+            if type(member := getattr(member, "__func__", member)) is types.FunctionType:
+                waiting.setdefault(member, set()).update([name, kind.__name__] if name in _BUILDING else [name])
+    called = [each for each in reach.originals.values() if type(each) is types.FunctionType and each not in waiting]
+    called += (each for each, names in waiting.items() if any(map(_is_special, names)))
+    while True:
+        named |= _names_in(each.__code__ for each in called).union(*(each.__code__.co_varnames for each in called))
+        if not (called := [each for each, names in waiting.items() if not named.isdisjoint(names)]):
+            return not named.isdisjoint([*variable.split("."), *_READ_ANY])
+        waiting = {each: names for each, names in waiting.items() if each not in called}
+
+
+def _classes_in(value: Any) -> list[type]:
+    """Itself, or those of a small table."""
+    near = nearest_objects([value], _MOST_LOOKED_AT)
+    tables = (each for each in near if type(each) in (dict, list, tuple) and len(each) <= _MOST_LOOKED_AT)
+    return [each for each in (value, *gc.get_referents(*tables)) if issubclass(type(each), type)]
+
+
+def _names_in(codes: Iterable[types.CodeType]) -> set[str]:
+    return {name for code in codes for name in (*mentions(code).names, *mentions(code).strings, *code.co_freevars)}
+
+
+def _is_drawing(code: types.CodeType) -> bool:
+    return bool(code.co_flags & inspect.CO_GENERATOR) or code.co_name in ("__init__", *_ITERATING)
+
+
+def _class_name(code: types.CodeType) -> str:
+    """Empty for a function."""
+    return "" if (outer := code.co_qualname.rpartition(".")[0]).endswith("<locals>") else outer
+
+
+def _is_special(name: str) -> bool:
+    return name.startswith("__") and name.endswith("__") and name not in _BUILDING
