@@ -1,5 +1,6 @@
 """The few C library calls that Python lacks, or makes without releasing the GIL."""
 
+import contextlib
 import ctypes
 import mmap
 import os
@@ -120,6 +121,24 @@ def same_bytes(a: npt.NDArray[np.uint8], b: npt.NDArray[np.uint8]) -> bool:
 
 def flush_c_streams() -> None:
     _libc.fflush(None)
+
+
+def descriptors_of_c_streams() -> set[int]:
+    """Those that `flush_c_streams` reaches. C++ keeps its buffer elsewhere. Only glibc tells."""
+    found: set[int] = set()
+    with contextlib.suppress(AttributeError):
+        _libc._IO_iter_begin.restype = _libc._IO_iter_next.restype = ctypes.c_void_p
+        stream = _libc._IO_iter_begin()
+        while stream:
+            if _libc.__fbufsize(ctypes.c_void_p(stream)) > 1:
+                found.add(_libc.fileno(ctypes.c_void_p(stream)))
+            stream = _libc._IO_iter_next(ctypes.c_void_p(stream))
+    return found
+
+
+def exit_as_c_does() -> None:
+    """With the exit handlers of compiled code, and none of Python's."""
+    _libc.exit(0)
 
 
 def keep_freed_memory() -> None:

@@ -163,6 +163,14 @@ def test_a_cached_unique_path_is_for_work_and_not_for_outputs(cluster, tmp_path,
             cluster.map_reduce(output, operator.add, [5])
 
 
+def test_a_log_that_each_item_begins_anew_is_no_output(one_worker, tmp_path):
+    folder = functools.cache(lambda: tempfile.mkdtemp(dir=tmp_path))
+    write(folder(), "solver.log", "old")
+    assert one_worker.map_reduce(lambda i: write(folder(), "solver.log", i) and i, operator.add, range(20)) == 190
+    with pytest.raises(treefold.NotSerializable, match="would not find it"):
+        one_worker.map_reduce(lambda i: write(folder(), f"{i}.log", i) and i, max, range(2))
+
+
 def test_an_output_is_refused_though_the_caller_has_an_older_one(one_worker, tmp_path):
     folder = functools.cache(lambda: tempfile.mkdtemp(dir=tmp_path))
     os.utime(old := write(folder(), "image", "old"), (0, 0))

@@ -1,6 +1,7 @@
 """What `fn` leaves open is closed before the call returns, as a loop's would be before its script ends."""
 
 import atexit
+import ctypes
 import functools
 import gzip
 import importlib
@@ -8,18 +9,25 @@ import logging.handlers
 import operator
 import os
 import secrets
+import shutil
+import signal
+import sqlite3
 import subprocess
 import sys
+import tempfile
 import time
 import zipfile
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
 from treefold._launch.local import LocalNodes
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*Close it in each item")
 
 
 class Archive:
@@ -262,3 +270,199 @@ def test_a_node_that_leaves_first_closes_its_files(tmp_path, folder):
     finally:
         nodes.close()
     assert written(folder) == [*range(8)]
+
+
+class Picks:
+    def __init__(self, folder):
+        self.file, self.lines = os.open(f"{folder}/{os.getpid()}", os.O_WRONLY | os.O_CREAT), []
+
+    def finish(self):
+        os.write(self.file, "".join(self.lines).encode())
+
+
+HANDLERS = {
+    "method": lambda own: atexit.register(own.finish),
+    "closure": lambda own: atexit.register(lambda: own.finish()),
+    "a library's": lambda own: atexit.register(np.save, "picks", own.lines),
+}
+
+
+@pytest.mark.parametrize("kind", HANDLERS)
+def test_output_that_is_left_to_an_exit_handler_is_refused(warm, folder, kind):
+    def start():
+        HANDLERS[kind](own := Picks(folder))
+        return own
+
+    with pytest.raises(treefold.JobError, match=r"to run at exit.*in each item"):
+        warm.map_reduce(lambda item: start().lines.append("1") or item, max, range(4), on_error=lambda *_: 0)
+    assert warm.map_reduce(abs, max, range(4)) == 3
+
+
+class Totals(list):
+    def __del__(self):
+        Path(os.devnull).write_text(str(self))
+
+
+@functools.cache
+def totals():
+    return Totals()
+
+
+def test_so_is_a_finalizer_that_opens_its_own_file(warm):
+    with pytest.raises(treefold.JobError, match=r"Totals\.__del__"):
+        warm.map_reduce(lambda item: totals().append(item) or item, max, range(4), scratch=[totals])
+
+
+def test_a_harmless_exit_handler_is_no_bar(warm):
+    def fn(item):
+        atexit.register(shutil.rmtree, tempfile.mkdtemp())
+        atexit.register(lambda: sys.stderr.write("done"))
+        return item
+
+    assert warm.map_reduce(fn, max, range(4)) == 3
+
+
+def test_compiled_code_closes_its_files_as_at_any_exit(warm, folder):
+    """As Fortran does with its units, and C++ with a static stream."""
+
+    @functools.cache
+    def writer():
+        zlib = ctypes.CDLL("libz.so.1")
+        zlib.gzopen.restype = ctypes.c_void_p
+        file = ctypes.c_void_p(zlib.gzopen(f"{folder}/{os.getpid()}.gz".encode(), b"w"))
+        ctypes.CDLL(None).__cxa_atexit(zlib.gzclose, file, None)
+        return lambda item: zlib.gzputs(file, b"%d " % item)
+
+    assert warm.map_reduce(lambda item: writer()(item), max, range(6), scratch=[writer]) == 2
+    assert written(folder) == [*range(6)]
+
+
+SCRIPT_WITH_A_FINALIZER = """
+import functools, os, treefold
+
+class Picks:
+    def __init__(self):
+        self.file, self.lines, self.itself = {}, [], self
+
+    def __del__(self):
+        os.write(self.file if type(self.file) is int else self.file.fileno(), "".join(self.lines).encode())
+
+picks = functools.cache(Picks)
+with treefold.Cluster.local(workers=2) as cluster:
+    cluster.map_reduce(lambda item: picks().lines.append(f"{{item}} ") or 0, max, range(6), scratch=[picks])
+"""
+
+
+@pytest.mark.parametrize(
+    "opened", ["os.open(str(os.getpid()), os.O_WRONLY | os.O_CREAT)", "open(str(os.getpid()), 'w')"]
+)
+def test_a_scripts_finalizer_still_has_its_globals(folder, opened):
+    subprocess.run([sys.executable, "-c", SCRIPT_WITH_A_FINALIZER.format(opened)], cwd=folder, check=True)
+    assert written(folder) == [*range(6)]
+
+
+@functools.cache
+def own_pipe(folder, then="true"):
+    command = f"text=$(cat); sleep 0.3; echo $text | gzip >{folder}/{os.getpid()}.gz; {then}"
+    return subprocess.Popen(command, shell=True, stdin=subprocess.PIPE, text=True).stdin
+
+
+def test_a_program_on_a_pipe_gets_to_finish(warm, folder):
+    assert warm.map_reduce(lambda item: own_pipe(folder).write(f"{item}\n"), max, range(6), scratch=True) == 2
+    assert written(folder) == [*range(6)]
+    with pytest.raises(treefold.JobError, match=r"the output of .*gzip"):
+        warm.map_reduce(lambda item: own_pipe(folder, "false").write(f"{item}\n"), max, range(6), scratch=True)
+
+
+@functools.cache
+def own_plain(folder, kind):
+    path = f"{folder}/{os.getpid()}"
+    if kind == "bare":
+        return functools.partial(os.write, os.open(path, os.O_WRONLY | os.O_CREAT))
+    if kind == "database":
+        database = sqlite3.connect(f"{folder}/../picks.db", isolation_level=None)
+        database.execute("create table if not exists picks (shot)")
+        return lambda text: (
+            database.execute("insert into picks values (1)"),
+            Path(path + text.decode()).write_bytes(text),
+        )
+    if kind == "log":
+        handler = logging.FileHandler(path, "w")
+        return lambda text: handler.emit(logging.makeLogRecord({"msg": text.decode()}))
+    if kind == "C":
+        libc = ctypes.CDLL(None)
+        libc.fopen.restype = ctypes.c_void_p
+        stream = ctypes.c_void_p(libc.fopen(path.encode(), b"w"))
+        return lambda text: libc.fputs(text, stream)
+    return open(path, "wb").write
+
+
+def killed_once_in_the_last(write, folder):
+    def fn(item):
+        if item == 5 and not (mark := folder.parent / "killed").exists():
+            mark.touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        write(str(folder), item)
+        return item
+
+    return fn
+
+
+@pytest.mark.parametrize("kind", ["open", "bare", "log", "C", "database"])
+def test_a_kill_costs_only_time_if_nothing_is_held_back(one_worker, folder, kind):
+    fn = killed_once_in_the_last(lambda folder, item: own_plain(folder, kind)(b"%d " % item), folder)
+    assert one_worker.map_reduce(fn, operator.add, range(6), scratch=[own_plain]) == 15
+    assert {*written(folder)} == {*range(6)}
+
+
+BUFFERED = {
+    "finalizer": WRITERS["cached"],
+    "gzip": WRITERS["appended"],
+    "pipe": lambda folder, item: own_pipe(folder).write(f"{item}\n"),
+}
+
+
+@pytest.mark.parametrize("is_submitted", [False, True])
+@pytest.mark.parametrize("kind", BUFFERED)
+def test_a_job_fails_if_a_finished_items_output_went_with_its_worker(one_worker, folder, kind, is_submitted):
+    call = killed_once_in_the_last(BUFFERED[kind], folder), operator.add, range(6)
+    scratch = [own_archive, own_gzip, own_pipe]
+    with pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item"):
+        one_worker.submit(*call, scratch=scratch).result() if is_submitted else one_worker.map_reduce(
+            *call, scratch=scratch
+        )
+
+
+def test_no_item_is_saved_before_its_output_is(one_worker, tmp_path, folder, caplog):
+    def write(item):
+        own_gzip(str(folder)).write(f"{item}\n")
+        return item
+
+    assert one_worker.map_reduce(write, max, range(6), scratch=[own_gzip], checkpoint=tmp_path / "saved") == 5
+    assert one_worker.last_report.items_saved == 0
+    assert "Close it in each item" in caplog.text
+
+
+def test_a_job_fails_if_such_output_went_with_its_node(tmp_path, folder):
+    def write(item):
+        own_gzip(str(folder)).write(f"{item}\n")
+        node = psutil.Process().parent().ppid()
+        if len(marks := [*tmp_path.glob(f"done * {node}")]) == 2:
+            (tmp_path / f"third {node}").touch()
+        while len(marks) == 2 and not (tmp_path / "go").exists():
+            time.sleep(0.02)
+        (tmp_path / f"done {item} {node}").touch()
+        return item
+
+    nodes = LocalNodes(2, 1, "2GB", key := secrets.token_hex(32))
+    try:
+        with treefold.Cluster(nodes.address, key=key, min_nodes=2) as cluster:
+            job = cluster.submit(write, operator.add, range(8), scratch=[own_gzip])
+            wait_until(lambda: len([*tmp_path.glob("third *")]) == 2)
+            wait_until(lambda: len(cluster._session.links._outputs) == 2)
+            os.kill(int(next(tmp_path.glob("third *")).name.split()[-1]), signal.SIGKILL)
+            (tmp_path / "go").touch()
+            with pytest.raises(treefold.JobError, match="Close each file in the item"):
+                job.result()
+    finally:
+        nodes.close()

@@ -18,6 +18,8 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.no_ptrace import NO_PTRACE
+from tests.usercode.test_kinds_of_nodes import nodes
 from treefold._environment import VARIABLES_AT_START
 from treefold._worker import import_guard, landlock
 
@@ -61,6 +63,8 @@ SKIPPED = {
     "compiled code's own file": "name = b'%d' % os.getpid()\n"
     "for _ in 'ab': c('write', c('creat', name, 0o600), b'x', 1)\n"
     "assert not c('rename', name, name + b'0') and not c('unlink', name + b'0')",
+    "shared memory": "from multiprocessing.shared_memory import SharedMemory\n"
+    "block = SharedMemory(create=True, size=16); block.buf[0] = 1; block.close(); block.unlink(); del block",
     "compiled code reads": "file = c('open', b'a', os.O_RDWR)\n"
     "assert c('read', file, bytes(9), 9) == 9; c('close', file)",
     "a program writes in place": "os.system('exec 2>/dev/null; printf x 1<>a')",
@@ -125,6 +129,27 @@ def test_any_other_damage_is_refused_by_the_files_name(cluster, module, tmp_path
     with pytest.raises(treefold.JobError, match=f"{tmp_path}/a"):
         cluster.map_reduce(loaded.shoot, operator.add, range(8))
     assert contents() == before
+
+
+@pytest.fixture(scope="module")
+def untraced():
+    with nodes(NO_PTRACE) as (cluster, _):
+        yield cluster
+
+
+@pytest.mark.parametrize("name", [name for name in REFUSED if " C" in name or name.endswith("import")])
+def test_compiled_code_is_guarded_where_ptrace_is_forbidden(untraced, module, tmp_path, name):
+    loaded, before = import_and_save(module, REFUSED[name])
+    with pytest.raises(treefold.JobError, match=f"{tmp_path}/a"):
+        untraced.map_reduce(loaded.shoot, operator.add, range(8))
+    assert contents() == before
+
+
+@pytest.mark.parametrize(
+    "name", [name for name in SKIPPED if name not in ("a program writes in place", "a program gives up its lock")]
+)
+def test_a_harmless_import_works_there_too(untraced, module, name):
+    test_what_the_callers_import_has_done_is_skipped(untraced, module, name)
 
 
 def test_compiled_code_is_guarded_in_a_worker_that_is_watched(cluster, module, tmp_path):

@@ -19,6 +19,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.no_ptrace import NO_PTRACE
 from tests.usercode.test_kinds_of_nodes import nodes
 
 
@@ -160,6 +161,31 @@ def test_what_a_link_of_fns_leads_to_is_checked(folder, parent):
                 cluster.map_reduce(fn, max, range(1))
 
 
+def hard_linked(link):
+    with tempfile.TemporaryDirectory(dir=".") as work:
+        link("statics/0.txt", f"{work}/input")
+        return by_shell(f"cat {work}/input")
+
+
+WITH_A_NEW_CTIME = [
+    lambda _: hard_linked(os.link),
+    lambda _: hard_linked(lambda *paths: subprocess.check_call(["ln", *paths])),
+    lambda _: os.chmod("statics/0.txt", 0o755) or by_shell("cat statics/0.txt"),
+    lambda _: os.chmod("statics/0.txt", 0o644) or int(np.loadtxt("statics/0.txt")),
+    lambda _: Path("statics/0.txt").touch() or by_shell("cat statics/0.txt"),
+]
+
+
+def test_a_hard_link_or_chmod_does_not_make_a_stale_file_the_jobs(folder):
+    wrapper, copy = with_the_copy(folder)
+    with nodes(wrapper) as (cluster, _):
+        assert [cluster.map_reduce(fn, operator.add, range(4)) for fn in WITH_A_NEW_CTIME] == [400] * 5
+        (copy / "statics/0.txt").write_text("999")
+        for fn in WITH_A_NEW_CTIME:
+            with pytest.raises(treefold.EnvironmentMismatch, match="other contents"):
+                cluster.map_reduce(fn, max, range(1))
+
+
 UNSEEN_BY_PYTHON = [
     lambda: int(in_a_pool("fork", Path("statics/0.txt").read_text)),
     lambda: 100 * len(in_a_pool("fork", glob.glob, "*.ini")),
@@ -197,6 +223,19 @@ def test_what_python_does_not_see_is_checked_too(folder, tmp_path, is_saved):
         for look in UNSEEN_BY_PYTHON:
             with pytest.raises(treefold.EnvironmentMismatch, match="line7"):
                 cluster.map_reduce(lambda _, look=look: look(), max, range(1), on_error=lambda *_: 0, **options)
+
+
+def test_without_ptrace_a_process_starts_only_in_a_true_copy(folder):
+    looks = [*UNSEEN_BY_PYTHON[:7], lambda: through_a_link(np.loadtxt, None)]
+    wrapper, copy = with_the_copy(folder)
+    with nodes([*NO_PTRACE, *wrapper]) as (cluster, _):
+        assert cluster.map_reduce(lambda _: sum(look() for look in looks), operator.add, range(2)) == 2 * 800
+        (copy / "statics/0.txt").write_text("999")
+        assert cluster.map_reduce(lambda _: subprocess.call("exit 3", shell=True, cwd="/usr"), max, range(2)) == 3
+        assert cluster.map_reduce(lambda _: from_settings(), max, range(2)) == 100
+        for look in looks:
+            with pytest.raises(treefold.EnvironmentMismatch, match=r"forbids ptrace.*0\.txt"):
+                cluster.map_reduce(lambda _, look=look: look(), max, range(1), on_error=lambda *_: 0)
 
 
 def test_a_node_with_a_namesake_sits_out_and_another_finishes(folder):

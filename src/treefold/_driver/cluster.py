@@ -201,7 +201,9 @@ class Cluster:
             if not isinstance(error, IMPATIENT):
                 self._session.links.wait_for_open_files(job.id, call.deadline)
             self._session.flush_output(BRIEF_S if is_brief else seconds_until(call.deadline))
-            return job.result()()
+            deliver = job.result()
+            self._session.links.check_output(job.id, has_ended=True)
+            return deliver()
 
     @shows_options(progress=False)
     def submit(

@@ -110,6 +110,8 @@ class Links:
         self._gone: list[tuple[Welcome, float]] = []
         self._left_out: dict[NodeId, Link] = {}
         """Those that new jobs go without. To running ones they are silent, and may yet come back."""
+        self._outputs: dict[NodeId, OpenFiles] = {}
+        """What each node has last said, even if it has gone."""
         self._seeds, self._keys, self._listener = seeds, keys, listener
         self._owner = f"{_user()}@{socket.gethostname()}, pid {os.getpid()}".encode(errors="replace").decode()
         note_caller()
@@ -172,6 +174,20 @@ class Links:
             for link in [*self.by_node.values()]
         ):
             time.sleep(0.002)
+
+    def unfinished_output(self, call: str) -> str:
+        """Some that the call's finished items may have written, and that is not in its file. For any thread."""
+        told = [*self._outputs.values()]
+        return next(filter(None, (each.lost.get(call) or each.unfinished.get(call) for each in told)), "")
+
+    def check_output(self, call: str, *, has_ended: bool) -> None:
+        """Once the call has ended, and has waited for its files, what is still unfinished is lost too."""
+        is_lost = has_ended or any(call in each.lost for each in self._outputs.values())
+        if is_lost and (what := self.unfinished_output(call)):
+            raise JobError(
+                f"fn left {what} open, and a worker was lost before it had closed that, or failed to. What finished "
+                "items wrote to it may be gone. Close each file in the item that writes it, or return the values."
+            )
 
     def ask_for_members(self) -> None:
         """A seed has the freshest list. Others are asked in turn, in case the seeds are lost."""
@@ -320,6 +336,7 @@ class Links:
             if isinstance(message, Members):
                 self._learn(message)
             elif isinstance(message, OpenFiles):
+                self._outputs[link.facts.node] = message
                 link.open_files = message.calls
             elif isinstance(message, Stopping):
                 self._forget_nodes_at(link.dialled, but=None)

@@ -258,6 +258,7 @@ class Run:
         self._check_kinds(packed)
         if packed.is_submitted and not self.coordinator.admit.stage:  # a caller that waits does it
             self._links.wait_for_open_files(self.id, self._deadline)
+            self._links.check_output(self.id, has_ended=True)
         return packed.deliver(root)
 
     def _check_kinds(self, packed: PackedJob) -> None:
@@ -303,6 +304,8 @@ class Run:
         return max(PROGRESS_S, PROGRESS_S_PER_NODE * len(self.coordinator.members))
 
     def _command(self, now: float) -> None:
+        stage = self.coordinator.admit.stage
+        self._links.check_output(stage.call if stage else self.id, has_ended=False)
         self.coordinator.reduction.collected(*self._collector.progress(), now)
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
         for command in self.coordinator.decide(now):

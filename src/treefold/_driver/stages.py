@@ -105,7 +105,7 @@ class Stages:
         self._is_resuming = False
         """After a change of kind, until the saver has found what is saved for the new one."""
         self._timer = self._loop.call_later(0, self._tick)
-        saver.is_over = job.done
+        saver.is_over, saver.unfinished_output = job.done, partial(session.links.unfinished_output, admit.job)
         session.savers.add(self._save_now)
         session.staged_calls.add(admit.job)
         job.add_done_callback(lambda _: self._post(self._end))
@@ -413,6 +413,7 @@ class Stages:
     def _deliver(self, value: Any) -> Any:
         """For a blocking call, in the caller's thread."""
         self._session.links.wait_for_open_files(self._job.id, self._deadline)
+        self._session.links.check_output(self._job.id, has_ended=True)
         result = self._packed.result(value)
         self._saver.note_delivery(not (self._packed.is_submitted and self._job.done()))
         return result

@@ -8,3 +8,14 @@ WRITERS = frozenset(
 )
 OPENERS = frozenset({"open", "save", "File", "Dataset"})
 """What other libraries call the functions that do."""
+TO_OPEN_FILES = frozenset(
+    {"write", "writev", "pwrite", "writelines", "writerow", "writerows", "writestr", "write_table"}
+    | {"dump", "commit", "create_dataset"}
+)
+SAVERS = (
+    WRITERS
+    | TO_OPEN_FILES
+    | {"save", "savez", "savez_compressed", "savetxt", "savemat", "savefig", "tofile", "writeto"}
+    | {"write_text", "write_bytes", "to_csv", "to_json", "to_pickle"}
+)
+"""Code that names one of these is taken to write output, through Python or not."""

@@ -44,7 +44,9 @@ class Client:
         self._dial_changed = threading.Condition()
         self._waiting = self._asked = 0
         self._closed = False
-        self._open_files: set[str] | None = None
+        self._open_files: OpenFiles | None = None
+        self.lost_output: dict[str, str] = {}
+        """By call, some that a worker had not finished when it ended."""
         self.outbox = Outbox(self._send_output, self.is_silent)
 
     def is_silent(self) -> bool:
@@ -67,7 +69,7 @@ class Client:
             earlier.abort()
         self.outbox.send_again()
         if self._open_files is not None:
-            control.send(OpenFiles(self._open_files))
+            control.send(self._open_files)
         with self._dial_changed:
             self._asked = 0  # what was asked on the earlier connection may be lost
             self._ask_for_channels()
@@ -79,10 +81,10 @@ class Client:
         if self.control and not self.control.backed_up:
             self.control.send(message)
 
-    def tell_of_open_files(self, calls: set[str]) -> None:
-        if calls != self._open_files and self.control:
-            self.control.send(OpenFiles(calls))
-        self._open_files = calls
+    def tell_of_open_files(self, calls: set[str], unfinished: dict[str, str]) -> None:
+        if (message := OpenFiles(calls, unfinished, dict(self.lost_output))) != self._open_files and self.control:
+            self.control.send(message)
+        self._open_files = message
 
     def _send_output(self, message: Output | Logged) -> None:
         if self.control:

@@ -36,6 +36,7 @@ from .._supervision.protocol import (
     Raised,
     Spent,
     Stopped,
+    Unfinished,
     Unloaded,
     Written,
     framed,
@@ -94,6 +95,8 @@ class WorkerProcess:
         """That of each loaded job."""
         self.open_files: set[str] = set()
         """The calls that have any."""
+        self.unfinished = ""
+        """Output of theirs that would be lost with this worker."""
         self.is_ending = False
         """It is killed once it has closed those."""
         self.last_stages: dict[str, JobId] = {}
@@ -266,7 +269,7 @@ class WorkerProcess:
         if self.preparing or isinstance(message, Prepared):
             is_asking = isinstance(message, Ask) and message.job == self.preparing
             return bool(self.preparing) and (is_asking or isinstance(message, Prepared))
-        if isinstance(message, Spent):
+        if isinstance(message, Spent | Unfinished):
             return True
         if isinstance(message, Unloaded):
             return message.job in self.unloading

@@ -25,6 +25,7 @@ from .._supervision.protocol import (
     Spent,
     Stopped,
     Store,
+    Unfinished,
     Unload,
     Unloaded,
     Written,
@@ -219,6 +220,8 @@ class Tasks:
                 self._scheduler.retire(process.id)
         elif isinstance(message, Spent):
             self._scheduler.retire(process.id)
+        elif isinstance(message, Unfinished):
+            process.unfinished = message.what
         elif isinstance(message, Ask):
             self._owners.work_for(message.job, self._pass_on, process, message)
         elif isinstance(message, Unloaded):
@@ -260,7 +263,7 @@ class Tasks:
     def _task_ended(self, process: WorkerProcess, task: Task, message: Computed | Raised) -> None:
         process.flush_output()
         process.forget_output()
-        if message.has_open_files:
+        if message.has_open_files or process.open_files:
             self._note_open_files(process, process.open_files | {process.calls[task.job]})
         result, process.result, process.task = process.result, None, None
         has_failed, departure = isinstance(message, Raised) or message.stand_ins, self._scheduler.departure
@@ -306,10 +309,13 @@ class Tasks:
             process.send(Unload(job))
 
     def _note_open_files(self, process: WorkerProcess, calls: set[str]) -> None:
-        if calls != process.open_files:
+        if calls or process.open_files:
             process.open_files = self._scheduler.workers.all[process.id].open_files = calls
-            own = (each for each in self._processes.values() if each.client is process.client)
-            process.client.tell_of_open_files({call for each in own for call in each.open_files})
+            own = [each for each in self._processes.values() if each.client is process.client]
+            process.client.tell_of_open_files(
+                {call for each in own for call in each.open_files},
+                {call: each.unfinished for each in own if each.unfinished for call in each.open_files},
+            )
 
     def _may_go_on(self, call: str, process: WorkerProcess) -> bool:
         """Whether a call has a stage here, or may be between two."""
@@ -319,6 +325,8 @@ class Tasks:
         return any(stage and stage.call == call for stage in stages)
 
     def _worker_exited(self, process: WorkerProcess, how: str) -> None:
+        if process.unfinished:
+            process.client.lost_output |= dict.fromkeys(process.open_files, process.unfinished)
         self._note_open_files(process, set())
         if process.task:  # Its item may get a stand-in, which a later run may resume.
             for use in process.last_uses:

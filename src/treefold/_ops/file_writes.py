@@ -96,7 +96,19 @@ def _compiled_writer(op: Any, value: Any) -> str:
     return f"{min(libraries)} and {min(names & OPENERS)}" if libraries and names & OPENERS else ""
 
 
-def _mentioned(pending: list[Any]) -> tuple[set[str], set[str]]:
+def names_reached(function: Any, *arguments: Any) -> set[str]:
+    """Its name if it is a library's, and those in the user's code that it reaches. Constructors do not count."""
+    inner = function.func if isinstance(function, functools.partial) else function
+    given = [*arguments, *getattr(function, "args", ()), getattr(inner, "__self__", None)]
+    own = (
+        []
+        if _names_users_module(getattr(inner, "__module__", None) or "builtins")
+        else [getattr(inner, "__name__", "")]
+    )
+    return _mentioned([function, *given], with_special=False)[0].union(own)
+
+
+def _mentioned(pending: list[Any], *, with_special: bool = True) -> tuple[set[str], set[str]]:
     """The names in the user's code that these reach, and the libraries that it uses."""
     names: set[str] = set()
     libraries: set[str] = set()
@@ -132,7 +144,7 @@ def _mentioned(pending: list[Any]) -> tuple[set[str], set[str]]:
             pending += (
                 member
                 for name, member in vars(each).items()
-                if str(name).startswith("__") or any(name in vars(base) for base in bases)
+                if with_special and (str(name).startswith("__") or any(name in vars(base) for base in bases))
             )
         elif isinstance(each, type | types.FunctionType | types.BuiltinFunctionType):
             # A library's wrapper, such as a dataclass's `__repr__`, bears the name of the user's module.

@@ -22,21 +22,25 @@ def instances_of(kind: type) -> list[Any]:
     return [each for each in gc.get_objects() if type(each) is kind]
 
 
+def instances_that(has_kind: Callable[[type], object]) -> list[Any]:
+    everything = gc.get_objects()
+    kinds = {id(kind) for kind in _types_of(everything) if has_kind(kind)}
+    return [each for each in everything if id(type(each)) in kinds]
+
+
 def closable(is_innermost: Callable[[Any], object]) -> list[Any]:
     """Those objects with a `close` method, after all such that hold them: a text file, then its gzip file."""
-    everything = gc.get_objects()
-    kinds = {id(kind) for kind in _types_of(everything) if inspect.getattr_static(kind, "close", None)}
-    left = [each for each in everything if id(type(each)) in kinds and type(each) not in _SUSPENDED]
+    left = instances_that(lambda kind: inspect.getattr_static(kind, "close", None) and kind not in _SUSPENDED)
     found: dict[int, Any] = {}
     layer = [*filter(is_innermost, left)]
     while layer:
         found |= {id(each): each for each in layer}
         inside = layer  # A file's own buffer may refer back to it.
         while inside:
-            parts = {id(part) for each in inside for part in _fields(each)}
+            parts = {id(part) for each in inside for part in fields(each)}
             inside = [each for each in left if id(each) in parts]
             left = [each for each in left if id(each) not in parts]
-        layer = [each for each in left if id(each) not in found and any(id(part) in found for part in _fields(each))]
+        layer = [each for each in left if id(each) not in found and any(id(part) in found for part in fields(each))]
     return [*reversed(found.values())]
 
 
@@ -44,7 +48,7 @@ def _types_of(objects: list[Any]) -> Iterable[type]:
     return {id(kind): kind for kind in map(type, objects)}.values()
 
 
-def _fields(obj: Any) -> list[Any]:
+def fields(obj: Any) -> list[Any]:
     direct = gc.get_referents(obj)
     return direct + gc.get_referents(*(each for each in direct if type(each) is dict))
 

@@ -1,6 +1,7 @@
 """A user's `__del__` gives up what the original object owns, such as a folder. A copy must not."""
 
 import ctypes
+import gc
 import sysconfig
 import threading
 import types
@@ -23,12 +24,22 @@ def has_users_finalizer(kind: type) -> bool:
     return is_users_function(getattr(kind, "__del__", None))
 
 
+def is_finalized(obj: Any) -> bool:
+    """As a copy is, from the start."""
+    return gc.is_finalized(obj)
+
+
+def finalize(obj: Any) -> None:
+    """Now, and not again."""
+    _call_finalizer(obj)
+
+
 def never_finalize(obj: Any) -> None:
     """Python finalizes an object only once (PEP 442), so this has it done now, with nothing to do."""
     kind, address = type(obj), id(obj)
     with _lock:
-        own, finalize = vars(kind).get("__del__"), getattr(kind, "__del__", lambda _: None)
-        type.__setattr__(kind, "__del__", lambda each: None if id(each) == address else finalize(each))
+        own, inherited = vars(kind).get("__del__"), getattr(kind, "__del__", lambda _: None)
+        type.__setattr__(kind, "__del__", lambda each: None if id(each) == address else inherited(each))
         try:
             _call_finalizer(obj)
         finally:

@@ -90,6 +90,12 @@ class Spent(Message):
     """Another job has changed it, so it will not begin its task, and waits to be ended."""
 
 
+class Unfinished(Message):
+    """Output that would be lost if the worker ended now, or nothing. It is sent at each change, ahead of any reply."""
+
+    what: str
+
+
 class Stopped(Message):
     """It has mapped only the items before this one. A result follows for each of the spans that cover those."""
 
@@ -135,7 +141,7 @@ class Unloaded(Message):
 
 
 ToWorker = Prepare | LoadJob | Compute | Store | Unload | Answer
-FromWorker = Prepared | Spent | Ask | Stopped | Need | Written | Computed | Raised | Unloaded
+FromWorker = Prepared | Spent | Unfinished | Ask | Stopped | Need | Written | Computed | Raised | Unloaded
 
 
 class Fork(Message):

@@ -150,6 +150,10 @@ class OpenFiles(Message):
     """The driver's calls for which workers have files open. It is sent at each change, before any status."""
 
     calls: set[str]
+    unfinished: dict[str, str]
+    """By call, some output that would be lost with its worker."""
+    lost: dict[str, str]
+    """And some that has been."""
 
 
 class Stopping(Message):

@@ -5,6 +5,8 @@ import contextlib
 import functools
 import io
 import logging
+import os
+import posix
 import sys
 import weakref
 from typing import Any
@@ -12,7 +14,8 @@ from typing import Any
 from treefold._libc import flush_c_streams
 from treefold._worker import import_guard
 
-_open = open
+_open, _os_open = open, os.open
+_bare: dict[int, os.stat_result] = {}
 _written: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
@@ -29,7 +32,28 @@ class _TrackedOpen:
         return opened
 
 
+class _TrackedOsOpen:
+    def __init__(self) -> None:
+        functools.update_wrapper(self, _os_open)
+        os.supports_dir_fd.add(self)
+
+    def __reduce__(self) -> str:
+        return "open"
+
+    def __call__(self, path: Any, flags: int, *arguments: Any, **options: Any) -> int:
+        fd = _os_open(path, flags, *arguments, **options)
+        if flags & os.O_ACCMODE:
+            _bare[fd] = os.fstat(fd)
+        return fd
+
+
+def is_bare(fd: int, status: os.stat_result) -> bool:
+    """Whether it came from `os.open`, and so has no buffer of compiled code's."""
+    return fd in _bare and os.path.samestat(_bare[fd], status)
+
+
 def install() -> None:
+    vars(os)["open"] = vars(posix)["open"] = _TrackedOsOpen()
     builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
 
 

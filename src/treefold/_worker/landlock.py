@@ -24,11 +24,11 @@ def version() -> int:
 
 def confined(start: Callable[[], _T], free_folders: Iterable[str]) -> _T:
     """The restriction cannot be lifted, so it is put on a thread that only calls `start`."""
-    with ThreadPoolExecutor(1, initializer=_restrict_this_thread, initargs=(free_folders,)) as thread:
+    with ThreadPoolExecutor(1, initializer=restrict_this_thread, initargs=(free_folders,)) as thread:
         return thread.submit(start).result()
 
 
-def _restrict_this_thread(free_folders: Iterable[str]) -> None:
+def restrict_this_thread(free_folders: Iterable[str]) -> None:
     rights = _RIGHTS[min(version(), len(_RIGHTS) - 1)]
     if not rights or (ruleset := _call(_CREATE_RULESET, struct.pack("=Q", rights), 8, 0)) < 0:
         return

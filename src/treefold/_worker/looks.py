@@ -3,8 +3,10 @@
 A look of Python's is checked before it is made. The tracer notes all others, which are checked as the task ends.
 """
 
+import _posixsubprocess
 import contextlib
 import functools
+import itertools
 import os
 import pickle
 import posix
@@ -18,13 +20,15 @@ from collections.abc import Callable, Iterator
 from typing import Any, ClassVar, cast
 
 from treefold._errors import EnvironmentMismatch
+from treefold._file_stamps import server_of
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import NOWHERE, missing_folder
 from treefold._pack.working_folder import Found, Look, Standpoint, find, standpoint
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, glob_under_way
-from treefold._worker import tracing
+from treefold._worker import tracing, untraced_programs
 from treefold._worker.unseen_looks import UnseenLook, UnseenLooks
+from treefold._worker.untraced_programs import is_shown
 
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
 _MACHINES_OWN = ("/dev", "/etc", "/proc", "/run", "/sys", sys.prefix, sys.base_prefix)
@@ -52,6 +56,8 @@ class Looks:
         self._difference = ""
         self._is_traced = self._is_needed and not self._is_proved and bool(own.place) and _trace()
         self._settled: set[tuple[int, str, Look]] = set()
+        self._is_blind = not self._is_proved and bool(own.place) and not self._is_traced
+        """Whether programs cannot be watched, and the whole folder has yet to be compared."""
 
     @around_users_code
     def checking(self) -> Iterator[None]:
@@ -104,6 +110,37 @@ class Looks:
         if cls._in_force and not isinstance(path, int):
             with contextlib.suppress(OSError):
                 cls._in_force._made.add(os.path.abspath(os.fsdecode(path)))
+
+    @classmethod
+    def notice_program(cls, event: str, arguments: tuple[Any, ...]) -> None:
+        self = cls._in_force
+        if not (self and self._is_blind and os.getpid() == self._pid) or getattr(cls._inside, "is_set", False):
+            return
+        with cls.unnoticed():
+            if _is_importing() or not untraced_programs.may_read(self._folder, event, arguments):
+                return
+            difference = self._compare_all()
+        self._is_blind = bool(difference)
+        if difference:
+            self._difference = self._difference or (
+                f"fn or op starts a process, and this node forbids ptrace, so all files count as read. {difference}"
+            )
+            raise OtherFiles(self._difference)
+
+    def _compare_all(self) -> str:
+        every = untraced_programs.all_looks(self._folder, self._not_ours)
+        looks = [*itertools.islice(every, untraced_programs.MOST_ENTRIES + 1)]
+        first = next((path for path, look in looks if look == "read"), "")
+        if (
+            first
+            and server_of(os.stat(self._folder))
+            and find(first, "read") == self._ask("find", first, "read", "")[0]
+        ):
+            return ""  # The caller serves the disk.
+        if untraced_programs.is_too_much(looks):
+            return f"{self._folder} is too large to compare. Run from a smaller folder, or one that the nodes share."
+        checks = (self._check(path, path, look, True, lambda: True, lambda: is_shown) for path, look in looks)
+        return next(filter(None, checks), "")
 
     def _compare(self, path: str, look: Look) -> str:
         theirs, is_in_the_folder = self._for_the_caller(path)
@@ -180,7 +217,7 @@ class Looks:
             odd = set(filter(matches, found.detail ^ expected.detail))
             names = {name for name in odd if name in expected.detail or not self._is_the_jobs(f"{path}/{name}")}
             return f"has {min(names)!r} only for the caller or only on this node" if names else ""
-        if found == expected or self._is_the_jobs(path):
+        if found == expected or self._is_the_jobs(path, may_be_a_link=expected.kind == "nothing"):
             return ""
         if expected.kind == "nothing" and any(_is_within(made, os.path.abspath(path)) for made in self._made.copy()):
             return ""
@@ -192,12 +229,16 @@ class Looks:
             return ""
         return "has other contents on this node"
 
-    def _is_the_jobs(self, path: str) -> bool:
-        """Whether it was made or changed here during the job, as an item's own work files are."""
+    def _is_the_jobs(self, path: str, *, may_be_a_link: bool = True) -> bool:
+        """Whether it was made or changed here during the job, as an item's own work files are.
+
+        A hard link or `chmod` moves only the ctime, so that does not excuse a file which the caller has too.
+        """
         try:
             status = os.lstat(path)
             is_written = stat.S_ISREG(status.st_mode) and os.path.abspath(path) in self._made
-            return is_written or status.st_ctime > self._began_at
+            changed_at = status.st_ctime if may_be_a_link else min(status.st_ctime, status.st_mtime)
+            return is_written or changed_at > self._began_at
         except OSError:
             return True
 
@@ -240,12 +281,15 @@ def _is_a_librarys(path: str, *, may_be_hidden: bool) -> bool:
     return "__pycache__" in path or (may_be_hidden and "/." in path.replace("/./", "/").replace("/../", "/"))
 
 
+def _is_importing() -> bool:
+    return any(module.startswith("importlib") and name == "_find_and_load" for module, name in callers())
+
+
 def _is_the_users(path: str, look: Look, *, may_be_a_librarys: bool) -> bool:
     """What an import finds is replaced by the caller's, and libraries keep settings and caches of their own."""
-    stack = [(module, name) for module, name in callers() if module != __name__]
-    if any(module.startswith("importlib") and name == "_find_and_load" for module, name in stack):
+    if _is_importing():
         return False
-    for module, name in stack:
+    for module, name in [(module, name) for module, name in callers() if module != __name__]:
         if top_of(module) not in sys.stdlib_module_names:
             if top_of(module) == "treefold" and not module.startswith(("treefold._ops", "treefold._libraries")):
                 continue
@@ -280,6 +324,15 @@ def _install() -> None:
         "stat",
     ):  # They raise no audit event, or one that leaves out `dir_fd`.
         vars(os)[name] = vars(posix)[name] = _Noticed(getattr(os, name))
+    fork_exec = _posixsubprocess.fork_exec
+
+    def start_for_a_pool(*arguments: Any) -> int:
+        """`multiprocessing` raises no event as it starts a new Python."""
+        if next(callers())[0] != "subprocess":
+            Looks.notice_program("os.fork", ())
+        return fork_exec(*arguments)
+
+    vars(_posixsubprocess)["fork_exec"] = start_for_a_pool
 
 
 def _audit(event: str, arguments: tuple[Any, ...]) -> None:
@@ -289,10 +342,22 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
             Looks.notice(path, "write" if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL) else "read", is_opening=True)
         if flags & (os.O_TRUNC | os.O_EXCL):
             Looks.notice_made(path)
-    elif event in ("os.mkdir", "os.rename"):
-        Looks.notice_made(arguments[event == "os.rename"])
+    elif event == "os.mkdir":
+        Looks.notice_made(arguments[0])
+    elif event in ("os.link", "os.rename", "os.utime"):  # Afterwards the file would pass for the job's own.
+        if arguments[3 if event == "os.utime" else 2] == -1 and _holds_data(arguments[0]):
+            Looks.notice(arguments[0], "read")
+        if event == "os.rename":
+            Looks.notice_made(arguments[1])
     elif event in ("os.listdir", "os.scandir"):
         Looks.notice(arguments[0], "list")
+    elif event in untraced_programs.EVENTS:
+        Looks.notice_program(event, arguments)
+
+
+def _holds_data(path: Any) -> bool:
+    with Looks.unnoticed():
+        return bool(Looks._in_force) and os.path.isfile(path) and bool(os.path.getsize(path))
 
 
 class _Noticed:

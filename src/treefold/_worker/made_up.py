@@ -37,6 +37,8 @@ class MadeUpNames:
         """With the names of their caches."""
         self._paths: dict[str, _WorkPath] = {}
         self._written, self._appended, self._read = set[str](), set[str](), set[str]()
+        self._logs: set[str] = set()
+        """Those that this task has begun anew."""
         self._read_back: dict[str, str] = {}
         """The paths with a label that this task has written and then read, with their labels."""
 
@@ -69,8 +71,15 @@ class MadeUpNames:
             for path, name in found.items():
                 if path in self._read or not (os.path.isfile(path) and os.path.getsize(path)):
                     continue
-                if name not in work.usual_files or path in self._appended or _is_surely_unread(path):
+                is_usual = name in work.usual_files and path not in self._appended
+                if not (is_usual and (self._is_a_rewritten_log(path) or not _is_surely_unread(path))):
                     self._refuse(work.cache, f"fn left {path} under a worker's own name, where you would not find it")
+
+    def _is_a_rewritten_log(self, path: str) -> bool:
+        """A loop would keep only the last item's."""
+        is_fresh = path in self._logs
+        self._logs.discard(path)
+        return is_fresh
 
     def note_use(self, path: str, flags: int) -> None:
         if not (self._labels or self._paths):
@@ -81,6 +90,7 @@ class MadeUpNames:
             if label and mode == os.O_RDONLY and path in self._written:
                 self._read_back[path] = label
             (self._read if mode == os.O_RDONLY else self._written).add(path)
+            self._logs.update([path] if flags & os.O_TRUNC and path.endswith(".log") else ())
             self._appended.update([path] if flags & os.O_APPEND else ())
 
     def before_rewriting(self, path: str) -> None:

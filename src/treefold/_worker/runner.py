@@ -29,9 +29,9 @@ from treefold._python import collector
 from treefold._supervision.protocol import Compute
 from treefold._values.compare import digest
 from treefold._worker.builds import BuildCheck
-from treefold._worker.descriptors import OpenFiles
 from treefold._worker.inputs import FileRange, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
+from treefold._worker.left_open import OpenFiles
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.looks import Looks
 from treefold._worker.made_up import MadeUpNames
@@ -146,6 +146,7 @@ class Runner:
     def close(self) -> bool:
         """Unload the job. False if user code has kept one of its inputs, or of its files."""
         self._guard = None
+        self.open_files.finalize_writers()
         while self._jobs:
             self._discard(self._jobs[-1])
         LoadedJob.undo_variables_of(self._manifest)
