@@ -25,7 +25,7 @@ node has mapped an item since, and a task that only calls `on_error` is no such 
 That makes a run of bad shots look like a sick node, and the last node's sickness ends the job. Two additions tell them apart:
 
 - A failing node gets a probe at once. With probes only when no node was left, 100 bad items in a row took 13.4 s on two workers and 3.6 s on eight. They now take 6.6 s and 1.8 s (one run each).
-- While nothing has succeeded, there is no item to probe with. The node then tries 16 items from all over its share. If those fail too, the job fails, as it should for a mistyped path.
+- While nothing has succeeded, there is no item to probe with. The node then [tries all its items](bugs/few-sound-items-were-not-found.md). If those fail too, the job fails, as it should for a mistyped path.
 
 ## The list
 

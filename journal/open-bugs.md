@@ -12,6 +12,3 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | None: `scratch=` may list what `fn` reads. |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. A renamed file counts as made. | The tracer cannot ask the caller, so it would have to keep the file's digest from before the call. |
-| `resumed_caller_waits_although_a_node_is_free` | A job that has lost its promise of memory still says "fetching", so the driver keeps that node as a relay. | Have it say that it waits. |
-| `node_counts_on_a_mapped_block` | Not traced. `WorkerTable.assign` forgets a job that is no longer admitted, which the worker may not have unloaded. | Forget it when the worker has. |
-| `on_error_fails_with_few_good_items` | Not traced. It failed in one run of ten, at a load of about 50. | Find which rule gives the verdict before a sound item has been tried. |

@@ -131,14 +131,17 @@ def _has_no_sound_node(world: Cluster, run: Run, mishaps: list[Mishap], *, count
 
 
 def _is_hopeless(world: Cluster, run: Run) -> bool:
-    """Under `on_error`, if `fn` succeeds for few items or none, or if a bad item's last nodes are sick."""
+    """Under `on_error`, if `fn` succeeds for no item where it is tried, or if a bad item's last nodes are sick."""
     failing = {item for item, kind in run.spec.bad_items.items() if kind != "raises"}
     if (item := run.coordinator.attempts.fatal.failure.span[0]) not in failing:
         return False
     its_own = [mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= item < mishap.span[1]]
     bad = {*run.spec.bad_items, *(item for job, item in world.garbled if job == run.id)}
-    is_mostly_failing = 4 * len(failing) > 3 * run.spec.count
-    return is_mostly_failing or len(bad) == run.spec.count or _has_no_sound_node(world, run, its_own)
+    sound = (each for each in range(run.spec.count) if each not in bad)
+    struck = Counter(each for mishap in world.mishaps[run.id] for each in range(*mishap.span))
+    tries = min(sum(member.live for member in run.coordinator.members.values()), 2)
+    are_all_tried = 4 * len(failing) > 3 * run.spec.count and all(struck[each] >= max(tries, 1) for each in sound)
+    return are_all_tried or len(bad) == run.spec.count or _has_no_sound_node(world, run, its_own)
 
 
 def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:

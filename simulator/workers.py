@@ -135,6 +135,7 @@ class Workers:
 
     def check_unmapped(self, blocks: list[BlockKey]) -> None:
         """A block's pages stay for as long as a worker has it, and one that is in a task unloads nothing."""
+        blocks = [key for key in blocks if self._node.memory.users.get(key)]  # one on disk has none to count on
         for worker in self.processes.values() if blocks else ():
             if (
                 worker.task

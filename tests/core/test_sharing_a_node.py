@@ -9,7 +9,7 @@ from simulator.scenario import MB, Fault, JobSpec, NodeSpec, Scenario
 from simulator.world import World
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.form import Form
-from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan
+from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan, Stage
 from treefold._core.node.commands import EndWorker, Log, PauseWorker, Report, StartTask
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.timings import ABSENCE_S, NO_NODES_S, RECONNECT_S
@@ -377,6 +377,46 @@ def test_a_caller_that_is_back_and_no_longer_fits_waits_its_turn_and_stops_nobod
     scheduler.heard("other", End("other", "succeeded"), node.now)
     node.decide()
     assert scheduler.jobs["paused"].pinned == blocks
+
+
+def test_a_caller_that_is_back_runs_on_the_node_that_has_room():
+    back = JobSpec(4, [0, 1, 2, 3, 4], [960 * MB], 8)
+    long = JobSpec(4000, [0.2 * item for item in range(4001)], [720 * MB], 8, driver=1, model=1, starts_at=13)
+    pause = Fault("pause_driver", "start", 0.05, 20, (), 0)
+    world = World(
+        Scenario(0, [NodeSpec(2, 1400 * MB), NodeSpec(2, 4 * GB)], [back, long], 1e9, 1e-4, [pause], heal_at=900)
+    )
+    world.run_jobs()
+    assert [*world.ended] == ["job0", "job1"]
+
+
+def test_two_callers_that_are_back_do_not_wait_for_each_other():
+    """Each node has room for one of them, and takes the one that it hears first."""
+    jobs = [JobSpec(4, [0, 1, 2, 3, 4], [GB], 8, driver=k, model=k, starts_at=0.05 + 15 * k) for k in range(2)]
+    pauses = [Fault("pause_driver", "start", 0.05 + 15 * k, 30 - 15 * k, (), k) for k in range(2)]
+    world = World(Scenario(0, [NodeSpec(2, 1800 * MB)] * 2, jobs, 1e8, 1e-4, pauses, heal_at=60))
+    cuts = [(frozenset([world.machines[k]]), frozenset([world.drivers[k].machine])) for k in range(2)]
+    world.clock.after(30.05, world.network.cuts.extend, cuts)
+    world.clock.after(30.2, world.network.cuts.clear)
+    world.run_jobs()
+    assert world.clock.now < 60
+
+
+def test_an_ended_stages_inputs_count_while_a_worker_keeps_them_through_another_jobs_item():
+    node = Node(1, memory=10 * GB)
+    scheduler, kept = node.scheduler, {"stage"}
+    scheduler.workers.has_loaded = lambda _, job: job in kept
+    node.submit("stage", "user", model_bytes=7 * GB, count=1, stage=Stage("call", (0, 1)))
+    node.settle(waves=1)
+    scheduler.heard("user", End("stage"), node.now)
+    node.submit("long", "user", count=1)
+    node.decide()
+    scheduler.heard("user", Ping(["long"]), node.now)  # the call has ended
+    node.submit("second", "user", model_bytes=7 * GB)
+    assert node.admitted() == {"long"}
+    kept.clear()
+    node.now += 1
+    assert node.admitted() == {"long", "second"}
 
 
 def test_the_cache_keeps_to_a_quarter_however_many_callers_there_are():

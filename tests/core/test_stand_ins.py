@@ -142,3 +142,29 @@ def test_a_node_that_an_earlier_stage_set_aside_is_asked_before_a_stand_in(monke
     earlier = Fault("raise_always", "start", 0.0, 0.001, (1,), 0)
     world, _ = play(healthy_job(2, 1, 16, 0.1, "even"), earlier, on_error={}, partial_bytes=8)
     assert world.ended["job0"].bad_items == set()
+
+
+@pytest.mark.parametrize("kind", ["errs", "crashes"])
+@pytest.mark.parametrize(("nodes", "workers", "sound"), [(1, 1, 37), (1, 2, 20), (1, 2, 127), (3, 2, 70), (4, 1, 21)])
+def test_one_sound_item_is_found_wherever_it_is(nodes, workers, sound, kind):
+    dead = {item: kind for item in range(128) if item != sound}
+    world, _ = play(healthy_job(nodes, workers, 128, 0.01, "even"), on_error=dead, partial_bytes=8)
+    assert world.ended["job0"].bad_items == {*dead}
+
+
+@pytest.mark.parametrize("sound", [37, 50])
+def test_the_only_sound_item_is_found_although_a_sick_node_has_it(sound):
+    sick = Fault("raise_always", "start", 0.0, None, (1,), 0)
+    dead = {item: "errs" for item in range(96) if item != sound}
+    world, _ = play(healthy_job(3, 1, 96, 0.01, "even"), sick, on_error=dead, partial_bytes=8)
+    assert world.ended["job0"].bad_items == {*dead}
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_where_nothing_succeeds_each_item_is_tried_on_two_nodes_and_few_are_remembered(monkeypatch, nodes):
+    tried, run = [], Workers.run
+    monkeypatch.setattr(Workers, "run", lambda workers, task, worker: (tried.append(task), run(workers, task, worker)))
+    dead = dict.fromkeys(range(500), "errs")
+    _, coordinator = play(healthy_job(nodes, 2, 500, 0.01, "even"), on_error=dead, partial_bytes=8)
+    assert coordinator.attempts.fatal and len(coordinator.attempts._items) < 20 * nodes
+    assert {task.span[0] for task in tried} == {*dead} and len(tried) < 500 * min(nodes, 2) + 60 * nodes

@@ -87,9 +87,11 @@ def test_a_sick_node_costs_no_item(two_nodes, tmp_path):
 
 
 @pytest.mark.parametrize("count", [1, 500])
-def test_a_job_in_which_nothing_succeeds_still_fails(cluster, count):
+def test_a_job_in_which_nothing_succeeds_still_fails(cluster, tmp_path, count):
+    """Each item costs a new worker. With a function from here, each would also import this module, and pytest."""
+    paths = [str(tmp_path / f"shot {item}") for item in range(count)]
     with pytest.raises(FileNotFoundError):
-        cluster.map_reduce(lambda _: FAILURES["errs"][0](), operator.add, range(count), on_error=lambda *_: 0)
+        cluster.map_reduce(os.stat, operator.add, paths, on_error=operator.is_)
 
 
 @pytest.mark.parametrize("failure", FAILURES)

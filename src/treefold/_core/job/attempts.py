@@ -20,8 +20,9 @@ from ..timings import ABSENCE_S, BLOCKED_S, OUTAGE_S, RETRY_S
 from ..tree import Span
 from .history import History
 from .member import Member
-from .records import DOUBTFUL_SHARE, SCATTERED_TRIALS, Attempt, NodeRecord, Verdict, WorkRecord
+from .records import DOUBTFUL_SHARE, Attempt, NodeRecord, Verdict, WorkRecord
 from .roster import Roster
+from .search import Search
 from .stalls import Stalls
 from .standing import Cause
 
@@ -48,6 +49,7 @@ class Attempts:
         self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster, history or History())
         self._items: dict[Span, WorkRecord] = {}
         """Until they succeed."""
+        self._search = Search(roster)
         self._merges: dict[Span, WorkRecord] = {}
         self._undecided_merges: dict[WorkRecord, None] = {}
         self._records: dict[Member, NodeRecord] = defaultdict(NodeRecord)
@@ -84,7 +86,11 @@ class Attempts:
     @property
     def items(self) -> Ranges:
         """It places these itself."""
-        return ranges.union(self._items, self._suspects)
+        return ranges.union(self._items, self._suspects, *self._search.tried.values())
+
+    @property
+    def _is_searching(self) -> bool:
+        return self._replaces and not self._sound
 
     def has_failed_on(self, member: Member, items: Span) -> bool:
         return member in self._records and any(
@@ -127,6 +133,9 @@ class Attempts:
         attempt.first = self._first
         attempt.spell = record.recent[0].spell if record.recent else failure.serial
         record.failures, record.last_serial = record.failures + 1, max(record.last_serial, failure.serial)
+        if self._is_searching and record.is_held and failure.work == "item" and attempt.is_first and not stalled_s:
+            self._search.note_failure(member, span)
+            return
         if not self._retries and failure.kind != "stalled" and not (self._replaces and failure.work != "merge"):
             self.fatal = self.fatal or attempt
         if failure.work == "merge":
@@ -172,6 +181,7 @@ class Attempts:
         self._done = self._roster.done()
         sound = ranges.intersect(ranges.union(*(member.work.sound for member in members)), self._done)
         self._sound = ranges.subtract(sound, self._replaced) or self._sound_elsewhere
+        self._search.give_back(is_over=not self._is_searching)
         self._close_sound_items(now)
         self._judge_nodes(now)
         self._present, self._witnesses = [member for member in members if _is_present(member, now)], set()
@@ -259,7 +269,7 @@ class Attempts:
         if not self._has_hope:
             if may_replace and any(self._could_prove(member, work) for member in self._roster.live):
                 return True
-            if not (may_replace and self._awaits_proof()):
+            if not (may_replace and (self._awaits_proof() or self._search.asks_others(self._done, self._items))):
                 self._give_up(failures, now)
             return False
         failed_on = {attempt.member for attempt in failures}
@@ -341,12 +351,11 @@ class Attempts:
         return len({attempt.failure.span for attempt in recent}) == 1 and not work.tries_on(member)
 
     def _may_prove_sound(self, member: Member) -> bool:
-        """A failing node may only have met a run of bad items. A probe shows that, or else a trial far from them."""
-        record = self._records[member]
+        """A failing node may only have met a run of bad items. A probe shows that, or else its other items."""
         if self._sound:
-            return not any(attempt.is_sound for attempt in record.recent)
+            return not any(attempt.is_sound for attempt in self._records[member].recent)
         may_get_items = self._roster.changed or self._roster.has_loose_items  # those of a lost node
-        return bool(member.mapping or member.unstarted or may_get_items) and record.failed_trials < SCATTERED_TRIALS
+        return bool(member.mapping or member.outstanding or may_get_items)
 
     def _needs_a_probe(self, member: Member, record: NodeRecord, now: float) -> bool:
         if not (member.live and (member.is_failing or (member.retry_plan.probe and record.recent))):
@@ -488,15 +497,15 @@ class Attempts:
             # A node that is set aside stays in its round until others have redone its items, and would try on and on.
             if work in self._undecided_merges or (member.round and not member.live):
                 plans[member].held.append(work.span)
-        is_scattered = self._replaces and not self._sound
-        for member, record in self._records.items():
+        # There may be only one item to probe with, so a node that cannot start it gives it up.
+        for member, record in sorted(self._records.items(), key=lambda each: each[0].is_failing):
             plan = plans[member]
             plan.acknowledged = record.acknowledged
             # Otherwise a sick node would hand all its items to the others one by one.
-            plan.only_retried = member.is_failing and record.is_held
-            if plan.only_retried and (trial := record.trial(member, now, is_scattered=is_scattered)):
+            plan.only_retried = member.is_failing and record.is_held and not self._is_searching
+            if plan.only_retried and (trial := record.trial(member, now)):
                 plan.retried.append(trial)
-            if member in self._witnesses or self._needs_a_probe(member, record, now):
+            if (member in self._witnesses or self._needs_a_probe(member, record, now)) and not _is_blocked(member):
                 probe, serial = member.retry_plan.probe, record.last_serial
                 if probe and probe.after == serial:
                     plan.probe = probe

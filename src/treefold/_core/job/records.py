@@ -7,7 +7,7 @@ from typing import NamedTuple
 from .. import ranges
 from ..messages import FailedAttempt
 from ..timings import FIRST_TRIAL_S, MOST_TRIAL_S, STALL_TRIAL_S
-from ..tree import Span, length, shifted
+from ..tree import Span, shifted
 from .member import Member
 
 WAVES = 3
@@ -16,9 +16,6 @@ SICK_SHARE = 0.25
 """Of its attempts, for a node that fails only now and then."""
 DOUBTFUL_SHARE = 0.01
 """From this on, its word alone is no verdict while a node that has stood in for it is silent."""
-SCATTERED_TRIALS = 16
-"""Under `on_error`, while nothing has succeeded anywhere, a node tries so many items from all over its share."""
-_GOLDEN = (5**0.5 - 1) / 2
 
 
 class Verdict(NamedTuple):
@@ -145,14 +142,9 @@ class NodeRecord:
         is_frequent = len(self.against) >= share * (len(self.against) + member.work.returned)
         return is_frequent and len({each.spell for each in self.against}) >= WAVES
 
-    def trial(self, member: Member, now: float, *, is_scattered: bool = False) -> Span | None:
+    def trial(self, member: Member, now: float) -> Span | None:
         """A failing node tries one more of its items after longer and longer pauses, since its trouble may pass."""
         if not (self.trial_item and ranges.contains(member.outstanding, self.trial_item)):
-            if is_scattered and member.unstarted and self.failed_trials < SCATTERED_TRIALS:
-                start, stop = max(member.unstarted, key=length)
-                first = stop - 1 - int(self.failed_trials * _GOLDEN % 1 * (stop - start))
-                self.trial_item = first, first + 1
-                return self.trial_item
             pause_s = min(FIRST_TRIAL_S * 2 ** min(self.failed_trials, 10), MOST_TRIAL_S)
             last = self.recent[-1]
             is_due = member.unstarted and now >= last.at + (STALL_TRIAL_S if last.stalled_s else pause_s)

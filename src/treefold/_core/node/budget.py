@@ -55,7 +55,8 @@ class MemoryBudget:
 
     def lingering_bytes(self, job: NodeJob) -> int:
         """Of ended jobs' inputs, what stays until running tasks end and is of no use to this job."""
-        ended = {each for worker in self._workers.busy.values() for each in worker.loaded if not each.admitted}
+        busy = self._workers.busy.values()
+        ended = {each for worker in busy for each in self._workers.mapped_by(worker) if not each.admitted}
         keys = {key for each in ended for key in each.keys}.difference(job.keys)
         return self._ledger.unpinned_bytes(keys) - self._ledger.new_bytes(keys)
 

@@ -15,6 +15,7 @@ from .ledger import buffer_bytes, least_bytes
 from .needs import Need
 
 LAST_PLACE = 0.999
+State = Literal["asked", "waiting", "fetching", "ready", "failed", "ended"]
 
 
 @dataclass(eq=False)
@@ -29,7 +30,7 @@ class NodeJob:
     """The private memory that one of its tasks is expected to need: the most that was declared, recalled or seen."""
     asked_at: float
     progress_at: float
-    state: Literal["asked", "waiting", "fetching", "ready", "failed", "ended"] = "asked"
+    state: State = "asked"
     need: Need = field(default_factory=Need)
     keys: list[BlockKey] = field(default_factory=list)
     pinned: int = 0
@@ -100,6 +101,11 @@ class NodeJob:
     def is_held_back(self) -> bool:
         """It takes its turn like a new job, and keeps the blocks that it has."""
         return self.has_lost_its_promise and self.admitted
+
+    @property
+    def outward_state(self) -> State:
+        """One that is held back fetches nothing, so its driver must not count on it as a relay."""
+        return "waiting" if self.is_held_back else self.state
 
     @property
     def user(self) -> str:
@@ -210,14 +216,14 @@ class NodeJob:
         """Changes when the driver should hear at once, and not with the next heartbeat."""
         folding = self.folding
         return (
-            self.state,
+            self.outward_state,
             len(folding.pieces),
             bool(folding.backlog.unstarted),
             self.broken[-1:],
             folding.backlog.changes,
             folding.backlog.is_closed,
             self.padding,
-            self.state == "waiting" and self.orders and self.orders.serial,
+            self.outward_state == "waiting" and self.orders and self.orders.serial,
             self.state == "ready" and not folding.running,
         )
 
@@ -234,7 +240,7 @@ class NodeJob:
             job=self.admit.job,
             serial=self.orders.serial if self.orders else 0,
             clock=now,
-            state=self.state,
+            state=self.outward_state,
             pieces=[(span, piece.form) for span, piece in folding.pieces.items()],
             unstarted=backlog.unstarted,
             mapping=ranges.subtract(mapping, ranges.union(task.span for task in running if task.stopping_s >= STOP_S)),

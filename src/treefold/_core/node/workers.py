@@ -26,6 +26,8 @@ class WorkerState:
     job: NodeJob | None = None
     loaded: list[NodeJob] = field(default_factory=list)
     """It has their inputs mapped, and lets go of an ended job's only between tasks."""
+    outlived: list[NodeJob] = field(default_factory=list)
+    """Those that had ended when its task began, and that it had yet to let go of. It keeps a stage for the next."""
     open_files: set[str] = field(default_factory=set)
     """The call that has any here. Another's item would keep them open, and a kill for it would lose their data."""
     gpus: tuple[int, ...] = ()
@@ -95,14 +97,15 @@ class WorkerTable:
     def idle(self) -> Iterator[WorkerState]:
         return (worker for worker in self.all.values() if not worker.task and not worker.ending)
 
+    def mapped_by(self, worker: WorkerState) -> list[NodeJob]:
+        """An idle worker keeps a stage that has ended, for the next."""
+        kept = [job for job in worker.loaded if worker.task or job.admitted or job.admit.stage]
+        others = (job for job in (*worker.loaded, *worker.outlived) if job not in kept)
+        return kept + [job for job in others if self.has_loaded(worker.id, job.id)]
+
     def mapped_blocks(self) -> set[BlockKey]:
-        """To drop or spill these would free nothing. An idle worker keeps a stage that has ended, for the next."""
-        jobs = {
-            job
-            for worker in self.all.values()
-            for job in worker.loaded
-            if worker.task or job.admitted or job.admit.stage or self.has_loaded(worker.id, job.id)
-        }
+        """To drop or spill these would free nothing."""
+        jobs = {job for worker in self.all.values() for job in self.mapped_by(worker)}
         return {key for job in jobs for key in job.keys}
 
     def idle_for(self, job: NodeJob) -> list[WorkerState]:
@@ -124,6 +127,8 @@ class WorkerTable:
     def assign(self, worker: WorkerState, job: NodeJob, task: Task, now: float) -> None:
         if worker.gpus and worker.gpu_call != job.call:
             worker.gpu_call, worker.gpu_call_since = job.call, now
+        ended = (other for other in (*worker.loaded, *worker.outlived) if not other.admitted)
+        worker.outlived = [other for other in ended if self.has_loaded(worker.id, other.id)]
         worker.loaded = [job, *(other for other in worker.loaded if other.admitted and other is not job)]
         worker.stop_at, worker.is_to_stop = now + job.folding.sizing.longest_s(task), False
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes

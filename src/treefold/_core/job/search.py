@@ -1,0 +1,41 @@
+"""Under `on_error`, the search for a first item for which `fn` returns. Until then no failure is known to be an item's.
+
+Failing nodes go on through all their items. These are kept as ranges, since a row for each in the table of attempts
+would make the search quadratic.
+"""
+
+from collections.abc import Iterable
+
+from .. import ranges
+from ..ranges import Ranges
+from ..tree import Span
+from .member import Member
+from .roster import Roster
+
+
+class Search:
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
+        self.tried: dict[Member, Ranges] = {}
+
+    def note_failure(self, member: Member, item: Span) -> None:
+        self.tried[member] = ranges.union(self.tried.get(member, []), [item])
+        self._roster.take(member, [item])
+
+    def give_back(self, *, is_over: bool) -> None:
+        """They are handed out as if nobody had tried them. So are those of a node that no longer counts."""
+        for member in [member for member in self.tried if is_over or not member.live]:
+            del self.tried[member]
+            self._roster.has_loose_items = True
+
+    def asks_others(self, done: Ranges, retried: Iterable[Span]) -> bool:
+        """Once all have been tried, each goes to a second node, since the first may be sick. False if none is left."""
+        live, settled, has_asked = self._roster.live, ranges.union(done, retried), False
+        seen: Ranges = []
+        for items in self.tried.values():
+            seen, settled = ranges.union(seen, items), ranges.union(settled, ranges.intersect(seen, items))
+        for member, other in zip(live, live[1:] + live[:1], strict=True) if len(live) > 1 else ():
+            for span in ranges.subtract(self.tried.get(member, []), settled):
+                self._roster.give(other, span)
+                has_asked = True
+        return has_asked
