@@ -12,6 +12,7 @@ A rule must treat both alike, so it would refuse the right one. These are argume
 | An unfilled cache's folder | It leaves a solver's files in `mkdtemp()`. | The same, and the caller lists its own folder after the job has ended. |
 | `op` | It is associative. | It differs from that one on a single value that no trial met. |
 | Inputs | A thread leaves them alone. | It changes one and puts it back between two looks. A loop has no defined answer then either, and no `progress`. |
+| Iterators | It overwrites a list that its items hold, and `fn` appends to that. | It would have read what `fn` appended. Drawn with no `fn` in between, both give the same items in the same states. |
 | Files | A data file is the same throughout. | It is changed and put back, times included, or by compiled code that the kernel does not let us watch. |
 | Sets and hashes | It adds up a set's integers. | It takes the first. Both only iterate over it. |
 

@@ -85,6 +85,18 @@ ITSELF = {
     + "program = lambda run: [\n"
     + "    (shot.station.peak, shot.station.number[0] is shot)\n"
     + "    for shot in run(lambda shot: [setattr(shot.station, 'peak', 1) or shot], operator.add, shots)]",
+    **{
+        f"among many captured {name}": f"traces = [{each} for i in range(300)]\n"
+        + "fn, items = lambda trace: sum(other is not trace for other in traces), traces"
+        for name, each in {
+            "arrays": "np.full(3, i)",
+            "dicts": "{0: i}",
+            "tuples": "(i, 0)",
+            "texts": "f'{i} m'",
+        }.items()
+    },
+    "in a pair, and in a captured table": "points = {i: (i, [0]) for i in range(9000)}\n"
+    + "fn, items = lambda pair: int(points[pair[0]] is pair[1]), [*points.items()]",
     "functions": """
         wavelets = [lambda k=k: k for k in range(3)]
         def program(run):

@@ -12,6 +12,10 @@ import pandas
 items = [pandas.DataFrame({"depth": [1.0, 2.0]}) for _ in range(600)]
 items[598] = items[3]
 """
+CELLS = """
+items = [pandas.DataFrame({"depth": [1.0, 2.0], "picks": [[], []]}) for _ in range(600)]
+items[598].at[0, "picks"] = items[3].at[0, "picks"]
+"""
 
 CHANGED = {
     "array that is listed twice": TRACES + GAIN + "traces[7] = traces[3]\nfn, items = gain, traces",
@@ -19,9 +23,17 @@ CHANGED = {
     + GAIN
     + "items = [{0: trace} for trace in traces]\nitems[7] = items[3]\nfn = lambda item: gain(item[0])",
     "frame of two distant items": FRAMES + "def fn(frame):\n    frame['depth'] += 10\n    return frame.depth.sum()",
+    "list in the cells of two frames": FRAMES + CELLS + "fn = lambda frame: frame.picks[0].append(1) or 0",
+    "list in two arrays of objects": """
+        items = [np.array([None, []], object) for _ in range(600)]
+        items[598][1] = items[3][1]
+        fn = lambda cells: cells[1].append(1) or len(cells[1])
+    """,
 }
 
 HARMLESS = {
+    "lists in the cells of one frame": FRAMES + CELLS + "fn = lambda frame: frame.picks[1].append(1) or 0",
+    "column beside a shared cell": FRAMES + CELLS + "fn = lambda frame: frame.insert(0, 'x', 1) or len(frame.picks[0])",
     "array that one item holds twice": TRACES + GAIN + "fn, items = lambda item: gain(item[0]), [*zip(traces, traces)]",
     "frame that is only read": FRAMES + "fn = lambda frame: frame.loc[1, 'depth'] + frame.depth.sum()",
 }
@@ -35,3 +47,23 @@ def test_a_change_to_what_two_items_share_is_refused(check, program):
 @table(HARMLESS)
 def test_other_uses_are_not(check, program):
     check.same(program)
+
+
+@table(
+    {
+        kind: f"""
+            def read():
+                buffer = {make}
+                for _ in range(COUNT):
+                    buffer[:] = [1, 2]
+                    yield buffer
+            def fn(buffer):
+                buffer[0] *= 2
+                return buffer[0]
+            items = read()
+        """
+        for kind, make in {"list": "[]", "array": "np.zeros(2)"}.items()
+    }
+)
+def test_so_is_a_change_to_a_buffer_that_is_refilled_with_equal_content(check, program):
+    check.refused(program, treefold.ImpureFunction, "items share")

@@ -183,6 +183,20 @@ def test_an_associative_op_gives_the_loops_value(anywhere, name):
     np.testing.assert_allclose(arrange(found), arrange(expected), rtol=1e-5, atol=1e-6)
 
 
+def test_a_large_value_need_not_be_able_to_meet_itself(anywhere):
+    def fn(item):
+        """Each has no weight somewhere, but no two in one place."""
+        fold = 1.0 * (np.arange(100_000) % 8 != item)
+        return fold, fold * noise(item, 100_000)
+
+    def stack(a, b):
+        with np.errstate(invalid="ignore"):
+            return a[0] + b[0], (a[0] * a[1] + b[0] * b[1]) / (a[0] + b[0])
+
+    expected = functools.reduce(stack, map(fn, range(8)))
+    np.testing.assert_allclose(anywhere(fn, stack, range(8)), expected, atol=1e-12)
+
+
 def test_large_values_are_tried_only_in_their_order(anywhere):
     def join(a, b):
         """Each is a range of days, and the mean image over them."""

@@ -21,6 +21,7 @@ from treefold._libraries.torch import is_tensor
 from treefold._pack.arrays import ArrayLayout, SentMemory
 from treefold._pack.code import InputPickler, Part, Shipment, noted_by
 from treefold._pack.contents import Containers
+from treefold._pack.held_items import items_at, places_of_items
 from treefold._pack.left_behind import Culprit, culprits, refusal
 from treefold._pack.packet import Packet, Page, to_message
 from treefold._pack.pickling import Pickler, dump
@@ -102,7 +103,15 @@ class ItemPages:
     ) -> None:
         self._items, self._shipment, self._common, self._snapshot = items, shipment, common, snapshot
         self._memory, self._workers = memory, max(workers, 1)
-        self._primed = Pickler([*common, *shipment.captured])
+        self.parts: list[Part] = []
+        """What the job's own pickle must be followed by, for the items' sake."""
+        known = [*common, *shipment.captured]
+        if isinstance(items, list | tuple) and (
+            places := places_of_items(items, known, shipment.reach.originals.values())
+        ):
+            self.parts.append(shipment.add({"held_items": places}))
+            known += items_at(places, known)
+        self._primed = Pickler(known)
         self._are_aliases = self._may_overlap = True
         self._seen: dict[int, _Seen] = {}
         self._uses: dict[int, Uses] = {}
@@ -114,8 +123,6 @@ class ItemPages:
         self._with_fn = {*map(id, (*shipment.reach.originals.values(), *common, *shipment.captured))}
         self._recurring: set[int] | None = None
         self._picklings = itertools.count(1)
-        self.parts: list[Part] = []
-        """What the job's own pickle must be followed by, for the items' sake."""
         self.originals: dict[int, Any] = {}
         """The items' objects that compare by identity, by token."""
         self._at_submit: tuple[list[Any], bytes] = [], b""

@@ -37,6 +37,24 @@ def pandas_managers(objects: Collection[Any]) -> list[Any]:
     return [each for each in objects if type(each) in kinds] if kinds else []
 
 
+def is_a_pandas_table(kind: type) -> bool:
+    return any((each.__module__, each.__name__) == ("pandas.core.generic", "NDFrame") for each in kind.__mro__)
+
+
+def columns_of_objects(table: Any) -> list[Any]:
+    """Those of a frame or a series of pandas, in order. Its blocks may be joined otherwise in a copy."""
+    blocks = getattr(getattr(table, "_mgr", None), "blocks", ())
+    places = (
+        (block.mgr_locs, block.values) for block in blocks if type(block.values) is np.ndarray and block.dtype == object
+    )
+    columns = {
+        at: column
+        for ats, values in places
+        for at, column in (zip(ats, values, strict=True) if values.ndim > 1 else [(0, values)])
+    }
+    return [columns[at] for at in sorted(columns)]
+
+
 def shared_blocks(managers: list[Any]) -> list[tuple[Any, int]]:
     """Those that pandas would copy before a write. Its pickles forget that."""
     blocks = ((manager, *each) for manager in managers for each in enumerate(getattr(manager, "blocks", ())))

@@ -138,7 +138,12 @@ class Trial:
             serial = _Described(self._loop(values))
             # An `op` that joins tables may treat a repeated one in its own way.
             if serial.is_array or serial.is_shaped_like(_Described(values[0]())):
-                self._compare(serial, lambda: self._loop(values), grouped, values[:2])
+                try:
+                    self._compare(serial, lambda: self._loop(values), grouped, values[:2])
+                except NotAssociative:
+                    # The last two never meet in the job, and may be no case for `op`, as two weights of 0 are not.
+                    if _count_nans(self._tree(values[1:])) <= _count_nans(self._tree(values[:2])):
+                        raise
 
     def _compare(self, serial: "_Described", loop: Operand, grouped: Operand, values: list[Operand]) -> None:
         tree = _Described(grouped())
@@ -283,6 +288,11 @@ def _types_in(value: Any) -> dict[str, Any]:
     """What is not of a type of numbers counts as an object, which cannot overflow."""
     types = ((path, number_type(part)) for path, part in columns_and_leaves(value))
     return {path: np.dtype(object) if each is None else each for path, each in types}
+
+
+def _count_nans(value: Any) -> int:
+    parts = (part for _, part in columns_and_leaves(value) if getattr(number_type(part), "kind", "") in ("f", "c"))
+    return sum(int((part != part).sum()) if hasattr(part, "sum") else part != part for part in parts)
 
 
 def _shape(value: Any) -> Any:

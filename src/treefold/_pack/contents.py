@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._libraries.data_frames import columns_of_objects, is_a_pandas_table
 from treefold._pack.lazy_fields import cached_properties
 from treefold._pack.snapshot import Snapshot
 from treefold._pack.variables import is_a_generator, is_plain_user_class
@@ -134,10 +135,17 @@ def hide_nothing(kind: Any, group: list[Any]) -> bool:
     return is_plain and not (_has_slots(kind) or cached_properties(kind))
 
 
+def _arrays_of_objects(kind: Any, group: list[Any]) -> Iterable[Array]:
+    if kind is np.ndarray:
+        return (each for each in group if each.dtype.kind == "O")
+    return _flatten(map(columns_of_objects, group)) if is_a_pandas_table(kind) else ()
+
+
 class Containers(list[Any]):
     """Those inside items, in an order that is the same for a copy. A plain object counts as its `__dict__`.
 
     Random generators count too, since a draw changes them. Whatever else is opaque is listed apart.
+    The cells of an array or a frame of objects are opened too.
     """
 
     def __init__(self, values: Iterable[Any], left_out: Set[int] = frozenset()) -> None:
@@ -145,6 +153,7 @@ class Containers(list[Any]):
         self.has_repeats = False
         """Whether any is held more than once."""
         self._repeated: list[Any] = []
+        self._opened: set[int] = set()
         self.opaque: list[Any] = []
         """The arrays and the libraries' objects, once for each mention."""
         self.properties: dict[int, dict[str, Any]] = {}
@@ -178,7 +187,7 @@ class Containers(list[Any]):
             return _flatten(new) if kind in (list, collections.deque) else ()
         if not (kind is types.SimpleNamespace or is_plain_user_class(kind)):
             self.opaque += () if issubclass(kind, (*CONSTANTS, frozenset)) else group
-            return ()
+            return _flatten(each.flat for each in _arrays_of_objects(kind, _unseen(group, self._opened)))
         if (lazy := cached_properties(kind)) and not _has_slots(kind):
             self.properties |= dict.fromkeys(map(id, map(vars, group)), lazy)
         return _flatten(map(dict.values, map(attributes, self._add(group)))) if _has_slots(kind) else map(vars, group)

@@ -5,7 +5,7 @@ import functools
 import itertools
 import re
 import types
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from treefold._python.finalizers import is_users_function
@@ -66,11 +66,24 @@ def _goes_by_identity(part: Any) -> bool:
 
 
 def _compares(code: types.CodeType) -> bool:
+    for step in _steps_on_variables(code):
+        if step.opname in ("IS_OP", "CONTAINS_OP") or (step.opname == "COMPARE_OP" and step.argval in ("==", "!=")):
+            return True
+    return not (
+        _LOOK_UPS.isdisjoint(code.co_names)
+        and _KEYING_STEPS.isdisjoint(each.opname for each in dis.get_instructions(code))
+    )
+
+
+@functools.lru_cache(maxsize=16384)
+def uses_is(code: types.CodeType) -> bool:
+    """Or `id`, on anything but a constant."""
+    steps = (step for each in all_code(code) for step in _steps_on_variables(each))
+    return "id" in mentions(code).globals or any(step.opname == "IS_OP" for step in steps)
+
+
+def _steps_on_variables(code: types.CodeType) -> Iterator[dis.Instruction]:
+    """Those that do not follow the loading of a constant."""
     for before, step in itertools.pairwise(dis.get_instructions(code)):
-        is_equality = step.opname == "COMPARE_OP" and step.argval in ("==", "!=")
-        is_of_a_constant = before.opname in ("LOAD_CONST", "LOAD_SMALL_INT", "LOAD_COMMON_CONSTANT")
-        if (is_equality or step.opname in ("IS_OP", "CONTAINS_OP")) and not is_of_a_constant:
-            return True
-        if step.opname in _KEYING_STEPS:
-            return True
-    return not _LOOK_UPS.isdisjoint(code.co_names)
+        if before.opname not in ("LOAD_CONST", "LOAD_SMALL_INT", "LOAD_COMMON_CONSTANT"):
+            yield step

@@ -26,6 +26,7 @@ from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL
 from treefold._pack.arrays import buffers_at
 from treefold._pack.contents import Containers, Contents
+from treefold._pack.held_items import items_at
 from treefold._pack.identity import Originals, Space, globals_of
 from treefold._pack.keys import KeyCheck
 from treefold._pack.left_behind import Unavailable
@@ -263,11 +264,17 @@ class LoadedJob(Originals):
             self._page, self._page_originals = (), {}
         return items
 
+    @functools.cached_property
+    def _primed(self) -> list[Any]:
+        """What pages refer to. It is found before `fn` can change a container that `scratch=` lists."""
+        known = [*self.roots["items"], *self.roots.get("captured", ())]
+        return known + items_at(self.roots.get("held_items", []), known)
+
     def _load_page(self, page: Page, beside: list[memoryview]) -> None:
         packet = page.packet
         self._load_later_parts(page.parts)
         self.local, cells = {}, len(self.cells)
-        primed = [*self.roots["items"], *self.roots.get("captured", ())]
+        primed = self._primed
         loader, regions = self._loader(packet, beside.__getitem__, beside.__getitem__, primed)
         self._page = loader.load()
         originals, recurring = loader.load()
