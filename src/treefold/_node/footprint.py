@@ -3,6 +3,7 @@
 import glob
 import os
 import re
+import sys
 import time
 from collections.abc import Iterable
 
@@ -10,9 +11,9 @@ _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
 _RESIDENT = re.compile(rb"^VmRSS:\s+(\d+) kB", re.MULTILINE)
 _COPIED = re.compile(rb"^(?:Private_Dirty|Anonymous):\s+(\d+) kB", re.MULTILINE)
 _PF_FORKNOEXEC = 0x40
-_WALK_SHARE = 0.02  # of the node's time, for each fork
-_walks: dict[int, tuple[float, int]] = {}
-"""By fork: when its pages are next to be counted, and their last count."""
+_WALK_SHARE = 0.02  # of the node's time, for each family
+_walks: dict[tuple[int | None, ...], tuple[float, int]] = {}
+"""By a parent and its forks: when their pages are next to be counted, and the last count."""
 _counts_shared_pages = False
 
 
@@ -37,36 +38,54 @@ def family_bytes(pid: int, inherited_bytes: int) -> int:
     if _counts_shared_pages:
         resident = 1024 * sum(map(int, _RESIDENT.findall(_read(f"/proc/{pid}/status"))))
         return resident + sum(family_bytes(child, 0) for child in children)
-    own = own_bytes(pid)
-    return max(own - inherited_bytes, 0) + sum(
-        max(family_bytes(child, own), _copied_bytes(child)) if _is_fork(child) else family_bytes(child, 0)
-        for child in children
-    )
+    own, forks = own_bytes(pid), [child for child in children if _is_fork(child)]
+    of_programs = sum(family_bytes(child, 0) for child in children if child not in forks)
+    of_forks = max(sum(family_bytes(fork, own) for fork in forks), _copied_bytes(pid, [*filter(own_bytes, forks)]))
+    return max(own - inherited_bytes, 0) + of_programs + of_forks
 
 
 def orphans_bytes(pids: Iterable[int]) -> int:
     """For programs whose parents have ended, as a shell does that starts one in the background."""
-    return sum(_copied_bytes(pid) if _is_fork(pid) else family_bytes(pid, 0) for pid in pids)
+    return sum(_copied_bytes(None, [pid]) if _is_fork(pid) else family_bytes(pid, 0) for pid in pids)
 
 
 def children_of(pid: int) -> list[int]:
     return [*map(int, _read(f"/proc/{pid}/task/{pid}/children").split())]
 
 
-def _copied_bytes(fork: int) -> int:
-    """A write to an inherited page changes no counter. Only a walk of all its pages shows that."""
-    if (now := time.monotonic()) >= _walks.get(fork, (0.0, 0))[0]:
-        for pid in [pid for pid, (due, _) in _walks.items() if due < now - 1]:
-            del _walks[pid]
-        began, sizes = time.thread_time(), _COPIED.findall(_read(f"/proc/{fork}/smaps_rollup"))
-        nbytes = 1024 * min(map(int, sizes), default=0)  # The dirty pages of a mapped file are only cache.
-        _walks[fork] = now + (time.thread_time() - began) / _WALK_SHARE, nbytes
-    return _walks[fork][1]
+def _copied_bytes(parent: int | None, forks: list[int]) -> int:
+    """A write to an inherited page changes no counter. Only a walk of all the pages shows that.
+
+    A program that is starting looks like a fork, and has its parent's own pages. So the first look only notes the
+    forks, and none counts while the parent is suspended, as it is for such a start.
+    """
+    if not forks:
+        return 0
+    now = time.monotonic()
+    if (family := (parent, *forks)) not in _walks:
+        for old in [each for each, (due, _) in _walks.items() if due < now - 1]:
+            del _walks[old]
+        _walks[family] = now, 0
+    elif now >= _walks[family][0] and _stat(parent)[:1] != [b"D"]:
+        began, parents_shared = time.thread_time(), _pages(parent)[1] if parent else sys.maxsize
+        private, shared = zip(*map(_pages, forks), strict=True)
+        # What the parent has rewritten, its forks still share with each other.
+        nbytes = sum(private) + max(max(shared) - parents_shared, 0)
+        is_whole = all(_is_fork(fork) and own_bytes(fork) for fork in forks)  # One that ends leaves others its pages.
+        _walks[family] = now + (time.thread_time() - began) / _WALK_SHARE, nbytes if is_whole else _walks[family][1]
+    return _walks[family][1]
+
+
+def _pages(pid: int) -> tuple[int, int]:
+    """The bytes of its private and of its shared anonymous ones."""
+    dirty, anonymous = [1024 * int(each) for each in _COPIED.findall(_read(f"/proc/{pid}/smaps_rollup"))] or (0, 0)
+    private = min(dirty, anonymous)  # The dirty pages of a mapped file are only cache.
+    return private, anonymous - private
 
 
 def activity(pid: int) -> int:
     """A number that changes when it, or any process that it has started, uses the processor, reads or writes."""
-    ticks = _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()[11:15]
+    ticks = _stat(pid)[11:15]
     characters = _read(f"/proc/{pid}/io").split()[1:4:2]
     children = (child for path in glob.glob(f"/proc/{pid}/task/*/children") for child in _read(path).split())
     return sum(map(int, ticks + characters)) + sum(activity(int(child)) for child in children)
@@ -74,12 +93,17 @@ def activity(pid: int) -> int:
 
 def parent_of(pid: int) -> int:
     """Or 0 once it has been reaped."""
-    return sum(map(int, _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()[1:2]))
+    return sum(map(int, _stat(pid)[1:2]))
 
 
 def _is_fork(pid: int) -> bool:
-    fields = _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()
+    fields = _stat(pid)
     return not fields or bool(int(fields[6]) & _PF_FORKNOEXEC)
+
+
+def _stat(pid: int | None) -> list[bytes]:
+    """The fields after its name."""
+    return _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()
 
 
 def _read(path: str) -> bytes:
