@@ -4,7 +4,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 
 | Scripts | Cause | Lead |
 |---|---|---|
-| `untraced_import_outruns_its_trial` | The [trial](bugs/untraced-import-destroyed-files.md) is a fork, which cannot ask the caller for anything. | Relay its questions. |
+| `untraced_import_differs_from_its_trial` | The [trial](bugs/untraced-import-destroyed-files.md) is another run of the import than the worker's own. | None. Only a tracer can guard the worker itself and then let it go. |
 | `untraced_c_library_reads_a_stale_copy` | Only a tracer sees compiled code, and nothing shows that it has run. | inotify tells of opens, but not of a missing file, and a user has only 128 instances. |
 | `traced_recvmsg_is_cut_short` | The tracer cannot [go on with every call](bugs/tracing-cut-calls-short.md). | Keep ignored signals blocked, and hide that from the program. |
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |

@@ -145,6 +145,17 @@ def test_compiled_code_is_guarded_where_ptrace_is_forbidden(untraced, module, tm
     assert contents() == before
 
 
+@pytest.mark.parametrize("is_named", [True, False])
+def test_a_trial_gets_what_only_the_caller_has(untraced, module, tmp_path, is_named):
+    Path("plugin").write_text(module("", is_imported=False))
+    text = f"import importlib; importlib.import_module(pathlib.Path('plugin').read_text()); {REFUSED['creat in C']}"
+    loaded, before = import_and_save(module, text)
+    fn = (lambda name: loaded.shoot(0)) if is_named else (lambda name: importlib.import_module(name).shoot(0))
+    with pytest.raises(treefold.JobError, match=f"{tmp_path}/a"):
+        untraced.map_reduce(fn, max, [loaded.__name__])
+    assert contents() == before
+
+
 @pytest.mark.parametrize(
     "name", [name for name in SKIPPED if name not in ("a program writes in place", "a program gives up its lock")]
 )

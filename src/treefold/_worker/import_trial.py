@@ -14,13 +14,15 @@ import select
 import signal
 import socket
 import struct
+import threading
 import time
 import warnings
 from collections.abc import Callable
 from pathlib import Path
-from typing import NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 from treefold._libc import die_with_parent
+from treefold._pack.packet import copy_memory
 from treefold._python import collector
 from treefold._worker.damage import Damage
 from treefold._worker.system_calls import MACHINES, bytes_at, install_listener, names_of_calls, put_bytes
@@ -28,6 +30,8 @@ from treefold._worker.tracer import ANSWERED, REQUEST
 
 _RECEIVE, _REPLY, _GO_ON = 0xC0502100, 0xC0182101, 1
 _CALL, _VERDICT = struct.Struct("=QIIiIQ6Q"), struct.Struct("=QqiI")
+_asking = threading.Lock()
+_RELAY_S = 60.0
 _STUCK_S = 5.0  # A fork may wait for ever for a thread that only the worker has.
 _machine = MACHINES.get(os.uname().machine)
 _names = names_of_calls(_machine) if _machine else {}
@@ -37,6 +41,54 @@ class Outcome(NamedTuple):
     damage: Damage
     is_whole: bool = False
     """Whether the import ran to its end."""
+
+
+class _Questions:
+    """The fork puts them to the worker, which asks the driver."""
+
+    ask: Callable[..., tuple[Any, list[memoryview]]]
+    line: socket.socket
+    trial = 0
+    """The id of the fork, in it."""
+
+
+def is_this_process() -> bool:
+    return _Questions.trial == os.getpid()
+
+
+def relayed(ask: Callable[..., tuple[Any, list[memoryview]]]) -> Callable[..., tuple[Any, list[memoryview]]]:
+    """A way to ask the driver that works in the fork too."""
+
+    def ask_anywhere(*question: Any) -> tuple[Any, list[memoryview]]:
+        if not is_this_process():
+            return ask(*question)
+        with _asking:
+            _send(_Questions.line, question)
+            if (answer := _receive(_Questions.line)) is None:
+                raise LookupError("no task is running")
+        return answer[0], [*map(copy_memory, answer[1])]
+
+    _Questions.ask = ask
+    return ask_anywhere
+
+
+def _relay(line: socket.socket) -> None:
+    try:
+        value, beside = _Questions.ask(*_receive(line))
+    except LookupError:
+        _send(line, None)
+    else:
+        _send(line, (value, [*map(bytes, beside)]))
+
+
+def _send(line: socket.socket, message: object) -> None:
+    """Unlike `write`, this call does not wait for the listener."""
+    line.sendall(pickle.dumps(message))
+
+
+def _receive(line: socket.socket) -> Any:
+    with line.makefile("rb") as stream:  # Nothing follows a message, so none is left in its buffer.
+        return pickle.load(stream)
 
 
 def fork(free_starts: tuple[str, ...]) -> Outcome | None:
@@ -51,11 +103,12 @@ def fork(free_starts: tuple[str, ...]) -> Outcome | None:
             return None
         stack.callback(_kill, child)
         theirs.close()
+        ours.settimeout(_RELAY_S)
         damage = Damage(child, free_starts)
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, EOFError, pickle.UnpicklingError):
             for listener in socket.recv_fds(ours, 1, 1)[1]:
                 try:
-                    return Outcome(damage, _listen(listener, child, damage, may_stick=has_threads))
+                    return Outcome(damage, _listen(listener, ours, child, damage, may_stick=has_threads))
                 finally:
                     os.close(listener)
         return Outcome(damage)
@@ -80,6 +133,7 @@ def _begin(to_worker: socket.socket) -> None:
             os.dup2(os.open(os.devnull, os.O_WRONLY), stream)
         socket.send_fds(to_worker, [b"."], [listener := install_listener(_machine)])
         os.close(listener)
+        _Questions.line, _Questions.trial = to_worker.dup(), os.getpid()
     except BaseException:
         os._exit(1)
 
@@ -93,13 +147,18 @@ def _kill(child: int) -> None:
         os.waitpid(child, 0)
 
 
-def _listen(listener: int, child: int, damage: Damage, *, may_stick: bool) -> bool:
+def _listen(listener: int, line: socket.socket, child: int, damage: Damage, *, may_stick: bool) -> bool:
     """Whether the import has run to its end."""
     in_a_library, poll = set[int](), select.poll()
     poll.register(listener, select.POLLIN)
+    poll.register(line, select.POLLIN)
     ticks, moved_at = [""], time.monotonic()
     while not (ended := os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
-        if any(events & select.POLLIN for _, events in poll.poll(20)):
+        events = dict(poll.poll(20))
+        if events.get(line.fileno()) == select.POLLIN:
+            _relay(line)
+            moved_at = time.monotonic()
+        elif events.get(listener, 0) & select.POLLIN:
             with contextlib.suppress(FileNotFoundError):  # A signal has ended the call.
                 _judge_a_call(listener, damage, in_a_library)
             moved_at = time.monotonic()
