@@ -44,6 +44,17 @@ PROGRAMS = {
                 sums.append(run(lambda i: int(Response(1 + i % 2)), operator.add, range(COUNT)))
             return sums
     """,
+    "patch that an import makes": """
+        # file: fixes.py
+        import statistics
+        plain = statistics.mean
+        statistics.mean = lambda values: plain(values) + 1
+        def mean(values):
+            return statistics.mean(values)
+        # main
+        import fixes
+        fn = lambda i: fixes.mean([i])
+    """,
     "linecache": """
         import linecache
         def program(run):
@@ -59,4 +70,39 @@ PROGRAMS = {
 
 @table(PROGRAMS)
 def test_a_library_is_as_in_the_caller(script, program):
+    script(program)
+
+
+PATCHED = """
+# needs: {needs}
+import {needs}
+from unittest import mock
+def patch():
+    {patch}
+def program(run):
+    unpatched = run(lambda i: i, operator.add, range(COUNT))
+    patch()
+    if run is treefold.map_reduce:
+        try:
+            sys.exit(f"got {{run(fn, operator.add, range(COUNT))}}")
+        except treefold.NotSerializable as error:
+            assert "{name}` is" in str(error) and "setup=" in str(error), error
+    beside = run(lambda i: [{needs}.__name__, i], operator.add, range(COUNT))
+    return unpatched, beside, run(fn, operator.add, range(COUNT), setup=patch)
+fn = lambda i: {use}
+"""
+PATCHES = {
+    "new function": ("numpy", "np.twice = lambda x: 2 * x", "numpy.twice", "np.twice(i)"),
+    "function": ("numpy", "np.median = lambda x: 7", "numpy.median", "np.median([i])"),
+    "alias": ("numpy", "np.median = np.nanmax", "numpy.median", "np.median([i, np.nan])"),
+    "mock": ("time", "mock.patch('time.ctime', return_value='x').start()", "time.ctime", "time.ctime(i)"),
+    "constant": ("math", "math.tau = 6.0", "math.tau", "i * math.tau"),
+    "method": ("fractions", "fractions.Fraction.__abs__ = lambda _: 7", "__abs__", "abs(fractions.Fraction(i))"),
+    "property": ("pandas", "pandas.Series.size = property(lambda _: 7)", "size", "pandas.Series([i]).size"),
+    "inner function": ("statistics", "statistics._convert = lambda *_: 7", "_convert", "statistics.mean([i])"),
+}
+
+
+@table({key: PATCHED.format(needs=a, patch=b, name=c, use=d) for key, (a, b, c, d) in PATCHES.items()})
+def test_a_patch_of_a_library_is_refused_until_setup_repeats_it(script, program):
     script(program)

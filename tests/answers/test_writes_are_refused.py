@@ -150,6 +150,22 @@ WRITES = {
         "given`",
         False,
     ),
+    "the program's cache in a library's object": (
+        "import argparse\ngiven = argparse.Namespace(cache=set())\nfn = lambda i: given.cache.add(i) or i",
+        "given`",
+        True,
+    ),
+    "limits that the first item sets": (
+        "# needs: matplotlib\nimport matplotlib.colors\nnorm = matplotlib.colors.Normalize()\n"
+        "fn = lambda i: float(norm(np.arange(i + 2.0)).sum())",
+        "norm`",
+        None,
+    ),
+    "environment variable": (
+        "def fn(i):\n    os.environ['LAST_SHOT'], last = str(i), os.getenv('LAST_SHOT', '0')\n    return int(last)",
+        "`LAST_SHOT` changed in os.environ.*put the old value back",
+        True,
+    ),
     "op": ("log = []\nfn, op = int, lambda a, b: log.append(a) or a + b", "log`", None),
 }
 
@@ -281,6 +297,13 @@ NO_WRITES = {
             with concurrent.futures.ThreadPoolExecutor(1) as pool:
                 return pool.submit(lambda: [seed(i), *(draw() for _ in range(700))]).result()
     """),
+    "variable that is put back": """
+        def fn(i):
+            os.environ["SHOT"] = str(i)
+            return int(os.environ.pop("SHOT"))
+    """,
+    "variable in scratch": "fn = lambda i: os.environ.update(SHOT=str(i)) or int(os.environ['SHOT'])\n"
+    "options = {'scratch': [os.environ]}",
     "seeded in a parallel loop": NUMBA
     + textwrap.dedent("""
         @numba.njit(parallel=True)

@@ -46,6 +46,7 @@ from treefold._pack.modules import catalogue
 from treefold._pack.moment import InThread, Moment
 from treefold._pack.packages import Builds, by_distribution, core_builds, is_library_module, search_path
 from treefold._pack.packet import Packet, copy_memory, payload_for, to_message
+from treefold._pack.patches import patches_in_reach
 from treefold._pack.reach import Owner
 from treefold._pack.settings import (
     apply_in_thread,
@@ -142,6 +143,7 @@ class PackedJob:
         beside: list[Buffer] = []
         files = catalogue.bundle(shipment.reach.modules)
         self._shipment, self._answers = shipment, Answers(shipment, len(parts), late, files)
+        builds = self._callers_builds()
         manifest = Manifest(
             threads=threads,
             files=payload_for(files, beside),
@@ -150,12 +152,13 @@ class PackedJob:
             standpoint=standpoint(),
             parts=[Packet.of(*part, beside) for part in parts],
             inline_items=self._pages.inline,
-            builds=core_builds() | self._callers_builds(),
+            builds=core_builds() | builds,
             page_items=self._pages.page_items,
             item_count=self.count,
             check_op=options["check_op"],
             check_fn=scratch is not True,
             verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
+            patches=patches_in_reach(shipment.reach, builds),
         )
         self._manifest, self._loaded_modules = manifest, set(shipment.reach.loaded_modules)
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]

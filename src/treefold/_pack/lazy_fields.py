@@ -18,7 +18,7 @@ from treefold._pack.caches import CACHE, store_of
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.snapshot import Snapshot
 from treefold._python.containers import attributes
-from treefold._python.derived_fields import derived_fields
+from treefold._python.derived_fields import derived_fields, known_names, settable_fields
 from treefold._python.objects import CONSTANTS, referents, shows_all_its_state
 from treefold._values.arrays import Array
 
@@ -42,6 +42,11 @@ def cached_properties(kind: type) -> dict[str, Any]:
 
 def _is_set(value: Any) -> bool:
     return value is not None and value is not False
+
+
+def _is_its_cache(kind: Any, name: str) -> bool:
+    """The program may have given the object a field of such a name."""
+    return bool(_NAME_OF_A_CACHE.search(name)) and (name.startswith("_") or name in known_names(kind))
 
 
 def _is_an_address(name: str, value: Any) -> bool:
@@ -177,9 +182,9 @@ class LazyFields:
             if type(name) is not str or (name.endswith("__data") and issubclass(kind, Mapping)):
                 return False  # A mapping's entries count, though its class's name is part of their field's.
             if is_a_librarys:
-                if _NAME_OF_A_CACHE.search(name) or _is_an_address(name, value):
+                if _is_its_cache(kind, name) or _is_an_address(name, value):
                     return True
-                if _is_set(value) and name in had:
+                if (_is_set(value) and name in had) or name in settable_fields(kind):
                     return False
                 return name.startswith("_") or name in properties or name in derived_fields(kind)
             if name in had or name not in properties:

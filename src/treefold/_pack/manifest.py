@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from treefold._pack.packages import Builds
 from treefold._pack.packet import Packet, Payload
+from treefold._pack.patches import Patch
 from treefold._pack.settings import Settings
 from treefold._pack.working_folder import Standpoint
 
@@ -25,6 +26,7 @@ class Manifest(NamedTuple):
     check_op: bool
     check_fn: bool
     verified: list[int]
+    patches: list[Patch]
 
 
 class Imports(NamedTuple):

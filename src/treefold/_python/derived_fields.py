@@ -6,22 +6,45 @@ import inspect
 import itertools
 import types
 
-from treefold._python.mentions import mentions
+from treefold._python.mentions import mentions, names_in
 
 
 @functools.lru_cache(maxsize=1024)
 def derived_fields(kind: type) -> frozenset[str]:
     """Those that a method which returns an answer assigns, and that no method which needs an argument does."""
-    members = (each for base in kind.__mro__ for name, each in vars(base).items() if name != "__init__")
-    functions = (each.fget if type(each) is property else each for each in members)
     derived, given = set[str](), set[str]()
-    for function in (inspect.unwrap(each) for each in functions if type(each) is types.FunctionType):
-        if type(function) is types.FunctionType and (assigned := mentions(function.__code__).assigned):
+    for function in _methods(kind):
+        if assigned := mentions(function.__code__).assigned:
             if _needs_an_argument(function) or function.__name__ == "__next__":
                 given |= assigned
             elif _returns_an_answer(function.__code__):
                 derived |= _assigned_to_self(function.__code__)
     return frozenset(derived - given)
+
+
+@functools.lru_cache(maxsize=1024)
+def settable_fields(kind: type) -> frozenset[str]:
+    """The private ones behind a property that has a setter, unless a method that needs no argument fills them."""
+    members = {name: each for base in reversed(kind.__mro__) for name, each in vars(base).items()}
+    settable = {f"_{name}" for name, each in members.items() if type(each) is property and each.fset}
+    for function in _methods(kind) if settable else ():
+        if not _needs_an_argument(function):
+            settable -= {each for name in mentions(function.__code__).assigned for each in (name, f"_{name}")}
+    return frozenset(settable)
+
+
+@functools.lru_cache(maxsize=1024)
+def known_names(kind: type) -> frozenset[str]:
+    """Those that the class has, or that its code mentions."""
+    used = (names_in(function.__code__) for function in _methods(kind, but=""))
+    return frozenset().union(*used, *map(vars, kind.__mro__))
+
+
+def _methods(kind: type, but: str = "__init__") -> list[types.FunctionType]:
+    members = (each for base in kind.__mro__ for name, each in vars(base).items() if name != but)
+    functions = (each.fget if type(each) is property else each for each in members)
+    unwrapped = (inspect.unwrap(each) for each in functions if type(each) is types.FunctionType)
+    return [each for each in unwrapped if type(each) is types.FunctionType]
 
 
 def _assigned_to_self(code: types.CodeType) -> set[str]:

@@ -4,13 +4,16 @@ Most of the caller's variables describe its machine or hold its secrets, so list
 """
 
 import functools
+import itertools
 import os
 import subprocess
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from treefold._pack import caches
+from treefold._pack.moment import environment
 from treefold._pack.packages import is_library_module
-from treefold._pack.settings import is_the_nodes_own
+from treefold._pack.settings import is_the_nodes_own, swap_variables
 from treefold._python.frames import callers
 
 _PASS_THE_NAME_ON = ("collections", "_collections_abc", "collections.abc", "string")
@@ -27,6 +30,8 @@ class _Reads:
         """The very names that the last listing gave."""
         self.note: Callable[[str, str], None] = lambda name, asker: None
         """It is told of each variable whose value has not come from the caller, and of the module that reads it."""
+        self.replaced: dict[str, str | None] = {}
+        """The values that the user's code has replaced in this task, outside imports and cached functions."""
         self.set_by_imports: set[str] = set()
         self.thread_counts: dict[str, str] = {}
         """Those that imports have set. The user's code and its programs see them, and libraries see the pinned ones."""
@@ -64,8 +69,10 @@ def install() -> None:
 
     def noting(write: Callable[..., None]) -> Callable[..., None]:
         def write_and_note(environ: Any, key: Any, *value: Any) -> None:
-            write(environ, key, *value)
             writer = next((module for module, _ in callers() if module not in _WRITE_FOR_US), "")
+            if not (is_library_module(writer) or is_the_nodes_own(name := os.fsdecode(key)) or _is_a_set_up()):
+                reads.replaced.setdefault(name, _value_of(name))
+            write(environ, key, *value)
             if not writer.startswith("treefold."):
                 reads.settled.add(os.fsdecode(key))
                 reads.thread_counts.pop(os.fsdecode(key), None)
@@ -74,6 +81,24 @@ def install() -> None:
 
     kind.__getitem__, kind.__iter__ = __getitem__, __iter__
     kind.__setitem__, kind.__delitem__ = noting(kind.__setitem__), noting(kind.__delitem__)
+
+
+def _is_a_set_up() -> bool:
+    in_the_task = itertools.takewhile(lambda each: each[0] != "treefold._worker.purity", callers())
+    return any(function == "<module>" or module == caches.__name__ for module, function in in_the_task)
+
+
+def _value_of(name: str) -> str | None:
+    """Without a fetch."""
+    value = environment().get(os.fsencode(name))
+    return None if value is None else os.fsdecode(value)
+
+
+def undo_leftovers() -> list[str]:
+    """Gives the variables that the task has left changed."""
+    left = {name: value for name, value in reads.replaced.items() if _value_of(name) != value}
+    swap_variables(left)
+    return sorted(left)
 
 
 def give_to_programs(thread_counts: dict[str, str]) -> None:

@@ -3,6 +3,7 @@
 It looks inside the task whose value it vouches for, so no fault can skip that.
 """
 
+import os
 import time
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -18,7 +19,9 @@ from treefold._partials.plain_data import PlainData
 from treefold._values.compare import digest
 from treefold._worker import generators
 from treefold._worker.cached_values import CachedValues
+from treefold._worker.environ import reads, undo_leftovers
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
+from treefold._worker.patches import refusing_patches
 from treefold._worker.watch import Watch, Write
 
 _Observers = dict[int, Callable[[Any], object]]
@@ -50,6 +53,7 @@ class Guard:
             del self.job, self._watch
             self._begin()
         self.job.enter()
+        reads.replaced.clear()
         self._check_s, CachedValues.current = 0.0, self._watch.cached
 
     def fold(self, span: Span, page: memoryview | None, observers: _Observers, hold: Hold) -> dict[Span, Any]:
@@ -58,7 +62,8 @@ class Guard:
         def fold(items: Sequence[Any]) -> dict[Span, Any]:
             self._watch.before_first_item()
             generators.begin_task()
-            return self.job.folder.fold_until_stopped(items, span[0], observers, hold)
+            with refusing_patches(self.job):
+                return self.job.folder.fold_until_stopped(items, span[0], observers, hold)
 
         self._enter(span)
         try:
@@ -77,7 +82,8 @@ class Guard:
     def merge(self, merge: Callable[[LoadedJob], Any]) -> Any:
         self._enter()
         try:
-            value = merge(self.job)
+            with refusing_patches(self.job):
+                value = merge(self.job)
             is_plain_sum = self.job.folder.plan.listed and PlainData(value).is_plain
             if not is_plain_sum and (writes := self._look([])):
                 raise _refusal(writes, offers_scratch=False)
@@ -91,7 +97,14 @@ class Guard:
         return times
 
     def _look(self, draws: list[str]) -> list[tuple[str, Write]]:
-        began = time.perf_counter()
+        began, job = time.perf_counter(), self.job
+        is_listed = not job.manifest.check_fn or any(each is os.environ for each in job.roots["scratch"])
+        if reads.replaced and not is_listed and (left := undo_leftovers()):
+            raise ImpureFunction(
+                f"fn or op leaves {quoted(left)} changed in os.environ, which only the later items of that worker "
+                "would see. Set it before the job, give it to a program as env=, or put the old value back. "
+                "Only if no item reads what another wrote, list os.environ in scratch=."
+            )
         writes = [*self._watch.look().items(), *((name, Write.DRAW) for name in draws if self.job.manifest.check_fn)]
         self._check_s += time.perf_counter() - began
         return writes
