@@ -380,3 +380,15 @@ def test_what_would_end_the_callers_loop_is_a_remote_error(cluster, kind, where)
         if where == "verify":
             cluster.map_reduce(stop, max, range(4), verify=1)
         cluster.map_reduce(abs, stop, range(4), initial="start", check_op=False)
+
+
+def test_ctrl_c_leaves_the_collector_on(cluster, monkeypatch, request):
+    def interrupted(disable=gc.disable):
+        disable()
+        raise KeyboardInterrupt
+
+    request.addfinalizer(gc.enable)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(gc, "disable", interrupted)
+        cluster.map_reduce(abs, max, [1, 2])
+    assert gc.isenabled()

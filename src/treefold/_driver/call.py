@@ -1,6 +1,7 @@
 """One call from its entry to its report: its deadline, and what is cleaned up however it ends."""
 
 import contextlib
+import gc
 import os
 import threading
 import time
@@ -66,7 +67,7 @@ class Call:
         """Drops what refers to the inputs."""
 
     def run(self, work: Callable[["Call"], Result]) -> Result:
-        is_going_on = False
+        is_going_on, was_collecting = False, gc.isenabled()
         try:
             self.report_file = None if _worker.inside else next_report_file()
             if self._timeout is not None:
@@ -77,6 +78,8 @@ class Call:
             is_going_on = self.is_submitted and not self.job._reporter.done()
             return result
         except BaseException as error:
+            if was_collecting:  # Ctrl-C may have come just as it was held off.
+                gc.enable()
             is_going_on, self.job._reporter.error = False, describe_error(error)
             without_our_frames(error)
             raise

@@ -39,8 +39,9 @@ class GlobalGenerator(NamedTuple):
     """Those that offer the function that seeds it."""
     function: str
     read_state: Callable[[], object]
-    restore: str = ""
-    """Their function that sets its whole state."""
+    restore: str
+    """Their function that sets its whole state, to what `save` gives."""
+    save: Callable[[], object]
     tell_seed: str = ""
 
 

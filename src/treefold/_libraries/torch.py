@@ -214,7 +214,8 @@ def torchs_generator(torch: Any) -> dict[str, GlobalGenerator]:
             on_cpu = torch.get_rng_state().numpy().tobytes()
         return on_cpu, sum(each.get_offset() for each in torch.cuda.default_generators)
 
-    return {"torch": GlobalGenerator([torch, torch.random], "manual_seed", state, "set_rng_state", "initial_seed")}
+    homes = [torch, torch.random]
+    return {"torch": GlobalGenerator(homes, "manual_seed", state, "set_rng_state", torch.get_rng_state, "initial_seed")}
 
 
 def reload_script_function(function: Any, _: object) -> Any:

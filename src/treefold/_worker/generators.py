@@ -5,6 +5,7 @@ import ctypes
 import functools
 import pickle
 import random
+import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
@@ -25,7 +26,8 @@ def _numpy_state() -> bytes:
 
 class _Generator:
     def __init__(self, about: GlobalGenerator) -> None:
-        self._read = about.read_state
+        self._read, self._save = about.read_state, about.save
+        self._restore = getattr(about.modules[0], about.restore)
         self.state, self.was_used = self._read(), False
         wrappers = {about.function: self._seeding, about.restore: self._restoring, about.tell_seed: self._telling}
         for name, wrapper in wrappers.items():
@@ -41,6 +43,15 @@ class _Generator:
         """Whether any item of this task has used it without seeding it."""
         self.was_used |= self not in _seeded and self._read() != self.state
         return self.was_used
+
+    @contextlib.contextmanager
+    def kept(self) -> Iterator[None]:
+        before, saved = self._read(), self._save()
+        try:
+            yield
+        finally:
+            if self._read() != before:
+                self._restore(saved)
 
     def _seeding(self, seed: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
         self.look()
@@ -73,11 +84,13 @@ _seeded: set[_Generator] = set()
 """By the running item."""
 compiled: dict[str, CompiledGenerators] = {}
 """By library."""
+_counting = threading.local()
 
 
 def install() -> None:
-    add({"random": GlobalGenerator([random], "seed", random.getstate, "setstate")})
-    add({"numpy.random": GlobalGenerator([np.random], "seed", _numpy_state, "set_state")})
+    add({"random": GlobalGenerator([random], "seed", random.getstate, "setstate", random.getstate)})
+    save = functools.partial(np.random.get_state, legacy=False)
+    add({"numpy.random": GlobalGenerator([np.random], "seed", _numpy_state, "set_state", save)})
 
 
 def add(generators: Mapping[str, GlobalGenerator]) -> None:
@@ -98,7 +111,13 @@ def watching(fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
     return watched
 
 
+def is_counting() -> bool:
+    """Only in the task's thread. Putting a state back in another would undo what the item has drawn meanwhile."""
+    return getattr(_counting, "is_on", False)
+
+
 def begin_task() -> None:
+    _counting.is_on = True
     _seeded.clear()
     for each in _generators.values():
         each.was_used = False
@@ -109,12 +128,20 @@ def begin_task() -> None:
 
 @contextlib.contextmanager
 def not_counted() -> Iterator[None]:
-    """For an import that the caller has done too, or a library's. JAX's draws a number."""
+    """For an import that the caller has done too, or a library's. JAX's draws a number.
+
+    Only a worker's first item meets the import, so what that has seeded goes on from where it was.
+    """
     before, seeded = {each: each.look() for each in _generators.values()}, _seeded.copy()
     drawn = {library: each.drawn() for library, each in compiled.items()}
+    was_counting, _counting.is_on = is_counting(), False
     try:
-        yield
+        with contextlib.ExitStack() as stack:
+            for each in seeded if was_counting else ():
+                stack.enter_context(each.kept())
+            yield
     finally:
+        _counting.is_on = was_counting
         _seeded.clear()
         _seeded.update(seeded)
         for each, was_used in before.items():

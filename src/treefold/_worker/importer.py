@@ -80,7 +80,7 @@ def _contained(module: types.ModuleType, is_callers: bool) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _setting_up() -> Iterator[None]:
+def _in_a_librarys_import() -> Iterator[None]:
     with generators.not_counted(), import_guard.in_a_librarys_import():
         yield
 
@@ -123,15 +123,17 @@ class _Finder(importlib.abc.MetaPathFinder):
         if parent and parent not in self._files:
             builds.note_submodule(top_of(name))
         may_be_the_users = not parent or parent in self._files or name in LIBRARIES
-        if name not in self._files and (may_be_the_users or import_guard.is_traced()):
+        is_watched = top_of(name) not in sys.stdlib_module_names and (
+            import_guard.is_traced() or generators.is_counting()
+        )
+        if name not in self._files and (may_be_the_users or is_watched):
             spec = find_elsewhere(name, path, self)
             if spec and not is_user_spec(spec):
                 if not parent and name not in sys.stdlib_module_names:
                     builds.note_import(spec)
                 if name in _SET_UP and may_be_the_users:
-                    return call_after_import(spec, functools.partial(self._set_up, name), _setting_up)
-                is_traced = import_guard.is_traced() and top_of(name) not in sys.stdlib_module_names
-                return call_after_import(spec, lambda: None, import_guard.in_a_librarys_import) if is_traced else spec
+                    return call_after_import(spec, functools.partial(self._set_up, name), _in_a_librarys_import)
+                return call_after_import(spec, lambda: None, _in_a_librarys_import) if is_watched else spec
             if may_be_the_users:
                 self.fetch(name)
             if not (spec or parent or name in self._files):
