@@ -133,6 +133,23 @@ fn, items = lambda item: [(item[0].gain, item[0] is item[1]["active"][0])], read
 }
 
 REFUSED = {
+    **{
+        f"{name} that a helper changes for one late item": f"""
+            import types
+            settings = {make}
+            def override(target, gain):
+                {change}
+            def read():
+                for i in range(2000):
+                    override(settings, 5 if i == 1500 else 1)
+                    yield i
+            fn, items = lambda i: {read}, read()
+        """
+        for name, (make, change, read) in {
+            "dict": ("dict(gain=1)", "target.update(gain=gain)", "settings['gain']"),
+            "object": ("types.SimpleNamespace(gain=1)", "setattr(target, 'gain', gain)", "settings.gain"),
+        }.items()
+    },
     "lazy chunks": """
         def chunks(rest):
             for first in rest:

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from treefold._call.reading import NamesInUse, items_may_read
+from treefold._call.small_containers import SmallContainers
 from treefold._errors import InputChanged
 from treefold._file_stamps import opened, times_at
 from treefold._pack.code import Shipment
@@ -46,6 +47,7 @@ class Surroundings:
         self._fns_own = {*self._marks}, {*self._shipment.reach.names}
         """The variables that the code reaches without the items, and the names that it mentions."""
         self._suspected = self._suspects()
+        self._small = SmallContainers([value for _, value in self._variables()])
         self._settings, self._environment = _settings(), capture_variables(())
         self._modules = len(sys.modules)
 
@@ -69,6 +71,8 @@ class Surroundings:
     def after_item(self, count: int) -> None:
         if self._suspected and self._suspected != (now := self._suspects()):
             self._suspected = now
+            self._check_variables()
+        if self._small.may_have_changed():
             self._check_variables()
         if count >= self._check_at:
             self.check(with_settings=self._checks < _FIRST_CHECKS or count > _CHECKS_GROWTH * self._checks)

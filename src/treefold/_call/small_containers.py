@@ -1,0 +1,39 @@
+"""The small containers and objects nearest to `fn`. They can be looked at after every item that is drawn."""
+
+from typing import Any
+
+from treefold._pack.variables import nearest_objects
+from treefold._python.objects import CONSTANTS, shows_all_its_state
+
+_MOST_OBJECTS, _MOST_ENTRIES = 256, 1024
+
+
+class SmallContainers:
+    def __init__(self, values: list[Any]) -> None:
+        self._live, room = list[Any](), _MOST_ENTRIES
+        for each in map(_entries_of, nearest_objects(values, _MOST_OBJECTS)):
+            if type(each) in (dict, list, set) and len(each) < room:
+                self._live.append(each)
+                room -= len(each) + 1
+        self._copies = [each.copy() for each in self._live]
+
+    def may_have_changed(self) -> bool:
+        """It says so once for each, since the change may be harmless and recur with every item."""
+        if _are_equal(self._live, self._copies):
+            return False
+        pairs = [pair for pair in zip(self._live, self._copies, strict=True) if _are_equal(*pair)]
+        self._live, self._copies = [live for live, _ in pairs], [copy for _, copy in pairs]
+        return True
+
+
+def _entries_of(value: Any) -> Any:
+    has_fields = type(value).__dictoffset__ and shows_all_its_state(value) and not issubclass(type(value), CONSTANTS)
+    return vars(value) if has_fields else value
+
+
+def _are_equal(live: Any, copy: Any) -> bool:
+    """Python compares only those entries that are not the very same."""
+    try:
+        return bool(live == copy)
+    except Exception:  # One is an array.
+        return False

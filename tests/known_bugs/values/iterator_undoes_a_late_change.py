@@ -1,0 +1,32 @@
+"""An iterator changes a captured array through a helper, for one late item. With --control it is an early one."""
+
+import functools
+import operator
+import sys
+
+import numpy as np
+
+import treefold
+
+CONTROL = "--control" in sys.argv
+
+
+def program(run):
+    gain = np.ones(1)
+
+    def read():
+        for i in range(2000):
+            np.copyto(gain, 5 if i == (3 if CONTROL else 1500) else 1)
+            yield i
+
+    return run(lambda _: gain[0], operator.add, read())
+
+
+try:
+    got = program(treefold.map_reduce)
+except treefold.InputChanged as error:
+    print("refused:", error)
+    sys.exit(0)
+wanted = program(lambda fn, op, items: functools.reduce(op, map(fn, items)))
+print(f"got {got}, and the loop gives {wanted}")
+sys.exit(int(got != wanted))
