@@ -12,3 +12,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | None: `scratch=` may list what `fn` reads. |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. A renamed file counts as made. | The tracer cannot ask the caller, so it would have to keep the file's digest from before the call. |
+| `childs_build_is_not_compared` | Only the worker's own imports are seen, and a fork cannot ask the caller. Not tried. | A fork could leave the names for its worker to report. Another Python needs the tracer, or a `sitecustomize`. |
+| `op_changes_what_it_compares` | An object that `op` changes has to be a copy. | Refuse if it is also a key of something that `op` reaches. |
+| `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Name it by a path of any length. |
+| `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Add small arrays to `SmallContainers`, and protect the pages of large ones. |
+| `list_that_two_partials_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md). |
+| `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |

@@ -97,6 +97,8 @@ ITSELF = {
     },
     "in a pair, and in a captured table": "points = {i: (i, [0]) for i in range(9000)}\n"
     + "fn, items = lambda pair: int(points[pair[0]] is pair[1]), [*points.items()]",
+    "in a record, and in a captured list": "points = [(i, 0) for i in range(COUNT)]\n"
+    + "fn, items = lambda item: [each is item['at'] for each in points], [{'at': each} for each in points]",
     "functions": """
         wavelets = [lambda k=k: k for k in range(3)]
         def program(run):

@@ -43,6 +43,12 @@ OBJECTS = {
     },
     "factory's values": FACTORY + VALUES,
     "factory with hooks": FACTORY + "Filter.__setstate__ = lambda self, state: vars(self).update(state)\n" + VALUES,
+    "library's __new__ that is generated on first use": """
+        # needs: networkx
+        import networkx
+        graph = networkx.path_graph(3)
+        fn = lambda i: len(graph.copy())
+    """,
     "set-up in __new__": """
         class Filter:
             taper = abs

@@ -15,7 +15,9 @@ _call_finalizer = ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyObject_CallFinal
 def is_users_function(function: Any) -> bool:
     if type(function) is not types.FunctionType:
         return False
-    file = function.__code__.co_filename
+    file, home = function.__code__.co_filename, function.__globals__
+    if file.startswith("<") and dict.get(home, "__name__") != "__main__":  # A library may generate its code.
+        file = str(dict.get(home, "__file__"))
     return not (file.startswith(_STANDARD_LIBRARY) or "site-packages" in file or "dist-packages" in file)
 
 

@@ -1,4 +1,4 @@
-"""A tuple inside an item is not the one in a list that `fn` captures. With --control the tuples are the items."""
+"""An item is not itself in one of many lists that `fn` captures. With --control the lists are few."""
 
 import functools
 import operator
@@ -10,9 +10,8 @@ CONTROL = "--control" in sys.argv
 
 
 def program(run):
-    points = [(i, 0) for i in range(8)]
-    items = points if CONTROL else [{"at": point} for point in points]
-    return run(lambda item: sum(each is (item if CONTROL else item["at"]) for each in points), operator.add, items)
+    lines = [[(line, 0)] for line in range(8 if CONTROL else 400)]
+    return run(lambda point: int(lines[point[0]][0] is point), operator.add, [line[0] for line in lines])
 
 
 try:
