@@ -28,6 +28,10 @@ MADE = "made"
 """What a task has left where it had found nothing. It must be as it was left, or gone."""
 REWRITTEN = "rewritten"
 """The real path of a file that a task found and changed. It is an output, whichever task made it or looked at it."""
+LEFT = "left"
+"""The real path of an output, with its state as the task ended. That is `SPECIAL` if it may yet change."""
+DENIED = "denied"
+"""A call has failed for want of rights, which are the state. They can change while the file stays as it is."""
 TIMED = "timed"
 """The user's code has taken a `stat` apart without naming a field."""
 IN_MEMORY = "in memory"
@@ -43,8 +47,8 @@ _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
 
 class Use(NamedTuple):
     how: str
-    """One of `LISTINGS`, `BLANK`, `MADE`, `REWRITTEN`, `TIMED`, `IN_MEMORY`, "read", "looked", "dated" (another process
-    looked), "link", "variable", "library", and "unwatched", whose name says why.
+    """One of `LISTINGS`, `BLANK`, `MADE`, `REWRITTEN`, `LEFT`, `DENIED`, `TIMED`, `IN_MEMORY`, "read", "looked",
+    "dated" (another process looked), "link", "variable", "library", and "unwatched", whose name says why.
 
     With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
@@ -125,6 +129,10 @@ def look_at(path: str) -> tuple[str, str]:
     return state if real == os.path.normpath(path) else f"{state} -> {real}", real
 
 
+def real_path_of(use: Use) -> str:
+    return use.state.partition(" -> ")[2] or os.path.normpath(use.name)
+
+
 def is_beside_a_database(path: str, suffix: str) -> bool:
     """Even a reader of an SQLite file makes and fills an index of its log, "-shm"."""
     return path.endswith(suffix) and os.path.isfile(path.removesuffix(suffix))
@@ -149,11 +157,15 @@ def content_of(kind: str, name: str, times: str) -> str:
         return times in (times_of(status), with_any_ctime(times_of(status)))
 
     with contextlib.suppress(OSError, ValueError):
-        rights = sum(each for each in (os.R_OK, os.W_OK, os.X_OK) if os.access(name, each))
+        rights = _rights_to(name)
         if kind == BYTES:
             return (digest := digest_at(name, is_same)) and f"{size_in(times)} {digest} {rights}"
         return f"{with_any_ctime(times)} {rights}" if is_same(os.stat(name)) else ""
     return ""
+
+
+def _rights_to(path: str) -> int:
+    return sum(each for each in (os.R_OK, os.W_OK, os.X_OK) if os.access(path, each))
 
 
 @functools.lru_cache(1024)
@@ -193,15 +205,18 @@ def state_of(how: str, name: str) -> str:
     with contextlib.suppress(OSError, ValueError):
         if how == "link":
             return os.path.realpath(name)
+        if how == DENIED:
+            return f"rights {_rights_to(name)}"
         if how == MADE:
             return _state_as_made(name)
         if how == BLANK:
             return MISSING if is_blank(state := look_at(name)[0]) else state
         if how not in LISTINGS:
             return look_at(name)[0]
-        names = {*os.listdir(name)} - {"__pycache__"}
+        with os.scandir(name) as entries:
+            names = {each.name + "/" * each.is_dir(follow_symlinks=False) for each in entries} - {"__pycache__/"}
         counted = (each for each in names if how == "listed" or _is_a_module(f"{name}/{each}"))
-        return _digest(b"/".join(sorted(map(os.fsencode, counted))))
+        return _digest(b"\0".join(sorted(map(os.fsencode, counted))))
     return OUT_OF_REACH
 
 

@@ -324,6 +324,28 @@ INPUTS = {
         late("gain0"),
         "fn, options = lambda i: int(np.loadtxt(f'gain{i * 0}')) if i == 5 else 0, {'on_error': lambda *_: 1}",
     ),
+    "a stand-in for a missing output folder": (
+        late("out/log"),
+        "fn, options = lambda i: 7 * open('out/5', 'w').write('x') if i == 5 else 0, {'on_error': lambda *_: 1}",
+    ),
+    "an entry's type": (
+        lambda folder, gain: (
+            (folder / "d/a").unlink() or text("d/a/b")(folder, 1) if gain > 1 else text("d/a")(folder, 1)
+        ),
+        "fn = lambda i: 1 + 6 * sum(each.is_dir() for each in os.scandir('d'))",
+    ),
+    "an open dataset": (
+        lambda folder, gain: pytest.importorskip("xarray").Dataset({"v": ("x", [gain] * 9)}).to_netcdf(folder / "v.nc"),
+        "import xarray\nmodel = xarray.open_dataset('v.nc')\nfn = lambda i: int(model.v[i])",
+    ),
+    "a KDTree": (
+        GAIN,
+        """
+        from scipy.spatial import KDTree
+        tree = KDTree(np.arange(500)[:, None] + np.loadtxt("gain0"))
+        fn = lambda i: int(tree.query([0])[0])
+        """,
+    ),
     "a stand-in for a crash": (
         GAIN,
         """
@@ -456,6 +478,52 @@ def test_what_fn_made_since_it_was_missing_must_be_as_it_was_left_or_gone(run, t
     assert run(body) == (15, 0)
 
 
+INVERSION = """
+    def forward(shot):
+        np.save(f"residual{shot}", model - shot)
+        return 0
+    fn, model, resumed = lambda shot: int(np.load(f"residual{shot}.npy")) // divisor, 1000, 0
+    divisor = int(os.environ.get("DIVISOR", 16))
+    for _ in range(int(os.environ["ROUNDS"])):
+        treefold.map_reduce(forward, op, items, checkpoint="saved")
+        model -= treefold.map_reduce(fn, op, items, checkpoint="saved")
+        resumed += treefold.last_report().items_resumed
+    print(model, resumed)
+    sys.exit()
+"""
+
+
+def test_a_call_never_takes_a_later_rounds_files_for_those_of_a_resumed_call(run, start_script, tmp_path):
+    def after(rounds, divisor=16):
+        model = 1000
+        for _ in range(rounds):
+            model -= sum((model - shot) // divisor for shot in range(9))
+        return model
+
+    assert run(INVERSION, ROUNDS="2") == (after(2), 0)
+    assert run(INVERSION, ROUNDS="3") == (after(3), 18), run.said
+    said = start_script(ROUNDS="1", DIVISOR="20").communicate()[1]
+    assert "InputChanged" in said
+    shutil.rmtree(said.partition("Remove ")[2].split()[0])
+    assert run(INVERSION, ROUNDS="1", DIVISOR="20") == (after(1, 20), 0)
+
+
+@pytest.mark.skipif(os.geteuid() or not shutil.which("setpriv"), reason="only root can change its groups")
+@pytest.mark.parametrize("use", ["open('shots/gain0').read()", "open('shots/out', 'w').write('x')"])
+def test_items_that_failed_for_want_of_rights_are_mapped_again_with_them(tmp_path, use):
+    def run(groups):
+        command = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", groups, sys.executable, "job.py"]
+        return subprocess.check_output(command, cwd=tmp_path, env=os.environ | OWN_NODE, text=True).split()
+
+    body = f"fn, options = lambda i: i != 5 or int({use}), {{'on_error': lambda *_: 0}}"
+    (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", body))
+    text("shots/gain0")(tmp_path, 1)
+    for name, mode in (("shots", 0o775), ("shots/gain0", 0o640)):
+        os.chown(tmp_path / name, 54321, 54399)
+        os.chmod(tmp_path / name, mode)
+    assert [run("--clear-groups"), run("--clear-groups"), run("--groups=54399")] == [["8", "0"], ["8", "9"], ["9", "0"]]
+
+
 def test_a_digest_is_only_of_the_bytes_that_were_used(run, tmp_path):
     body = """
         items = range(1)
@@ -475,6 +543,23 @@ def test_a_listing_of_a_folder_above_the_temporary_one(run, tmp_path):
     assert [run(body, **variables), run(body, **variables)] == [(9, 0), (9, 9)], run.said
     (tmp_path / "disk0/layer").touch()
     assert run(body, **variables) == (18, 0)
+
+
+def test_a_folder_that_is_named_like_devitos_caches(run, tmp_path):
+    body, variables = "fn = lambda i: int(np.loadtxt('devito-rtm/gain0'))", {"TMPDIR": str(tmp_path), **OWN_NODE}
+    for gain in (1, 7):
+        text("devito-rtm/gain0")(tmp_path, gain)
+        assert run(body, **variables) == (9 * gain, 0)
+
+
+def test_the_arrays_of_a_result_can_be_resized_whether_or_not_it_is_resumed(run):
+    body = """
+        trace = treefold.map_reduce(lambda i: np.ones(1000), op, range(4), checkpoint="saved")
+        trace.resize(2000, refcheck=False)
+        print(int(trace.sum()), treefold.last_report().items_resumed)
+        sys.exit()
+    """
+    assert [run(body), run(body)] == [(4000, 0), (4000, 4)]
 
 
 def test_a_file_in_memory_that_is_changed_through_a_map(run):

@@ -293,7 +293,7 @@ def test_the_report_counts_what_a_merge_on_a_worker_moves(cluster, tmp_path):
     assert report.driver_item_bytes_sent >= 2 * 2_000_000 and sum(node.items_mapped for node in report.nodes) == 16
 
 
-@pytest.mark.parametrize("ending", ["result", "timeout", "callback's error"])
+@pytest.mark.parametrize("ending", ["result", "submitted", "timeout", "callback's error"])
 def test_progress_and_the_timeout_go_on_while_a_resuming_call_waits_for_a_node(tmp_path, start_node, ending):
     (first, _), (second, send) = start_node(), start_node()
     (shots := tmp_path / "shots").write_text("7")
@@ -311,6 +311,8 @@ def test_progress_and_the_timeout_go_on_while_a_resuming_call_waits_for_a_node(t
         def fn(item):
             return item * int(shots.read_text())
 
+        if ending == "submitted":
+            return cluster.submit(fn, operator.add, range(4), checkpoint=tmp_path / "saved", **options).result()
         return cluster.map_reduce(fn, operator.add, range(4), checkpoint=tmp_path / "saved", **options)
 
     def resume(cluster, **options):

@@ -61,7 +61,7 @@ class Call:
     def bad_items(self):
         return self.bad
 
-    def adopt(self, facts, files, bad_items):
+    def adopt(self, facts, files, bad_items, entry):
         self.bad |= bad_items
 
     def forget_values(self):

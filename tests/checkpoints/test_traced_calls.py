@@ -72,14 +72,14 @@ def over_tcp():
 
 @x86_only
 @pytest.mark.parametrize("pair", [socket.socketpair, over_tcp])
-@pytest.mark.parametrize("method", ["recv", "recvmsg"])
+@pytest.mark.parametrize("method", ["recv", "recvmsg", "ancillary"])
 def test_an_ignored_signal_cuts_no_receiving_short(cluster, tmp_path, pair, method):
     def fn(_):
         (source, sink), parts = pair(), (DATA[at : at + 90] for at in range(0, 900, 90))
         with source, sink, beside(lambda: sink.send(next(parts, b""))):
             if method == "recv":
                 return {source.recv(900, socket.MSG_WAITALL)}
-            return {source.recvmsg(900, 0, socket.MSG_WAITALL)[0]}
+            return {source.recvmsg(900, 64 * (method == "ancillary"), socket.MSG_WAITALL)[0]}
 
     assert cluster.map_reduce(fn, operator.or_, range(2), checkpoint=tmp_path) == {DATA[:900]}
 

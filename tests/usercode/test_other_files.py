@@ -21,6 +21,7 @@ import pytest
 import treefold
 from tests.no_ptrace import NO_PTRACE
 from tests.usercode.test_kinds_of_nodes import nodes
+from treefold._checkpoint.script import script
 
 
 @pytest.fixture
@@ -263,3 +264,27 @@ def test_a_refusal_that_the_caller_would_not_meet_is_not_swallowed(folder):
             if look is not from_settings:
                 with pytest.raises(treefold.EnvironmentMismatch, match="no permission"):
                     cluster.map_reduce(lambda _, look=look: look(), max, range(2), on_error=lambda *_: 0)
+
+
+def with_a_checkpoint(cluster, folder):
+    script.finished.clear()  # as in a new process
+    options = {"checkpoint": folder.parents[1] / "saved"}
+    value = cluster.map_reduce(lambda _: int(Path("statics/0.txt").read_text()), operator.add, range(8), **options)
+    return value, cluster.last_report.items_resumed
+
+
+def test_a_checkpoint_goes_by_the_callers_file_and_not_by_a_nodes_copy(folder):
+    with nodes(with_the_copy(folder)[0]) as (cluster, _):
+        assert [with_a_checkpoint(cluster, folder) for _ in range(2)] == [(800, 0), (800, 8)]
+        Path("statics/0.txt").write_text("100")
+        assert with_a_checkpoint(cluster, folder) == (800, 8)
+        Path("statics/0.txt").write_text("700")
+        with pytest.raises(treefold.EnvironmentMismatch):
+            with_a_checkpoint(cluster, folder)
+
+
+def test_a_node_that_sits_out_stops_no_resume(folder):
+    wrapper, copy = with_the_copy(folder)
+    (copy / "statics/0.txt").write_text("7")
+    with nodes([], wrapper) as (cluster, _):
+        assert [with_a_checkpoint(cluster, folder) for _ in range(2)] == [(800, 0), (800, 8)]

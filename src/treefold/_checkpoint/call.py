@@ -10,6 +10,7 @@ import secrets
 import sys
 from collections import ChainMap
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Any, Self, cast
 
 import numpy as np
@@ -33,7 +34,7 @@ from treefold._ops.initial import NO_INITIAL
 from treefold._ops.plan import OpPlan
 from treefold._ops.trial import FirstValue, Operand, WithTrials, runs_within, trial_stop
 from treefold._options import CallOptions
-from treefold._pack.packet import copy_memory, payload_for, to_message
+from treefold._pack.packet import payload_for, to_message
 from treefold._partials.encoding import encode
 from treefold._partials.plain_data import PlainData
 from treefold._values.float_state import default_float_state
@@ -150,9 +151,7 @@ class CheckpointedJob(PackedJob):
         return root
 
     def value_of(self, root: memoryview, span: Span) -> Any:
-        stored = copy_memory(root) if root.readonly else root
-        load = functools.partial(joins.load, [stored], span, self._originals(), self._frozen_op())
-        value = self._as_at_the_call(load, applies_op=False)
+        value = self._as_at_the_call(functools.partial(self._load, root, span, self._frozen_op()), applies_op=False)
         for run in runs_within(span, self._awaiting_a_trial(span)):
             for index in run:
                 del self._first_values[index]
@@ -190,6 +189,7 @@ class CheckpointedJob(PackedJob):
         """No later run will know of these writes, and the items that an earlier one mapped are not sent."""
         for number in self._pages.unjudged():
             self._page(number)
+        self._data_files.skipped_writes.check()
         super().check()
 
     def result(self, value: Any) -> Any:
@@ -235,10 +235,10 @@ class CheckpointedJob(PackedJob):
     def bad_items(self) -> dict[int, str]:
         return dict(sorted((self._earlier_bad_items | super().bad_items()).items()))
 
-    def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str]) -> None:
+    def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path) -> None:
         self._earlier_bad_items |= bad_items
         self.identity.adopt(facts)
-        self._data_files.adopt(files)
+        self._data_files.adopt(files, entry)
         builds = {key.removeprefix("library "): facts[key] for key in facts if key.startswith("library ")}
         if self.is_watched:
             builds |= {name: build for each in files for name, build in each.get("library", ())}

@@ -5,8 +5,11 @@ import queue
 import weakref
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable
+from pathlib import Path
 
+from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, has_the_same_content
 from treefold._checkpoint.contents import Contents, StatesOnNodes
+from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._evidence import (
@@ -14,9 +17,11 @@ from treefold._evidence import (
     BYTES,
     CONTENT_OF,
     DATE,
+    DENIED,
     FILLED,
     FOLDER,
     IN_MEMORY,
+    LEFT,
     MADE,
     MISSING,
     OUT_OF_REACH,
@@ -25,6 +30,7 @@ from treefold._evidence import (
     TIMED,
     Use,
     is_of_a_file,
+    real_path_of,
     size_in,
     state_of,
 )
@@ -38,6 +44,7 @@ _States = dict[tuple[str, str], set[str]]
 _LEAST_SEALED = 10_000  # A job may have a file for each of a million items, so a long list is not written again.
 _WORDS = {
     **dict.fromkeys((*CONTENT_OF, BLANK), "the file {}"),
+    DENIED: "the rights to {}",
     "link": "the link {}",
     "listed": "the names in {}",
     "searched": "the modules in {}",
@@ -58,14 +65,17 @@ class DataFiles:
         self._sealed: list[FileList] = []
         self._open = _empty()
         self._contents = Contents(states_on_nodes)
+        self._callers_copies, self.skipped_writes = CallersCopies(working_folder), SkippedWrites(states_on_nodes)
         weakref.finalize(self, setattr, self._contents, "is_stopped", True)
         self._add([_VOUCHED_FOR] * is_vouched_for)
 
     def note(self, uses: list[Use], stage: Span, failed_item: int | None) -> None:
         """From any thread. What a stage has made counts once that is saved, since a repeat may rewrite it."""
         self.news.put(([use for use in uses if use.how == REWRITTEN], None))
-        self.news.put(([use for use in uses if use.how not in (MADE, REWRITTEN)], failed_item))
-        if made := [use for use in uses if use.how == MADE]:
+        self.skipped_writes.note(inputs := [use for use in uses if use.how not in (LEFT, MADE, REWRITTEN)])
+        beside = self._callers_copies.uses_beside(use for use in inputs if use not in self._known)
+        self.news.put(([*inputs, *beside], failed_item))
+        if made := [use for use in uses if use.how in (LEFT, MADE)]:
             self._of_stages.put((stage, made))
 
     def lists(self, bad_items: Container[int], sources: Container[str], done: Iterable[Span] = ()) -> list[FileList]:
@@ -89,22 +99,26 @@ class DataFiles:
             self._sealed, self._open = [*self._sealed, self._open], _empty()
         return [*self._sealed, {how: [*pairs] for how, pairs in self._open.items()}]
 
-    def adopt(self, lists: list[FileList]) -> None:
+    def adopt(self, lists: list[FileList], entry: Path) -> None:
         self._want(self._add(_uses_in(lists)))
+        self.skipped_writes.adopt(_uses_in(lists), entry)
 
     def first_changed(self, lists: list[FileList], *, reads_times: bool = False) -> str:
         """The words for it. Each node may have a copy of its own of a file, and this machine none."""
         if self._is_vouched_for:
             return ""
         states, uses = defaultdict[tuple[str, str], set[str]](set), dict.fromkeys(_uses_in(lists))
-        outputs = {use.name for use in uses if use.how == REWRITTEN}
-        reads_times |= any(use.how == TIMED for use in uses)
-        for how, name, state in uses:
-            if how not in (*_WORDS, BYTES, DATE, IN_MEMORY, REWRITTEN, TIMED):
+        for how, name, _ in uses:
+            if how.removeprefix(CALLERS) not in (*_WORDS, BYTES, DATE, IN_MEMORY, LEFT, REWRITTEN, TIMED):
                 return f"inputs that nobody watched ({name}). If those are the same, pass same_inputs=True"
-            is_a_look = how in ("looked", "dated") or (how == "read" and not is_of_a_file(state))
-            if (is_a_look or how == MADE) and not outputs.isdisjoint((name, _real_path(name, state))):
-                continue
+        reads_times |= any(use.how == TIMED for use in uses)
+        uses = dict.fromkeys(_without_looks_at_outputs(uses))
+        inputs = (use for use in uses if use.how in ("read", "looked", "dated", IN_MEMORY))
+        for each, is_as_written in self.skipped_writes.verdicts(inputs).items():
+            if not is_as_written:
+                return _WORDS["read"].format(each.name)
+            del uses[each]
+        for how, name, state in uses:
             if how in _WORDS and not (how == "looked" and ("read", name, state) in uses):  # Readers look first.
                 states[how, name].add(state)
         for use in [use for use, then in states.items() if use[0] == BLANK and FILLED in then]:
@@ -115,11 +129,33 @@ class DataFiles:
         answers = zip(samples.items(), self._states_on_nodes([*samples.values()]), strict=True)
         shared = {folder for (folder, use), now in answers if now == states[use]}
         doubted = [use for use in states if not (os.path.dirname(use[1]) in shared and _is_here(*use, states[use]))]
-        present = zip(doubted, self._states_on_nodes(doubted), strict=True)
-        differing = {use: now for use, now in present if not _is_same(use[0], states[use], now)}
-        changed = self._first_with_other_content(states, differing, {} if reads_times else _contents_among(uses))
+        present = dict(zip(doubted, self._states_on_nodes(doubted), strict=True))
+        differing = {use: now for use, now in present.items() if not _is_same(use[0], states[use], now)}
+        doubts: list[Use] = []
+        for (how, name), now in ((use, now) for use, now in present.items() if self._callers_copies.covers(*use)):
+            own, then = Use(how, name, state_of(how, name)), states[how, name]
+            if own.state not in then and own._replace(how=CALLERS + how) not in uses:
+                doubts += [own] * (own.state not in now)
+            elif then <= now:  # A node that has another copy sits out.
+                differing.pop((how, name), None)
+        contents = _contents_among(uses)
+        changed = self._first_with_other_content(states, differing, {} if reads_times else contents)
         changed = changed or self._first_changed_in_memory(uses, differing)
+        changed = changed or self._first_changed_here(doubts, states, present, contents)
         return _WORDS[changed[0]].format(changed[1]) if changed else ""
+
+    def _first_changed_here(
+        self, doubts: list[Use], saved: _States, present: _States, contents: dict[Use, set[str]]
+    ) -> tuple[str, str] | None:
+        """Of the caller's files that have other times than before. The nodes' copies have proved the same."""
+        for own in doubts:
+            use = own.how, own.name
+            versions = [Use(BYTES, own.name, state) for state in present[use] if is_of_a_file(state)]
+            known = {content for version in versions for content in contents.get(version, ())}
+            known = known or {*self._contents.now(versions if own.how == "read" else ()).values()}
+            if not has_the_same_content(own, saved[use], known):
+                return use
+        return None
 
     def _first_changed_in_memory(self, uses: Collection[Use], differing: _States) -> tuple[str, str] | None:
         """Of those that have the same times, which is no evidence there."""
@@ -165,7 +201,7 @@ class DataFiles:
     def _want(self, uses: list[Use]) -> None:
         contents = _contents_among(uses)
         for how, name, state in uses:
-            if how == MADE and Use(REWRITTEN, _real_path(name, state), SPECIAL) in self._known:
+            if how == MADE and Use(REWRITTEN, real_path_of(Use(how, name, state)), SPECIAL) in self._known:
                 continue  # A worker that is updating it would take our read for its own.
             if (
                 how in CONTENT_OF
@@ -196,8 +232,12 @@ def _contents_among(uses: Iterable[Use]) -> dict[Use, set[str]]:
     return contents
 
 
-def _real_path(name: str, state: str) -> str:
-    return state.partition(" -> ")[2] or os.path.normpath(name)
+def _without_looks_at_outputs(uses: Collection[Use]) -> Iterable[Use]:
+    outputs = {use.name for use in uses if use.how == REWRITTEN}
+    for use in uses:
+        is_a_look = use.how in (MADE, "looked", "dated") or (use.how == "read" and not is_of_a_file(use.state))
+        if not (is_a_look and outputs and (use.name in outputs or real_path_of(use) in outputs)):
+            yield use
 
 
 def _is_same(how: str, then: set[str], now: set[str]) -> bool:

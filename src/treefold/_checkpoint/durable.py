@@ -32,7 +32,7 @@ from treefold._pack.kept_hashes import hashes_from, recipes_to_save
 from treefold._pack.variables import is_plain_user_class
 from treefold._python.containers import attributes
 from treefold._python.objects import shows_all_its_state
-from treefold._values.arrays import Array, aligned, array_over, memory_order
+from treefold._values.arrays import Array, aligned, memory_order, usable_array_over
 from treefold._values.boxes import boxes_of
 from treefold._values.collect import Collect, holding
 from treefold._values.window import Window, window_of
@@ -284,7 +284,7 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
     def array_of(text: str, shape: list[int], order: list[int], offset: int) -> Array:
         dtype = _dtype_of_text(text)
         data = arrays[offset : offset + math.prod(shape) * dtype.itemsize]
-        return array_over(data, dtype, tuple(shape), tuple(order))
+        return usable_array_over(data, dtype, tuple(shape), tuple(order))
 
     def build(form: Any) -> Any:
         if type(form) is not list:

@@ -17,6 +17,7 @@ from treefold._checkpoint import files
 from treefold._checkpoint.durable import FindClass, decode
 from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
 from treefold._core.tree import Span
+from treefold._values.arrays import copying_arrays
 
 MOST_FINISHED, MOST_UNFINISHED = 4, 16
 """Entries. The work in an unfinished one has reached nobody, so more of those are kept."""
@@ -129,7 +130,8 @@ class Entry:
         try:
             # To make an object of a class is to choose code that will run, if only its `__del__`.
             find_class = find_class if loaded.is_ours else lambda module, name: None
-            return decode(loaded.data, loaded.arrays, find_class, stand_ins=stand_ins)
+            with copying_arrays(len(loaded.arrays)):
+                return decode(loaded.data, loaded.arrays, find_class, stand_ins=stand_ins)
         except Exception as error:  # Anybody can make a checksum.
             raise Unreadable(f"{self.path / part.file} cannot be loaded: {error}") from None
 

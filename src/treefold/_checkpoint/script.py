@@ -6,6 +6,7 @@ import os
 import sys
 import time
 from pathlib import Path
+from typing import Any
 
 from blake3 import blake3
 
@@ -24,6 +25,8 @@ class _Script:
         """Of the finished entries that it has read, with their times. An entry's facts never change."""
         self.compacted: set[Path] = set()
         """The entries that pruning can do no more to until a script ends."""
+        self.outdated: dict[str, Any] = {}
+        """See `SkippedWrites`."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False

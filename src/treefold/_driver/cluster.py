@@ -363,7 +363,12 @@ class Cluster:
             each.begin(job._reporter)
         call.stop = functools.partial(self._loop.call, self._session.end, admit.job)
         if folder and isinstance(packed, CheckpointedJob):
-            with preflight.waiting_for("the nodes to check the checkpoint's inputs", packed.count, len(links)):
+            with (
+                progress_sink(given["progress"], job.name)
+                if is_submitted and updates
+                else contextlib.nullcontext(sink) as preflight.sink,
+                preflight.waiting_for("the nodes to check the checkpoint's inputs", packed.count, len(links)),
+            ):
                 saver = Saver.resuming(folder, packed, {link.processor_for(packed.libraries) for link in links})
                 call.unless_launched = saver.work.close
             save_before_signals(self._session, job)

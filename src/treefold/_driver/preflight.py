@@ -18,7 +18,7 @@ class Preflight:
     """It keeps up the call's progress and its timeout, which are the job's business afterwards."""
 
     def __init__(self, call: Call, sink: Sink | None) -> None:
-        self._called_at, self._deadline, self._sink = call.tally.called_at, call.deadline, sink
+        self._called_at, self._deadline, self.sink = call.tally.called_at, call.deadline, sink
         self._thread: int | None = None
         self._error: Exception | None = None
 
@@ -40,7 +40,7 @@ class Preflight:
             raise JobTimeout(f"the job timed out with 0 of {self._items} items mapped, waiting for {self._what}")
         self._due_at = now + PROGRESS_S
         try:
-            if self._sink and self._error is None:
-                self._sink(Progress("waiting", 0, self._items, now - self._called_at, None, self._nodes, 0, self._what))
+            if self.sink and self._error is None:
+                self.sink(Progress("waiting", 0, self._items, now - self._called_at, None, self._nodes, 0, self._what))
         except Exception as error:  # Raised here, it could pass for damage to the save that is being read.
             self._error = error

@@ -46,7 +46,7 @@ from treefold._libraries.torch import (
     set_torch_in_thread,
     torchs_generator,
 )
-from treefold._libraries.xarray_files import close_xarrays_files, reduce_file_manager
+from treefold._libraries.xarray_files import close_xarrays_files, essence_of_file_manager, reduce_file_manager
 
 _PLAIN = Library()
 
@@ -180,6 +180,17 @@ _JAX = (
 _DEVITO = ("language", "opt", "safe-math", "log-level")
 
 
+def _essence_of_a_tree(tree: Any) -> Any:
+    """Its pickle has its nodes as bytes, with their addresses and unset fields."""
+    splits, nodes = [], [sys.modules["scipy.spatial"].cKDTree.tree.__get__(tree)]
+    while nodes:
+        node = nodes.pop()
+        is_a_leaf = node.split_dim < 0
+        splits.append((node.split_dim, 0.0 if is_a_leaf else node.split, node.start_idx, node.end_idx))
+        nodes += () if is_a_leaf else (node.lesser, node.greater)
+    return splits, tree.__getstate__()[1:], getattr(tree, "__dict__", None)
+
+
 def _forget_lines(linecache: Any) -> None:
     """An entry without a time is not from a file."""
     for path, entry in list(linecache.cache.items()):
@@ -190,7 +201,8 @@ def _forget_lines(linecache: Any) -> None:
 TABLE = {
     "scipy": Library(
         lazy_fields=dict.fromkeys(("_coo_base", "coo_matrix"), ("has_canonical_format",))
-        | {"NonlinearConstraint": ["hess"]}  # Each `minimize` starts that estimate afresh.
+        | {"NonlinearConstraint": ["hess"]},  # Each `minimize` starts that estimate afresh.
+        essences={"cKDTree": _essence_of_a_tree},
     ),
     "pylops": Library(
         lazy_fields={"LinearOperator": ["matvec_count", "rmatvec_count", "matmat_count", "rmatmat_count"]}
@@ -231,6 +243,8 @@ TABLE = {
         lambda xr: dict(xr.get_options()),
         lambda xr, options: xr.core.options.OPTIONS.update(options),
         reducers={"CachingFileManager": reduce_file_manager},
+        essences={"CachingFileManager": essence_of_file_manager}
+        | dict.fromkeys(("SerializableLock", "CombinedLock"), type),
         lazy={"MemoryCachedArray": unread_xarray_data, "CachingFileManager": never_written},
         after_job=close_xarrays_files,
         extensions=accessors,

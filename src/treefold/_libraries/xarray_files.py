@@ -27,6 +27,11 @@ def reduce_file_manager(manager: Any) -> Any:
     return object.__new__, (type(manager),), (_refuse, *rest)
 
 
+def essence_of_file_manager(manager: Any) -> Any:
+    """Without its random id. A worker opens the file, and so it counts as any file does."""
+    return _has_a_replaced_file_open(manager), manager._opener, manager._args, manager._mode, manager._kwargs
+
+
 def _refuse(path: Any, *_: Any, **__: Any) -> None:
     raise NotSerializable(
         f"{path} has been replaced or removed while xarray had it open, so a worker cannot read the same file. "

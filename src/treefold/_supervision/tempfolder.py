@@ -19,6 +19,11 @@ _REMOVED_AT_EXIT = "pymp-"  # multiprocessing removes these at exit, but a worke
 _SOCKET_PATH_BYTES = 107
 
 
+def devitos_caches(temp_folder: str) -> tuple[str, ...]:
+    """The beginnings of their paths. The workers of a node share them."""
+    return tuple(f"{temp_folder}/devito-{each}-uid" for each in ("jitcache", "codepy"))
+
+
 class TempFolder:
     def __init__(self, path: str) -> None:
         self.nodes_own = os.path.dirname(os.path.dirname(path))

@@ -18,6 +18,7 @@ PLAIN_CODES = "?bBhHiIlLqQefdFD"
 
 _TINY_BYTES = 1024
 ALIGNMENT = 64
+_LARGEST_COPIED_BYTES = 32 << 20
 _are_copied = contextvars.ContextVar("are_copied", default=False)
 
 
@@ -90,9 +91,9 @@ def usable_array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index
 
 
 @contextlib.contextmanager
-def copying_arrays() -> Iterator[None]:
-    """Arrays that are loaded meanwhile own their memory, as `resize` requires."""
-    token = _are_copied.set(True)
+def copying_arrays(nbytes: int = 0) -> Iterator[None]:
+    """Arrays that are loaded meanwhile own their memory, as `resize` requires, unless they have very many bytes."""
+    token = _are_copied.set(nbytes <= _LARGEST_COPIED_BYTES)
     try:
         yield
     finally:

@@ -25,6 +25,7 @@ from treefold._libraries.row import FileGuard
 from treefold._pack.packages import is_library_module, top_of
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
+from treefold._supervision.tempfolder import devitos_caches
 from treefold._worker import import_trial, landlock, tracing
 from treefold._worker.damage import is_precious
 
@@ -95,7 +96,7 @@ class Guard:
         self.free_folders = [*map(os.path.realpath, folders)]
         self._free_starts = (
             *(f"{each}/" for each in self.free_folders),
-            f"{os.path.realpath(nodes_temp_folder)}/devito-",
+            *devitos_caches(os.path.realpath(nodes_temp_folder)),
         )
         self._made: set[str] = set()
         self._key = os.urandom(8)

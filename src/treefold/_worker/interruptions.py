@@ -11,15 +11,15 @@ import errno
 import os
 import signal
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from treefold._worker.system_calls import bytes_at, path_of, ptrace
+from treefold._worker.system_calls import WAIT_FOR_ALL, bytes_at, path_of, ptrace
 
 _RESULT, _CALL, _PLACE, _ARGUMENTS = 10, 15, 16, (14, 13, 12, 7, 9, 8)  # Only x86-64 keeps the first argument.
 _READ, _WRITE, _CLOSE, _READV, _WRITEV, _SENDFILE = 0, 1, 3, 19, 20, 40
 _SENDTO, _RECVFROM, _SENDMSG, _RECVMSG, _GETRANDOM, _PWRITEV2 = 44, 45, 46, 47, 318, 328
-_PEEK, _WAIT_FOR_ALL, _STREAM = 0x2, 0x100, b"0001"
+_PEEK, _STREAM = 0x2, b"0001"
 _GET_MASK, _SET_MASK, _INSTRUCTION_BYTES = 0x420A, 0x420B, 2
 _IGNORED_BY_DEFAULT = sum(1 << each - 1 for each in (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH))
 STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
@@ -64,9 +64,7 @@ class Interruptions:
         """It stops on its way in, and on its way out. As in any transfer, an error after some bytes is not told."""
         state = self.going_on[thread]
         if state.mask is None:
-            ptrace(_GET_MASK, thread, ctypes.addressof(mask := ctypes.c_uint64()), 8)
-            state.mask = mask.value
-            _set_mask(thread, state.mask | state.idle_signals)
+            state.mask = _block(thread, state.idle_signals)
             return
         _set_mask(thread, state.mask)
         state.mask, call, result = None, state.calls.pop(0), ctypes.c_long(registers[_RESULT]).value
@@ -82,6 +80,21 @@ class Interruptions:
     def forget(self, thread: int) -> None:
         self.going_on.pop(thread, None)
         self._ended.pop(thread, None)
+
+
+def shield(thread: int) -> Callable[[int], None]:
+    """Keeps such signals from a thread that is entering a call. What it gives ends that."""
+    with contextlib.suppress(OSError):  # It has been killed.
+        mask = _block(thread, _idle_signals(thread))
+        return lambda _: _set_mask(thread, mask)
+    return lambda _: None
+
+
+def _block(thread: int, signals: int) -> int:
+    """It gives the mask that the thread had."""
+    ptrace(_GET_MASK, thread, ctypes.addressof(mask := ctypes.c_uint64()), 8)
+    _set_mask(thread, mask.value | signals)
+    return mask.value
 
 
 def _send_back(registers: Any, call: _Call) -> None:
@@ -144,7 +157,7 @@ def _transfer(thread: int, number: int, arguments: list[int]) -> tuple[int, int,
 
 def _waits_for_all(thread: int, descriptor: int, flags: int) -> bool:
     """Only a stream does."""
-    if flags & (_WAIT_FOR_ALL | _PEEK) != _WAIT_FOR_ALL:
+    if flags & (WAIT_FOR_ALL | _PEEK) != WAIT_FOR_ALL:
         return False
     path = f"/proc/{thread}/fd/{ctypes.c_int(descriptor).value}"
     if b"TCP" in os.getxattr(path, "system.sockprotoname"):

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import PurePath
 
-from treefold._evidence import MADE, MISSING, REWRITTEN, SPECIAL, Event, is_of_a_file, look_at, state_of
+from treefold._evidence import LEFT, MADE, MISSING, REWRITTEN, SPECIAL, Event, is_of_a_file, look_at, state_of
 from treefold._worker.system_calls import path_of
 
 
@@ -49,7 +49,10 @@ class MadeFiles:
             if not ((file := self._files.get(real)) and os.path.lexists(real)):
                 continue
             is_settled = real not in being_written or self._is_a_plain_database(real)
-            if file.state != MISSING and (is_emptied or not is_settled or look_at(real)[0] != file.state):
+            is_changed = (state := look_at(real)[0]) != file.state or is_emptied or not is_settled
+            if is_changed and is_of_a_file(state) and not os.path.islink(real):
+                events.append(Event(LEFT, real, state if is_settled else SPECIAL))
+            if is_changed and file.state != MISSING:
                 events.append(Event(REWRITTEN, real, SPECIAL))
             elif is_settled:
                 databases |= {real} & being_written

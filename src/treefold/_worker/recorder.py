@@ -16,6 +16,7 @@ from pathlib import PurePath
 
 from treefold._evidence import (
     BLANK,
+    DENIED,
     FILLED,
     IN_MEMORY,
     LISTINGS,
@@ -82,6 +83,8 @@ class Recorder:
         self._own, self._made = OwnFiles(worker, temporary), MadeFiles()
         self._effects: list[Callable[[], object]] = []
         """What is to be noted if the call at hand succeeds. One that fails makes nothing the task's own."""
+        self._targets: list[str] = []
+        """The paths that it is to write, make or remove."""
         self._blank: dict[str, str] = {}
         """By real path, the files that this task would have made, had they not been there, and has found empty."""
         self._unwritten: dict[str, Event] = {}
@@ -94,7 +97,7 @@ class Recorder:
         """By their inotify watch, the files that are open for updating and have not been read."""
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
-        self._effects = []
+        self._effects, self._targets = [], []
         if call in _HOW:
             if self._importing and (left := self._importing.pop(thread, 0)) > 1:
                 self._importing[thread] = left - 1
@@ -113,16 +116,24 @@ class Recorder:
             self.lose_sight(f"fn used {call}")
         if not self._effects:
             return None
-        removed = path_in(thread, arguments[: width_of_a_path(call)]) if call.startswith(("unlink", "rmdir")) else ""
-        return functools.partial(self._returned, call, removed, self._effects)
+        return functools.partial(self._returned, call, self._targets, self._effects)
 
-    def _returned(self, call: str, removed: str, effects: list[Callable[[], object]], error: int) -> None:
-        is_so_already = error == (errno.ENOENT if removed else errno.EEXIST) and _HOW.get(call) != "moved"
+    def _returned(self, call: str, targets: list[str], effects: list[Callable[[], object]], error: int) -> None:
+        removes = call.startswith(("unlink", "rmdir"))
+        is_so_already = error == (errno.ENOENT if removes else errno.EEXIST) and _HOW.get(call) != "moved"
         if not error or is_so_already:
             for effect in effects:
                 effect()
-        elif removed and error == errno.ENOTEMPTY:  # The last to use a work folder may yet remove it.
-            self._write(Event("wrote", removed, real=os.path.realpath(removed)))
+            return
+        for path in targets:
+            folder = os.path.dirname(path.rstrip("/"))
+            if removes and error == errno.ENOTEMPTY:  # The last to use a work folder may yet remove it.
+                self._write(Event("wrote", path, real=os.path.realpath(path)))
+            elif error in (errno.ENOENT, errno.ENOTDIR) and not os.path.isdir(folder):
+                self._note("looked", folder)
+            elif error in (errno.EACCES, errno.EPERM, errno.EROFS):
+                for each in filter(os.path.exists, (path, folder)):
+                    self._write(Event(DENIED, each, state_of(DENIED, each)))
 
     def executed(self, thread: int) -> None:
         """The kernel opens a script's interpreter by itself."""
@@ -258,10 +269,14 @@ class Recorder:
             how = "emptied"
         if how in ("emptied", "wrote"):
             self._seen.remove(key)
+            self._targets.append(path)
             self._effects.append(lambda: self._changed(Event(how, path, state, real), key, not takes_what_is_there))
             return
         if not self._own.is_news(how, real, state, is_sure=not takes_what_is_there):
             return
+        needs = {"read": os.R_OK, "updating": os.R_OK | os.W_OK}.get(how)
+        if needs and is_of_a_file(state) and not os.access(path, needs):
+            self._write(Event(DENIED, path, state_of(DENIED, path)))
         if how == "linked":
             how = "read"
             for kind, content in contents_before_a_link(path, with_any_ctime(state)) if is_of_a_file(state) else ():

@@ -80,7 +80,9 @@ _WRITE: _Table = {
     "ftruncate": (77, 46),
     "fallocate": (285, 47),
 }
-_AT_EMPTY_PATH = 0x1000
+SHIELDED: _Table = {"recvmsg": (47, 212), "recvmmsg": (299, 243), "sendmmsg": (307, 269), "splice": _WRITE["splice"]}
+"""A tracer could not go on with these once a signal had cut them short."""
+_AT_EMPTY_PATH, WAIT_FOR_ALL = 0x1000, 0x100
 _NAMES_NO_FILE = {"newfstatat": (3, _AT_EMPTY_PATH), "statx": (2, _AT_EMPTY_PATH), "mmap": (3, 0x20)}
 """An argument, and the flag in it with which the call is `fstat`, or maps plain memory."""
 
@@ -94,7 +96,7 @@ _long = ctypes.c_long
 
 
 def names_of_calls(machine: Machine) -> dict[int, str]:
-    return _numbers(machine, _NAME_FILES | _WRITE)
+    return _numbers(machine, _NAME_FILES | _WRITE | SHIELDED)
 
 
 def _numbers(machine: Machine, table: _Table) -> dict[int, str]:
@@ -103,7 +105,7 @@ def _numbers(machine: Machine, table: _Table) -> dict[int, str]:
 
 def install_filter(machine: Machine) -> None:
     """Every thread, and all that they start, will stop for its tracer at each call that names a file."""
-    _install(machine, _NAME_FILES, _TRACE, _ALL_THREADS)
+    _install(machine, _NAME_FILES | SHIELDED, _TRACE, _ALL_THREADS)
 
 
 def install_listener(machine: Machine) -> int:
@@ -119,6 +121,8 @@ def _install(machine: Machine, calls: _Table, action: int, flags: int) -> int:
         if name in _NAMES_NO_FILE:
             argument, flag = _NAMES_NO_FILE[name]
             then = [(load, 0, 0, 16 + 8 * argument), (has_bits, 0, 1, flag), (give, 0, 0, allow), *then]
+        elif name == "recvmsg":
+            then = [(load, 0, 0, 16 + 8 * 2), (has_bits, 1, 0, WAIT_FOR_ALL), (give, 0, 0, allow), *then]
         steps += [(equals, 0, len(then), number), *then]
     steps.append((give, 0, 0, allow))
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))

@@ -16,8 +16,8 @@ from collections.abc import Callable, Collection, Sequence
 from typing import Any, NoReturn, Protocol
 
 from treefold._worker.damage import Damage
-from treefold._worker.interruptions import STOP_SIGNALS, Interruptions
-from treefold._worker.system_calls import MACHINES, bytes_at, names_of_calls, ptrace, put_bytes
+from treefold._worker.interruptions import STOP_SIGNALS, Interruptions, shield
+from treefold._worker.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, ptrace, put_bytes
 
 REQUEST, ANSWERED, MESSAGE_BYTES = 0x7F01D, b"!", 1 << 16
 """A traced thread asks by a `faccessat` with this descriptor, a buffer and a length. The answer replaces the pickle."""
@@ -219,6 +219,8 @@ class Tracer:
                 observer.executed(thread)
         elif (is_entering or event == _FILTERED) and call == "faccessat" and arguments[0] == REQUEST:
             self._answer(thread, *arguments[1:3])
+        elif event == _FILTERED and call in SHIELDED:
+            self._awaited[thread] = [shield(thread)]
         elif event == _FILTERED:
             for observer in self._observers if thread not in self._refused else ():
                 if on_return := observer.called(thread, call, arguments):

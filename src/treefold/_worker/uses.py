@@ -16,6 +16,7 @@ from typing import Any
 from treefold._core.position import POSITION_BYTES, item_at
 from treefold._evidence import (
     FOLDER,
+    LEFT,
     MADE,
     MISSING,
     PACKAGE,
@@ -85,7 +86,10 @@ class Uses:
         except BaseException:
             if os.getpid() == self._pid:
                 uses, item = self._new_uses(), item_at(position.tobytes())
-                self.has_untold = [use.state for use in uses if use.how not in (MADE, REWRITTEN)] not in ([], [MISSING])
+                self.has_untold = [use.state for use in uses if use.how not in (LEFT, MADE, REWRITTEN)] not in (
+                    [],
+                    [MISSING],
+                )
                 if uses and item is not None:
                     ask("used", uses, [], item)
             raise

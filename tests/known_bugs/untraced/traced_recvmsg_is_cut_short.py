@@ -1,4 +1,4 @@
-"""An ignored signal does not cut short a `recvmsg` that takes ancillary data. --control has no checkpoint."""
+"""A SIGCONT does not cut short a `recvmsg` that takes ancillary data. --control has no checkpoint."""
 
 import os
 import signal
@@ -15,7 +15,7 @@ def receive(_):
         for _ in range(10):
             sink.send(b"x")
             time.sleep(0.05)
-            os.kill(os.getppid(), signal.SIGCHLD)
+            os.kill(os.getppid(), signal.SIGCONT)
         os._exit(0)
     data = source.recvmsg(10, 64, socket.MSG_WAITALL)[0]
     os.waitpid(child, 0)

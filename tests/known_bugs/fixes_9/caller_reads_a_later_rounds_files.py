@@ -1,0 +1,20 @@
+"""In each round fn overwrites a file for each shot, and the script reads those. A second run finds the last round's."""
+
+import sys
+
+from _helper import CONTROL, Project
+
+JOB = f"""
+import operator, pathlib, treefold
+def fn(shot):
+    return pathlib.Path(f"residual{{shot}}").write_text(str(model))
+with treefold.Cluster.local(workers=2) as cluster:
+    for model in (1, 2):
+        cluster.map_reduce(fn, operator.add, range(8), checkpoint={None if CONTROL else "../saved"!r})
+        print(pathlib.Path("residual0").read_text(), end="")
+"""
+project = Project()
+project.write("job.py", JOB)
+got = [project.run("job.py") for _ in range(2)]
+print(f"got {got}; expected 12 twice")
+sys.exit(got != ["12", "12"])
