@@ -9,6 +9,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `output_that_is_read_back_goes_astray` | Writing a file and reading it back is just what work space is for. | None. See [the attempts](bugs/cached-unique-name-meant-otherwise.md). |
+| `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `unwatched_facts_resume_stale` | A folder's state has no time, the tracer does not stop at `getxattr`, a read of the script is taken for a traceback's, and `.dist-info` is covered by versions. | A folder's mtime moves with every output, so count it only if `getmtime` is given that folder. Not tried. |
 | `caller_reads_a_later_rounds_files` | The caller is not watched, nor is a call without a checkpoint. | To map every item again whose outputs have changed would keep a requeued inversion from finishing. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |

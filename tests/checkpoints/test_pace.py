@@ -43,11 +43,6 @@ def test_slow_items_after_quick_ones_are_saved_soon(cluster, tmp_path, quick_clo
     assert first_save_beyond(quick, cluster, fn, 8192, checkpoint=tmp_path) < quick + 256
 
 
-@pytest.mark.parametrize("slots", [4, 7, 8])
-def test_the_first_save_waits_for_no_two_items_in_a_row(slots):
-    assert length(pace.Pace(Costs(64, None)).next_stage((0, 64), slots, 0, is_hurried=False).span) <= slots
-
-
 def test_a_stage_is_sized_for_the_items_that_fit_in_memory_at_once(tmp_path):
     with treefold.Cluster.local(workers=64, memory="1GB") as cluster:
         options = {"checkpoint": tmp_path, "memory_per_item": "600MB"}

@@ -49,7 +49,7 @@ class Call:
     def differences(self, facts):
         return [] if facts == self.facts() else ["its name"]
 
-    def files(self):
+    def files(self, done):
         return [{"read": [], "named": []}]
 
     def first_changed(self, facts, files):

@@ -24,8 +24,6 @@ def stage_seconds(job_s: float, saving_s: float, longest_item_s: float, *, is_hu
 
 def least_items(slots: float, item_s: float) -> int:
     """No more than can run at once, but all those of a trial of `op` unless they would take too long."""
-    if not item_s and 2 * slots >= TRIAL_ITEMS:  # Should two in a row prove too long, it would not pay to start again.
-        return floor_power_of_two(slots)
     return max(floor_power_of_two(slots), TRIAL_ITEMS if TRIAL_ITEMS * item_s <= slots * LONGEST_S else 1)
 
 
