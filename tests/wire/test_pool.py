@@ -1,11 +1,16 @@
-"""Dials to one peer take turns."""
+"""Dials to one peer take turns, and keep no transfer that has ended."""
 
+import contextlib
+import gc
 import threading
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
+import pytest
+
 from treefold._core.messages import Peer
-from treefold._wire.pool import MOST_DIALS, Pool, Scope
+from treefold._wire.pool import MOST_DIALS, Cancelled, Pool, Scope
 
 
 def use_at_once(connect, users, patience_s):
@@ -44,3 +49,48 @@ def test_waiting_for_a_turn_adds_nothing_to_the_patience_with_a_silent_peer():
 
     assert {type(error) for error in use_at_once(connect, 40, 1)} == {TimeoutError}
     assert sum(allowed_s) < 40 / 2
+
+
+@pytest.mark.parametrize("users", [1, MOST_DIALS + 1])
+def test_a_cancelled_transfer_waits_for_no_dial_and_no_turn(users):
+    """Its thread holds the job's inputs."""
+    scope, dialling, answers, closed = Scope(), threading.Semaphore(0), threading.Event(), threading.Semaphore(0)
+
+    def connect(peer, timeout_s):
+        dialling.release()
+        answers.wait()
+        return Mock(close=closed.release)
+
+    def use():
+        with pool.channel(Peer("node"), 600, scope):
+            pass
+
+    pool, dials = Pool(connect), min(users, MOST_DIALS)
+    with ThreadPoolExecutor(users) as threads:
+        try:
+            futures = [threads.submit(use) for _ in range(users)]
+            assert all(dialling.acquire() for _ in range(dials))
+            scope.cancel()
+            assert {type(future.exception(60)) for future in futures} == {Cancelled}
+        finally:
+            answers.set()
+    assert all(closed.acquire() for _ in range(dials))
+
+
+def test_a_failed_dial_keeps_nothing_of_its_caller():
+    def use(inputs):
+        with contextlib.suppress(TimeoutError), pool.channel(Peer("node"), 600, Scope()):
+            pass
+
+    def connect(peer, timeout_s):
+        raise TimeoutError
+
+    pool, inputs, is_freed = Pool(connect), threading.Event(), threading.Event()
+    weakref.finalize(inputs, is_freed.set)
+    gc.disable()
+    try:
+        use(inputs)
+        del inputs
+        assert is_freed.wait(60)
+    finally:
+        gc.enable()

@@ -49,7 +49,7 @@ class Scope:
     def __init__(self) -> None:
         self.cancelled = threading.Event()
         self._lock = threading.Lock()
-        self._channels: set[Channel] = set()
+        self._interrupts: dict[object, Callable[[], None]] = {}
 
     def check(self) -> None:
         if self.cancelled.is_set():
@@ -57,23 +57,26 @@ class Scope:
 
     @contextlib.contextmanager
     def using(self, channel: Channel) -> Iterator[None]:
+        with self.interrupted_by(channel.interrupt):
+            yield
+        self.check()
+
+    @contextlib.contextmanager
+    def interrupted_by(self, interrupt: Callable[[], None]) -> Iterator[None]:
         with self._lock:
             self.check()
-            self._channels.add(channel)
+            self._interrupts[user := object()] = interrupt
         try:
             yield
         finally:
             with self._lock:
-                interrupted = channel not in self._channels
-                self._channels.discard(channel)
-        if interrupted:
-            raise Cancelled
+                self._interrupts.pop(user, None)
 
     def cancel(self) -> None:
         with self._lock:
             self.cancelled.set()
-            while self._channels:
-                self._channels.pop().interrupt()
+            while self._interrupts:
+                self._interrupts.popitem()[1]()
 
 
 def dial_node(peer: Peer, keys: Credentials, timeout_s: float) -> Channel:
@@ -102,7 +105,9 @@ class Pool:
 
     @contextlib.contextmanager
     def _lend(self, peer: Peer, patience_s: float, scope: Scope) -> Iterator[Channel]:
-        channel = self._take(peer, patience_s)
+        # A thread that went on waiting would keep its ended job's memory, when the next job has been given the room.
+        with scope.interrupted_by(self._wake):
+            channel = self._take(peer, patience_s, scope)
         try:
             channel.set_patience(patience_s)
             with scope.using(channel):
@@ -129,12 +134,12 @@ class Pool:
         self._connect = None
         self._drop(lambda _, __: True)
 
-    def _take(self, peer: Peer, patience_s: float) -> Channel:
+    def _take(self, peer: Peer, patience_s: float, scope: Scope) -> Channel:
         """A wait for a turn uses up patience only while no dial to the peer succeeds."""
         began = time.monotonic()
         with self._changed:
             while True:
-                if (connect := self._connect) is None:
+                if (connect := self._connect) is None or scope.cancelled.is_set():
                     raise Cancelled
                 if self._idle.get(peer):
                     return self._idle[peer].pop()[0]
@@ -144,15 +149,37 @@ class Pool:
                     break
                 self._changed.wait(left_s)
             self._dialling[peer] += 1
-        try:
-            channel = connect(peer, left_s)
-            with self._changed:
-                self._reached_at[peer] = time.monotonic()
-            return channel
-        finally:
+        dialled: list[Channel] = []
+        errors: list[BaseException] = []
+
+        def dial() -> None:
+            try:
+                channel = connect(peer, left_s)
+                with self._changed:
+                    self._reached_at[peer] = time.monotonic()
+                    if scope.cancelled.is_set():
+                        channel.close()
+                    else:
+                        dialled.append(channel)
+            except BaseException as error:
+                errors.append(error)
             with self._changed:
                 self._dialling[peer] -= 1
                 self._changed.notify_all()
+
+        try:
+            in_background(dial)  # since nothing can interrupt it
+        except RuntimeError:  # the system allows no more threads
+            dial()
+        with self._changed:
+            self._changed.wait_for(lambda: dialled or errors or scope.cancelled.is_set())
+        if dialled:
+            return dialled.pop()
+        raise errors.pop() if errors else Cancelled  # one that stayed in the list would keep the callers in a cycle
+
+    def _wake(self) -> None:
+        with self._changed:
+            self._changed.notify_all()
 
     def _drop(self, chosen: Callable[[Peer, float], bool]) -> None:
         with self._changed:
