@@ -58,8 +58,7 @@ The first version gave up at the second refusal with one worker. Under a real `u
 failed a job in under 0.1 s, because four page fetches were refused at once. It now waits 2 s. Python's thread pools also
 never gave their threads back: under `-u` of 14, one large job left no room for any later worker. Idle threads now end after 1 s.
 
-Idle connections are still kept for two minutes. Under `-n` of 32 or `-u` of 10 they leave no room for a worker
-meanwhile, and jobs fail by name. At 64 and at 14 a small job ran after the large ones.
+Idle connections are kept for two minutes, [unless a job's last worker is refused](bugs/idle-connections-kept-a-worker-out.md).
 
 ## Many arrays
 

@@ -1,6 +1,7 @@
 """Tells whether two processes, on any machines, have the same version of the same file. Its path does not show that."""
 
 import contextlib
+import errno
 import os
 import re
 import stat
@@ -103,7 +104,11 @@ def digest_at(
 
 def stamp_at(path: bytes) -> str:
     """Empty if this process cannot read the file. Opening it makes a network's client check what it has cached."""
-    with contextlib.suppress(OSError, ValueError), opened(path) as descriptor:
-        status = os.fstat(descriptor)
-        return "a folder" if stat.S_ISDIR(status.st_mode) else stamp_of(status)  # Every job asks for its folder's.
-    return ""
+    try:
+        with opened(path) as descriptor:
+            status = os.fstat(descriptor)
+            return "a folder" if stat.S_ISDIR(status.st_mode) else stamp_of(status)  # Every job asks for its folder's.
+    except OSError as error:  # A node that has no descriptor left still has that.
+        return "a folder" if error.errno in (errno.EMFILE, errno.ENFILE) and os.path.isdir(path) else ""
+    except ValueError:
+        return ""

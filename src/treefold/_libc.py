@@ -23,6 +23,8 @@ _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 
 HUGE_PAGE_BYTES = 2 << 20
+is_frugal = False
+"""Whether this worker's node needs back what it frees."""
 
 
 def adopt_orphans() -> None:
@@ -143,8 +145,9 @@ def exit_as_c_does() -> None:
 
 def keep_freed_memory() -> None:
     """Have malloc reuse large blocks. Otherwise the kernel clears fresh pages for every array that `fn` makes."""
-    _libc.mallopt(_M_MMAP_MAX, 0)
-    _libc.mallopt(_M_TRIM_THRESHOLD, 2**31 - 1)
+    if not is_frugal:
+        _libc.mallopt(_M_MMAP_MAX, 0)
+        _libc.mallopt(_M_TRIM_THRESHOLD, 2**31 - 1)
 
 
 def share_one_heap() -> None:

@@ -430,6 +430,13 @@ def test_a_stage_of_only_bad_items_is_replaced_too(cluster, tmp_path, fail, coun
     assert (total, [*cluster.last_report.bad_items]) == (sum(range(count)) - sum(bad), [*bad])
 
 
+def test_the_only_sound_item_is_found_in_any_stage(cluster, tmp_path):
+    paths = ["/" if item == 28 else "/missing/shot" for item in range(80)]
+    with pytest.warns(UserWarning, match="on_error"):
+        total = cluster.map_reduce(os.path.getsize, max, paths, on_error=operator.is_, checkpoint=tmp_path)
+    assert (total, len(cluster.last_report.bad_items)) == (os.path.getsize("/"), 79)
+
+
 def test_a_call_of_only_bad_items_fails_as_it_does_without_a_checkpoint(cluster, tmp_path):
     with pytest.raises(FileNotFoundError):
         cluster.map_reduce(

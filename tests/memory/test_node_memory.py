@@ -94,6 +94,21 @@ def test_freed_memory_that_workers_keep_is_given_back_when_it_is_needed():
     assert node.peak_bytes <= 400 * MB
 
 
+@pytest.mark.parametrize("make", [np.zeros, np.ones])
+def test_an_item_is_not_charged_for_the_arrays_that_it_has_freed(make):
+    def shot(item):
+        traces = np.ones(300 * MB // 8)
+        picks = traces[::50].copy()
+        del traces
+        image = make(310 * MB // 8)
+        image += picks[item]
+        time.sleep(0.3)  # so that it is measured
+        return image[-1]
+
+    with WatchedNode(workers=1, memory=650 * MB) as node:
+        assert node.cluster.map_reduce(shot, operator.add, range(2), timeout=120) == 2 * (1 + make(1)[0])
+
+
 def test_a_worker_that_leaks_is_replaced():
     def fn(item):
         vars(builtins).setdefault("leaked", []).append(np.ones(20 * MB // 8))

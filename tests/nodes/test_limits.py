@@ -1,6 +1,7 @@
 """A node under `ulimit`, or with a fault in one job's work, runs what fits, fails the rest by name, and lives on."""
 
 import contextlib
+import errno
 import operator
 import os
 import secrets
@@ -10,6 +11,7 @@ import threading
 import time
 
 import numpy as np
+import psutil
 import pytest
 
 import treefold
@@ -17,10 +19,15 @@ from tests.memory.gauge import MB, WatchedNode, wait_until
 from tests.memory.workloads import dense_job, distinct_model
 from tests.sharing.gates import Gates
 from tests.sharing.test_sharing import other_driver, states
+from treefold import _file_stamps
+from treefold._core.messages import Peer
+from treefold._file_stamps import stamp_at
 from treefold._launch.group import NodeGroup
 from treefold._launch.launch import Launch
 from treefold._launch.supervised import NodeOptions
 from treefold._node.arena import Gaps
+from treefold._wire.handshake import credentials
+from treefold._wire.pool import dial_node
 
 
 class AlteredNode(WatchedNode):
@@ -91,6 +98,24 @@ def test_few_descriptors_mean_fewer_workers():
         dense_job(node.cluster, distinct_model(MB), MB // 2, 64)
 
 
+def test_idle_connections_make_room_for_a_worker():
+    with limited("NOFILE", 64, workers=1) as node, contextlib.ExitStack() as idle:
+        count = psutil.Process(node.pid).num_fds
+        while count() < 60:
+            idle.callback(dial_node(Peer("", node.address), credentials(node.key), 30).close)
+        assert node.cluster.map_reduce(abs, operator.add, range(5), timeout=30) == 10
+
+
+def test_a_node_with_no_descriptor_left_still_has_its_folder(monkeypatch, tmp_path):
+    def refuse(*_):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    stamp = stamp_at(bytes(tmp_path))
+    with monkeypatch.context() as patch:
+        patch.setattr(_file_stamps, "opened", refuse)
+        assert (stamp_at(bytes(tmp_path)), stamp_at(bytes(tmp_path / "missing"))) == (stamp, "")
+
+
 def test_a_job_that_gets_no_thread_is_named():
     code = """
 start = threading.Thread.start
@@ -146,6 +171,23 @@ job_transfers.pull_value = lambda *_: os.close(-1)
 """
     with AlteredNode(code) as node, pytest.raises(treefold.JobError, match="Bad file descriptor"):
         node.cluster.map_reduce(len, max, [bytes([item]) * 10_000 for item in range(100)], timeout=30)
+
+
+def test_a_link_that_keeps_damaging_a_page_is_waited_out():
+    code = """
+from treefold._node import client, job_transfers
+from treefold._wire.frames import BadFrame
+client.FETCH_AGAIN_S, left = 0, [*range(3 * client.MOST_ERRORS)]
+def keep_trying(self, fetch, *args, real=client.Client.keep_trying, **options):
+    def damaged():
+        if left and left.pop():
+            raise BadFrame("a chunk is damaged")
+        fetch()
+    real(self, damaged, *args, **options)
+client.Client.keep_trying = keep_trying
+"""
+    with AlteredNode(code, workers=1) as node:
+        assert node.cluster.map_reduce(len, max, [bytes(1_000_000)], timeout=60) == 1_000_000
 
 
 FULL_DISK = """

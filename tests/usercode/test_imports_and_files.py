@@ -18,8 +18,10 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.memory.gauge import MB, WatchedNode, wait_until
 from tests.no_ptrace import NO_PTRACE
 from tests.usercode.test_kinds_of_nodes import nodes
+from treefold._core.node.ledger import WORKER_BYTES
 from treefold._environment import VARIABLES_AT_START
 from treefold._worker import import_guard, landlock
 
@@ -490,3 +492,14 @@ def test_a_modules_log_keeps_its_dialect_and_its_ends_of_lines(one_worker, modul
     with loaded.LOG:
         one_worker.map_reduce(loaded.pick, max, [7])
     assert Path("picks.csv").read_bytes() == b"7;p\r\nend\r\n"
+
+
+@pytest.mark.timeout(120)
+def test_the_tracers_of_imports_count_as_the_nodes_memory(module, tmp_path):
+    gate = f"import os, time\nwhile os.getpid() != {os.getpid()} and not os.path.exists({str(tmp_path / 'go')!r}):"
+    loaded = module(f"{gate}\n    time.sleep(0.05)")
+    with WatchedNode(workers=8) as node:
+        job = node.cluster.submit(loaded.shoot, max, range(8))
+        wait_until(lambda: node.status()["memory_used_bytes"] > 8 * WORKER_BYTES + 7 * 3 * MB)
+        (tmp_path / "go").touch()
+        assert job.result() == 7

@@ -42,7 +42,6 @@ from .saver import Finished, OtherKind, Saver
 from .session import Session
 
 MOST_STAGES = 8  # running or unsaved, as when each has one long item left; each holds a partial on every node
-MOST_PUT_OFF, LEAST_PUT_OFF_ITEMS = 6, 48
 LEAD_BEATS = 3  # to hear that a node is running out of items, and to start the next stage there
 LAST_SAVE_S = 2.0  # a failed job's error waits so long for the stages that had finished
 
@@ -141,7 +140,7 @@ class Stages:
                 errors.append(error)
         if self._put_off and self._sound_item() is not None:
             self._unbegun, self._put_off = ranges.union(self._unbegun, self._put_off), {}
-        elif self._has_put_off_enough() or not (self._may_begin() or self._running):
+        elif not (self._may_begin() or self._running):
             errors += self._put_off.values()
         if errors:
             self._stop(errors[0])
@@ -167,9 +166,6 @@ class Stages:
     def _may_begin(self) -> bool:
         """Only for `on_error` does it look among other items for a sound one."""
         return bool(self._unbegun) and (self._policy.replaces or not self._put_off)
-
-    def _has_put_off_enough(self) -> bool:
-        return len(self._put_off) >= MOST_PUT_OFF and ranges.size(self._put_off) >= LEAST_PUT_OFF_ITEMS
 
     def _note_headway(self, done: int) -> None:
         held_up = ranges.size(self._unbegun) if len(self._running) >= MOST_STAGES else 0

@@ -91,14 +91,14 @@ class Client:
             self.control.send(message)
 
     def keep_trying(self, fetch: Callable[[], object], scope: Scope, on_error: Callable[[], None]) -> None:
-        """Silence is waited out, and the driver judges it. Errors from a driver that is there end in an exception."""
+        """A link that is silent, breaks or damages bytes is the driver's to judge. Other errors end in an exception."""
         errors = 0
         while True:
             try:
                 fetch()
                 return
             except OSError as error:
-                errors = errors + 1 if self.control and not isinstance(error, TimeoutError) else 0
+                errors = errors + 1 if self.control and not isinstance(error, TimeoutError | ConnectionError) else 0
                 if scope.cancelled.wait(FETCH_AGAIN_S):
                     raise Cancelled from None
                 if errors == MOST_ERRORS:

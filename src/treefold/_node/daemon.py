@@ -146,13 +146,21 @@ class _Node:
         self._keys = credentials(key)
         self._id, self._processor = secrets.token_hex(8), processor()
         self._dispatch = dispatch() | ({GPU: gpu_models()} if visible_gpus() else {})
-        self._runtime = Runtime(self._id, workers, memory, on_left)
+        self._runtime = Runtime(self._id, workers, memory, on_left, self._drop_idle_connections)
         self._loop = asyncio.get_running_loop()
         self._lag, self._scanning = Lag(), threading.Lock()
         self._peers = Pool(self._dial, self._lag)
         self._stampers = Threads(MOST_STAMPERS, "treefold-stamp")
         self._membership = Membership(Pool(self._dial), self._locate)
         self._finds_its_address = False
+        self._connections = Listener(
+            listener,
+            self._keys,
+            welcome=self._welcome,
+            on_driver=self._driver_dialled,
+            on_request=self._answer,
+            on_shortage=self._runtime.end_idle_workers,
+        )
         self._port: int = listener.getsockname()[1]
         installed_versions()  # so that the first driver need not wait for the scan
 
@@ -166,14 +174,7 @@ class _Node:
         self._locate(*seeds)
         for seed in seeds:
             self._membership.join(seed)
-        Listener(
-            self._listener,
-            self._keys,
-            welcome=self._welcome,
-            on_driver=self._driver_dialled,
-            on_request=self._answer,
-            on_shortage=self._runtime.end_idle_workers,
-        ).start()
+        self._connections.start()
         self._sweep()
         in_background(self._lag.watch, self._say_busy)
         return self._membership.address or join_address(socket.gethostname(), self._port)
@@ -249,6 +250,11 @@ class _Node:
         self._peers.sweep(PEER_UNUSED_S if self._runtime.clients else 0.0)
         for client in self._runtime.clients.values():
             client.pool.sweep(DRIVER_UNUSED_S)
+
+    def _drop_idle_connections(self) -> None:
+        self._connections.drop_idle()
+        for pool in (self._peers, *(client.pool for client in self._runtime.clients.values())):
+            pool.sweep(0.0)
 
     def _answer(self, channel: Channel, request: Request) -> None:
         if isinstance(request, Register):

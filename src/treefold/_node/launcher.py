@@ -16,7 +16,7 @@ import msgspec
 from .._core.node.commands import WorkerId
 from .._libc import adopt_orphans
 from .._machine import THREAD_VARIABLES
-from .._supervision.orphans import end_all_children, worker_of
+from .._supervision.orphans import UNMARKED, end_all_children, worker_of
 from .._supervision.protocol import Exited, Fork, Forked, Kill, NotForked
 from .._supervision.tempfolder import new_parent, sweep, sweep_all
 from .footprint import children_of, own_bytes, parent_of
@@ -41,11 +41,12 @@ class Launcher:
         adopt_orphans()
         self._start_zygote()
 
-    def start(self, process: WorkerProcess, gpus: list[str]) -> None:
+    def start(self, process: WorkerProcess, gpus: list[str], *, is_frugal: bool) -> None:
         try:
             if self._zygote.returncode is not None:
                 self._start_zygote()
-            self._tell(Fork(process.id, gpus), [*process.its_fds, *self._block_fds, *process.client.storage.fds])
+            fds = [*process.its_fds, *self._block_fds, *process.client.storage.fds]
+            self._tell(Fork(process.id, gpus, is_frugal), fds)
         except OSError:
             process.close(0)
             raise
@@ -65,10 +66,14 @@ class Launcher:
                 os.killpg(process.pid, number)
 
     def find_orphans(self) -> None:
-        workers, orphans = {process.pid for process in self.processes.values()}, defaultdict(list)
+        workers, orphans = {process.pid: process.id for process in self.processes.values()}, defaultdict(list)
         for pid in children_of(self._zygote.pid):
             if pid not in workers:
                 orphans[worker_of(pid)].append(pid)
+        # The headroom covers one import's tracer, so that a job which just fits does not fail for it.
+        for tracer in orphans[UNMARKED][1:]:
+            with contextlib.suppress(OSError, KeyError):
+                orphans[workers[os.getpgid(tracer)]].append(tracer)
         for process in self.processes.values():
             process.orphans = orphans[process.id] if process.pid else []
 

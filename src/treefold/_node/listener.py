@@ -51,6 +51,11 @@ class Listener:
         self._epoll.register(self._listening, select.EPOLLIN)
         in_background(self._listen)
 
+    def drop_idle(self) -> None:
+        """From any thread. Each is then closed as if its other end had been."""
+        for channel in list(self._idle.values()):
+            channel.interrupt()
+
     def _listen(self) -> None:
         while self._listening.fileno() >= 0:
             for fd, _ in self._epoll.poll(HANDSHAKE_S / 10 if self._mute else None):

@@ -23,8 +23,9 @@ _log = logging.getLogger("treefold.node")
 
 
 class Owners:
-    def __init__(self, scheduler: Scheduler, decide: Callable[[], None]) -> None:
-        self._scheduler, self._decide = scheduler, decide
+    def __init__(self, scheduler: Scheduler, decide: Callable[[], None], drop_idle: Callable[[], None]) -> None:
+        """`drop_idle` closes the connections that nothing is using."""
+        self._scheduler, self._decide, self._drop_idle = scheduler, decide, drop_idle
         self._loop = asyncio.get_running_loop()
         self._is_due = False
 
@@ -113,6 +114,7 @@ class Owners:
             return False
         if scheduler.budget.halve_workers(job):
             return True
+        self._drop_idle()
         job.refused_at = min(job.refused_at, now)
         if now - job.refused_at < GIVE_UP_S:
             return True

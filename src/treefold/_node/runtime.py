@@ -38,7 +38,9 @@ _log = logging.getLogger("treefold.node")
 
 
 class Runtime:
-    def __init__(self, node: NodeId, workers: int, memory: int, on_left: Callable[[], None]) -> None:
+    def __init__(
+        self, node: NodeId, workers: int, memory: int, on_left: Callable[[], None], drop_idle: Callable[[], None]
+    ) -> None:
         share_one_heap()
         reset_float_state()  # The threads that add partials inherit it.
         self.gpus = visible_gpus()
@@ -51,7 +53,7 @@ class Runtime:
         self._store = BlockStore(memory, self.chores)
         self._jobs: dict[JobId, JobTransfers] = {}
         self._job_opened = threading.Condition()
-        self._owners = Owners(self.scheduler, self._decide)
+        self._owners = Owners(self.scheduler, self._decide, drop_idle)
         self._values = Values(self.scheduler, self._owners, self._store, self.chores)
         self._tasks = Tasks(
             self.scheduler, self._owners, self._values, self._jobs, self._store.read_only_fds, self.gpus

@@ -209,7 +209,8 @@ class Tasks:
 
     def _start_worker(self, job: JobId, worker: WorkerId) -> None:
         process = WorkerProcess(worker, self._jobs[job].client, self._worker_said, self._launcher.kill)
-        self._launcher.start(process, [self._gpus[device] for device in self._scheduler.workers.all[worker].gpus])
+        state = self._scheduler.workers.all[worker]
+        self._launcher.start(process, [self._gpus[device] for device in state.gpus], is_frugal=state.is_frugal)
 
     def _worker_said(self, process: WorkerProcess, message: FromWorker) -> None:
         if process.may_have_changed_size():

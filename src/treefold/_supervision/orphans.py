@@ -15,6 +15,8 @@ from pathlib import Path
 LONGEST_WAIT_S = 1.0
 _RLIMIT_LOCKS = 10
 _FIRST_MARK = 1 << 30
+UNMARKED = -_FIRST_MARK
+"""What `worker_of` gives after `unmark`."""
 
 
 def mark_descendants(worker: int) -> None:
@@ -23,7 +25,7 @@ def mark_descendants(worker: int) -> None:
 
 
 def unmark(pid: int) -> None:
-    """Its orphans then count for no worker, and end with their process group."""
+    """Its orphans are then of no worker, and end with their process group."""
     with contextlib.suppress(OSError):
         resource.prlimit(pid, _RLIMIT_LOCKS, (0, resource.getrlimit(_RLIMIT_LOCKS)[1]))
 

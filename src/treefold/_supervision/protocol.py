@@ -150,6 +150,8 @@ class Fork(Message):
     worker: int
     gpus: list[str]
     """It is to see only these. With none, it sees what the node does."""
+    is_frugal: bool = False
+    """It is to keep no freed memory."""
 
 
 class Kill(Message):

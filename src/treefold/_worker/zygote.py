@@ -13,6 +13,7 @@ from typing import NoReturn
 
 import msgspec
 
+from .. import _libc
 from .._cores import ignore_binding
 from .._gpus import VISIBLE_GPUS
 from .._libc import adopt_orphans, die_with_parent
@@ -74,7 +75,7 @@ class Zygote:
             return False
         message = msgspec.msgpack.decode(data, type=Fork | Kill)
         if isinstance(message, Fork):
-            self._fork(message.worker, message.gpus, fds)
+            self._fork(message, fds)
         elif message.worker in self._pids:
             self._kill(message.worker)
         return True
@@ -87,11 +88,11 @@ class Zygote:
                 self._unsent.popleft()
         return len(self._unsent)
 
-    def _fork(self, worker: int, gpus: list[str], fds: list[int]) -> None:
-        parent = os.getpid()
+    def _fork(self, order: Fork, fds: list[int]) -> None:
+        worker, parent = order.worker, os.getpid()
         try:
             if not (pid := os.fork()):
-                self._become(worker, gpus, fds, parent)
+                self._become(order, fds, parent)
         except OSError as error:
             self._unsent.append(NotForked(worker, error.errno or 0))
             return
@@ -103,7 +104,8 @@ class Zygote:
         self._pids[worker] = pid
         self._unsent.append(Forked(worker, pid))
 
-    def _become(self, worker: int, gpus: list[str], fds: list[int], parent: int) -> NoReturn:
+    def _become(self, order: Fork, fds: list[int], parent: int) -> NoReturn:
+        worker, gpus = order.worker, order.gpus
         try:
             os.setpgid(0, 0)
             die_with_parent()
@@ -119,6 +121,7 @@ class Zygote:
             for fd in (self._woken, self._waker, fds[1], fds[2]):
                 os.close(fd)
             os.nice(NICENESS)
+            _libc.is_frugal = order.is_frugal
             Path("/proc/self/oom_score_adj").write_text("1000")  # If the kernel must kill, let it spare the node.
             gpu_arrays.is_gpu_required, gpu_arrays.has_own_gpus = True, bool(gpus)
             if gpus:

@@ -235,13 +235,10 @@ class MemoryBudget:
         # A round may have begun since the task did, and its memory cannot be spilled.
         had_it_all &= not any(each.admitted and each.folding.is_in_striped_round() for each in self._jobs.values())
         is_too_large = sum(job.admit.buffer_sizes) + grown > self._usable and not culprit.task.is_divisible
-        if is_too_large or (had_it_all and culprit.promised_bytes >= self._usable):
+        if culprit.is_frugal and (is_too_large or (had_it_all and culprit.promised_bytes >= self._usable)):
             return job, self.explain(job, culprit.task, grown + self._shared_bytes(job, culprit.task))
-        if had_it_all:
-            job.stopped, job.worker_bytes = (
-                culprit.task.span,
-                self._usable,
-            )  # so that all else is spilled before its last try
+        if had_it_all or is_too_large:  # All else is spilled before its last try.
+            job.stopped, job.worker_bytes, job.need.is_frugal = culprit.task.span, self._usable, True
         elif all(other.job is not job for other in others):  # else those will show what it needs
             job.worker_bytes = max(job.worker_bytes, int(1.5 * grown))
         return None

@@ -156,7 +156,9 @@ class Dispatch:
             return False
         if not (step.for_round or self._budget.keeps_to_its_peak(job, step.kind, now)):
             return False
-        if (warm := self._workers.warm_for(job)) and job.folding.is_retry(step):  # a used worker may be the cause
+        warm = self._workers.warm_for(job)
+        # A used worker may be the cause of a failure.
+        if warm and (job.folding.is_retry(step) or warm.is_frugal != job.need.is_frugal):
             if not any(worker.ending and not worker.task for worker in self._workers.all.values()):
                 self._workers.end(warm)  # the new one takes its place
             warm = None

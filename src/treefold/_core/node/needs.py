@@ -18,6 +18,8 @@ class Need:
     """The same, of the tasks that have succeeded."""
     largest_bytes: int = 0
     """A worker that has kept an earlier job's heap does not grow, so only its size tells that the need remains."""
+    is_frugal: bool = False
+    """A task has not fitted, so workers give back what it frees. Kept for reuse, that may have been the cause."""
 
     def measured(self, private_bytes: int, bytes_before_task: int) -> None:
         self.grown_bytes = max(self.grown_bytes, private_bytes - bytes_before_task)

@@ -35,6 +35,8 @@ class WorkerState:
     gpu_call: str = ""
     """A worker with GPUs serves one call until that ends, so that only one model is on them."""
     gpu_call_since: float = 0.0
+    is_frugal: bool = False
+    """It keeps no freed memory."""
     private_bytes: int = 0
     growth_bytes: int = 0
     """From one recent measurement to the next, beyond what it was promised."""
@@ -121,6 +123,7 @@ class WorkerTable:
             self.end(surplus)
         worker = WorkerState(next(self._ids), job.driver, job.user, job.admit.environment, now)
         worker.gpus, worker.gpu_share = gpus, job.admit.gpus
+        worker.is_frugal = job.need.is_frugal
         self.all[worker.id] = worker
         return worker
 
