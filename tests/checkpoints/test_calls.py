@@ -409,9 +409,10 @@ def test_items_that_on_error_replaced_stay_listed_after_a_resume(cluster, tmp_pa
 
     fn = failing_at(lambda i: 1 / (i % 50 - 3), tmp_path / "flag", 100)
     call = functools.partial(cluster.map_reduce, fn, operator.add, range(107), on_error=substitute)
+    (flag := tmp_path / "flag").write_text("wait")
     with pytest.raises(KeyError):
-        call(checkpoint=tmp_path / "saved")
-    (tmp_path / "flag").unlink()
+        call(checkpoint=tmp_path / "saved", progress=lambda now: now.items_saved >= 64 and flag.write_text(""))
+    flag.unlink()
     with pytest.warns(UserWarning, match="3, 53, 103"):
         total = call(checkpoint=tmp_path / "saved")
     assert (cluster.last_report.items_resumed >= 64, [*cluster.last_report.bad_items]) == (True, [3, 53, 103])

@@ -508,6 +508,43 @@ def test_a_call_never_takes_a_later_rounds_files_for_those_of_a_resumed_call(run
     assert run(INVERSION, ROUNDS="1", DIVISOR="20") == (after(1, 20), 0)
 
 
+def test_a_later_call_may_read_a_cache_that_has_been_restored_or_removed(run, tmp_path):
+    body = f"""
+        treefold.map_reduce(lambda i: {FOUND} or {WRITE}, op, items, checkpoint="saved")
+        gain = int(os.environ["GAIN"])
+        fn = lambda i: gain * ({READ} if {FOUND} else 1)
+    """
+    assert run(body, GAIN="1") == (9, 0)
+    (tmp_path / "pick3").unlink()
+    os.utime(tmp_path / "pick4", (0, 0))
+    assert run(body, GAIN="7") == (63, 0)
+
+
+def test_a_script_never_reads_a_later_rounds_files(run, start_script):
+    body = """
+        fn = lambda shot: pathlib.Path(f"residual{shot}").write_text(str(model))
+        for model in (1, 2):
+            treefold.map_reduce(fn, op, items, checkpoint="saved", **options)
+            print(pathlib.Path("residual0").read_text())
+        sys.exit()
+    """
+    assert run(body) == (1, 2)
+    printed, said = start_script().communicate()
+    assert not printed and "InputChanged: your script reads" in said
+    assert run(body, OPTIONS='{"same_inputs": true}') == (2, 2)
+
+
+def test_a_file_that_the_script_updates_through_a_map(run, tmp_path):
+    body = """
+        model, fn = np.memmap("model", "u1", "r+"), lambda i: int(np.fromfile("model", "u1")[0])
+        for model[0], count in [(1, 16), (7, 32)]:
+            print(treefold.map_reduce(fn, op, range(count), checkpoint="saved"))
+        sys.exit()
+    """
+    text("model")(tmp_path, 0)
+    assert run(body) == (16, 224)
+
+
 @pytest.mark.skipif(os.geteuid() or not shutil.which("setpriv"), reason="only root can change its groups")
 @pytest.mark.parametrize("use", ["open('shots/gain0').read()", "open('shots/out', 'w').write('x')"])
 def test_items_that_failed_for_want_of_rights_are_mapped_again_with_them(tmp_path, use):

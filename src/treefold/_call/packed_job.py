@@ -1,6 +1,5 @@
 """The driver's side: turns a call's arguments into bytes, and the root's bytes into the result."""
 
-import contextlib
 import functools
 import os
 import pickle
@@ -67,7 +66,6 @@ from treefold._values.ownership import Ownership
 from treefold._waiting import Readers
 
 _LARGEST_UNTRIED_INITIAL_BYTES = 4096
-_LARGEST_COPIED_BYTES = 32 << 20
 _LOST_WRITE = "fn changed a memory map of a file. Workers have copies, so the file is as it was."
 
 
@@ -309,7 +307,7 @@ class PackedJob:
 
     def _load(self, root: memoryview, span: Span, op: Callable[[Any, Any], Any]) -> Any:
         """A large value keeps using the memory of `root` if that is writable, since a copy might not fit beside it."""
-        with copying_arrays() if len(root) <= _LARGEST_COPIED_BYTES else contextlib.nullcontext():
+        with copying_arrays(len(root)):
             return joins.load([copy_memory(root) if root.readonly else root], span, self._originals(), op)
 
     def check(self) -> None:

@@ -1,11 +1,15 @@
 """A node may have a copy of the working folder. The caller's own files there decide, as they do for a worker."""
 
+import ctypes
+import re
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 from treefold._evidence import CONTENT_OF, LISTINGS, Use, content_of, is_of_a_file, size_in, state_of
 
 CALLERS = "caller's "
 """Before a way of use: the caller's state, where a worker found another."""
+_WRITABLE_MAP, _MS_SYNC = re.compile(rb"^(\w+)-(\w+) rw.s .* /.*(?<! \(deleted\))$", re.MULTILINE), 4
 
 
 class CallersCopies:
@@ -19,6 +23,13 @@ class CallersCopies:
         for how, name, state in uses:
             if self.covers(how, name) and (own := state_of(how, name)) != state:
                 yield Use(CALLERS + how, name, own)
+
+
+def flush_maps() -> None:
+    """A write through a map moves its file's times only if the page was clean."""
+    for texts in _WRITABLE_MAP.findall(Path("/proc/self/maps").read_bytes()):
+        start, stop = (int(each, 16) for each in texts)
+        ctypes.CDLL(None).msync(ctypes.c_size_t(start), ctypes.c_size_t(stop - start), _MS_SYNC)
 
 
 def has_the_same_content(own: Use, saved: set[str], contents: set[str]) -> bool:

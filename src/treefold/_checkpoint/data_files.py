@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Collection, Container, Iterable
 from pathlib import Path
 
-from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, has_the_same_content
+from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, flush_maps, has_the_same_content
 from treefold._checkpoint.contents import Contents, StatesOnNodes
 from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
@@ -68,6 +68,8 @@ class DataFiles:
         self._callers_copies, self.skipped_writes = CallersCopies(working_folder), SkippedWrites(states_on_nodes)
         weakref.finalize(self, setattr, self._contents, "is_stopped", True)
         self._add([_VOUCHED_FOR] * is_vouched_for)
+        if not is_vouched_for:
+            flush_maps()
 
     def note(self, uses: list[Use], stage: Span, failed_item: int | None) -> None:
         """From any thread. What a stage has made counts once that is saved, since a repeat may rewrite it."""
@@ -101,7 +103,8 @@ class DataFiles:
 
     def adopt(self, lists: list[FileList], entry: Path) -> None:
         self._want(self._add(_uses_in(lists)))
-        self.skipped_writes.adopt(_uses_in(lists), entry)
+        if not self._is_vouched_for:
+            self.skipped_writes.adopt([*_uses_in(lists)], entry)
 
     def first_changed(self, lists: list[FileList], *, reads_times: bool = False) -> str:
         """The words for it. Each node may have a copy of its own of a file, and this machine none."""

@@ -91,7 +91,7 @@ def usable_array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index
 
 
 @contextlib.contextmanager
-def copying_arrays(nbytes: int = 0) -> Iterator[None]:
+def copying_arrays(nbytes: int) -> Iterator[None]:
     """Arrays that are loaded meanwhile own their memory, as `resize` requires, unless they have very many bytes."""
     token = _are_copied.set(nbytes <= _LARGEST_COPIED_BYTES)
     try:

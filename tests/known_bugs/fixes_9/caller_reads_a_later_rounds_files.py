@@ -1,17 +1,17 @@
-"""In each round fn overwrites a file for each shot, and the script reads those. A second run finds the last round's."""
+"""In each round fn overwrites a file for each shot, and `cat` reads one. A second run finds the last round's."""
 
 import sys
 
 from _helper import CONTROL, Project
 
 JOB = f"""
-import operator, pathlib, treefold
+import operator, pathlib, subprocess, treefold
 def fn(shot):
     return pathlib.Path(f"residual{{shot}}").write_text(str(model))
 with treefold.Cluster.local(workers=2) as cluster:
     for model in (1, 2):
         cluster.map_reduce(fn, operator.add, range(8), checkpoint={None if CONTROL else "../saved"!r})
-        print(pathlib.Path("residual0").read_text(), end="")
+        print(subprocess.getoutput("cat residual0"), end="")
 """
 project = Project()
 project.write("job.py", JOB)
