@@ -176,6 +176,31 @@ REFUSED = {
                 return [SETTINGS["frequency"]]
         fn, items = operator.methodcaller("migrate"), (Shot() for SETTINGS["frequency"] in range(COUNT))
     """,
+    "global that a yielded method reads": """
+        class Net:
+            def predict(self):
+                return [scale]
+        def sweep():
+            global scale
+            for scale in range(COUNT):
+                yield Net().predict
+        fn, items = lambda method: method(), sweep()
+    """,
+    "global that a method reads, which only a library calls": """
+        import json
+        SETTINGS = {}
+        class Encoder(json.JSONEncoder):
+            def default(self, _):
+                return SETTINGS["scale"]
+        fn, items = lambda each: [each.encode(...)], (Encoder() for SETTINGS["scale"] in range(COUNT))
+    """,
+    "global that an item names": """
+        def sweep():
+            global GAIN
+            for GAIN in range(COUNT):
+                yield "gain".upper()
+        fn, items = lambda name: [globals()[name]], sweep()
+    """,
     "global that a yielded function reads": """
         def wavelets():
             global frequency

@@ -13,7 +13,7 @@ site = pathlib.Path("site-packages").absolute()
 for name in "__init__", "bold":
     (site / f"styles/{{name}}.py").write_text({MODULE!r})
 sys.path.append(str(site))
-os.environ["PYTHONPATH"] = str(site)
+os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), str(site)]))
 del os.environ["TREEFOLD_CLUSTER"]
 import styles.bold
 """

@@ -41,6 +41,10 @@ PROGRAMS = {
         datum, TEXT = 3, "I(np.abs(x - datum)) - 1"
         fn = lambda i: float(patsy.dmatrix(TEXT, {"x": np.arange(i + 1)}).sum())
     """,
+    "first folder of the search path": """
+        fn = lambda i: os.path.exists(os.path.join(sys.path[0], "corrections.txt"))
+        # file: corrections.txt
+    """,
     "resource of a namespace package": """
         import importlib.resources
         fn = lambda i: int(importlib.resources.files("gains").joinpath("gain.txt").read_text())

@@ -1,6 +1,5 @@
 """Whether the job's code may read a variable that the iterator has changed. It goes by the names in the code."""
 
-import gc
 import inspect
 import operator
 import re
@@ -10,7 +9,9 @@ from typing import Any
 
 from treefold._pack.reach import Reach
 from treefold._pack.variables import nearest_objects
+from treefold._python.iterators import is_a_generators
 from treefold._python.mentions import mentions
+from treefold._python.objects import referents
 
 _BUILDING = ("__init__", "__new__", "__post_init__")
 _ITERATING = ("__iter__", "__next__")
@@ -34,7 +35,8 @@ class NamesInUse:
         waiting = {code for _, code in reach.visited if _is_drawing(code)}
         self.mapping = _names_in(code for _, code in reach.visited if code not in waiting)
         self._drawing = _names_in(waiting)
-        self._classes, self._iterated = reach.classes, {*map(_class_name, iterators)}
+        self._named_anywhere = self.mapping | self._drawing | _names_in(iterators)
+        self._classes, self._originals, self._iterators, self._items = reach.classes, reach.originals, iterators, items
         self._renamed = {
             kind for name, leaf in leaves for kind in _classes_in(leaf) if name.rpartition(".")[2] != kind.__name__
         }
@@ -49,6 +51,32 @@ class NamesInUse:
     def is_only_the_iterators(self, name: str) -> bool:
         return name in self._drawing and name not in self.mapping and self.mapping.isdisjoint(_READ_ALL)
 
+    def items_may_read(self, variable: str, fns_names: set[str], fns_leaves: Iterable[Any]) -> bool:
+        """False if only the iterator calls the methods that name it, such as those that read an item from its file."""
+        named, waiting = {*fns_names}, dict[types.FunctionType, set[str]]()
+        for part in fns_leaves:
+            if type(part) in (operator.attrgetter, operator.methodcaller):
+                named.update(re.findall(r"\w+", repr(part))[2:])
+        for kind in self._classes:
+            for name, member in (each for base in kind.__mro__ if base in self._classes for each in vars(base).items()):
+                if type(member := getattr(member, "__func__", member)) is types.FunctionType:
+                    waiting.setdefault(member, set()).update([name, kind.__name__] if name in _BUILDING else [name])
+        called = [each for each in self._originals.values() if type(each) is types.FunctionType and each not in waiting]
+        called += (each for each, names in waiting.items() if self._is_called_unnamed(each.__code__, names))
+        while True:
+            codes = [each.__code__ for each in called]
+            named |= _names_in(codes).union(*(code.co_varnames for code in codes))
+            if not (called := [each for each, names in waiting.items() if not named.isdisjoint(names)]):
+                return not named.isdisjoint([*variable.split("."), *_READ_ANY])
+            waiting = {each: names for each, names in waiting.items() if each not in called}
+
+    def _is_called_unnamed(self, method: types.CodeType, names: set[str]) -> bool:
+        """By Python, by whoever gets it as an item, or, if no code of the user's names it, by a library."""
+        if method in self._iterators or not names.isdisjoint(_BUILDING):
+            return False
+        is_special = any(name.startswith("__") and name.endswith("__") for name in names)
+        return is_special or method in self._items or names.isdisjoint(self._named_anywhere)
+
     def _may_be_called(self, code: types.CodeType) -> bool:
         if code.co_name == "__init__":
             return any(
@@ -56,7 +84,7 @@ class NamesInUse:
                 for kind in self._built_by(code)
             )
         if code.co_name in _ITERATING:
-            return _class_name(code) not in self._iterated
+            return _class_name(code) not in map(_class_name, self._iterators)
         return code.co_name in self.mapping or not (_class_name(code) or code.co_name in self._drawing)
 
     def _built_by(self, code: types.CodeType) -> list[type]:
@@ -64,31 +92,11 @@ class NamesInUse:
         return [kind for kind, each in builders if each and getattr(inspect.unwrap(each), "__code__", None) is code]
 
 
-def items_may_read(variable: str, reach: Reach, fns_names: set[str], fns_leaves: Iterable[Any]) -> bool:
-    """False if only methods that nothing calls name it, such as those that read an item from its file."""
-    named = {*fns_names}
-    for part in fns_leaves:
-        if type(part) in (operator.attrgetter, operator.methodcaller):
-            named.update(re.findall(r"\w+", repr(part))[2:])
-    waiting: dict[types.FunctionType, set[str]] = {}
-    for kind in reach.classes:
-        for name, member in (each for base in kind.__mro__ if base in reach.classes for each in vars(base).items()):
-            if type(member := getattr(member, "__func__", member)) is types.FunctionType:
-                waiting.setdefault(member, set()).update([name, kind.__name__] if name in _BUILDING else [name])
-    called = [each for each in reach.originals.values() if type(each) is types.FunctionType and each not in waiting]
-    called += (each for each, names in waiting.items() if any(map(_is_special, names)))
-    while True:
-        named |= _names_in(each.__code__ for each in called).union(*(each.__code__.co_varnames for each in called))
-        if not (called := [each for each, names in waiting.items() if not named.isdisjoint(names)]):
-            return not named.isdisjoint([*variable.split("."), *_READ_ANY])
-        waiting = {each: names for each, names in waiting.items() if each not in called}
-
-
 def _classes_in(value: Any) -> list[type]:
     """Itself, or those of a small table."""
     near = nearest_objects([value], _MOST_LOOKED_AT)
     tables = (each for each in near if type(each) in (dict, list, tuple) and len(each) <= _MOST_LOOKED_AT)
-    return [each for each in (value, *gc.get_referents(*tables)) if issubclass(type(each), type)]
+    return [each for each in (value, *referents(*tables)) if issubclass(type(each), type)]
 
 
 def _names_in(codes: Iterable[types.CodeType]) -> set[str]:
@@ -96,13 +104,9 @@ def _names_in(codes: Iterable[types.CodeType]) -> set[str]:
 
 
 def _is_drawing(code: types.CodeType) -> bool:
-    return bool(code.co_flags & inspect.CO_GENERATOR) or code.co_name in ("__init__", *_ITERATING)
+    return is_a_generators(code) or code.co_name in ("__init__", *_ITERATING)
 
 
 def _class_name(code: types.CodeType) -> str:
     """Empty for a function."""
     return "" if (outer := code.co_qualname.rpartition(".")[0]).endswith("<locals>") else outer
-
-
-def _is_special(name: str) -> bool:
-    return name.startswith("__") and name.endswith("__") and name not in _BUILDING

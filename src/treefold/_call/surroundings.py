@@ -12,13 +12,14 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-from treefold._call.reading import NamesInUse, items_may_read
+from treefold._call.reading import NamesInUse
 from treefold._call.small_containers import SmallContainers
 from treefold._errors import InputChanged
 from treefold._file_stamps import opened, times_at
 from treefold._pack.code import Shipment
 from treefold._pack.mapped_files import place_in_its_file, watch_writes
 from treefold._pack.packages import is_library_module
+from treefold._pack.reach import label
 from treefold._pack.settings import capture_settings, capture_variables
 from treefold._pack.variables import Variables, changes, leaves, take_marks
 from treefold._python.mentions import mentions
@@ -40,6 +41,8 @@ class Surroundings:
     def __init__(self, code: dict[str, Any], iterators: set[types.CodeType]) -> None:
         """`code` is `fn` and `op`, by name, and `iterators` the iterator's code."""
         self._code, self._iterators, self._shipment = code, iterators, Shipment()
+        self._assigned_anywhere = {name for each in iterators for name in mentions(each).assigned}
+        self._set_by_iterator = {name.removesuffix("[") for name in self._assigned_anywhere}
         self._check_bytes, self._checks, self._check_at = _LEAST_CHECK_BYTES, 0, 0
         self._known_code: set[Any] = set()
         self._add(code)
@@ -99,20 +102,28 @@ class Surroundings:
         pickled_bytes = sum(map(len, frames)) + self._shipment.table_bytes - table_bytes
         self._check_bytes += sum(layout.sizes) + PICKLING_COST * pickled_bytes
         self._in_use = NamesInUse(self._shipment.reach, self._leaves(), self._iterators, self._known_code)
-        assigned = (name for code in self._iterators for name in mentions(code).assigned)
-        self._assigned = {name for name in assigned if name.removesuffix("[") in self._in_use.mapping}
+        self._assigned = {name for name in self._assigned_anywhere if name.removesuffix("[") in self._in_use.mapping}
 
     def _leaves(self) -> Iterator[tuple[str, Any]]:
         return (leaf for each in self._variables() for leaf in leaves(*each, ()))
 
     def _variables(self) -> Variables:
-        return [*self._code.items(), *self._shipment.reach.variables()]
+        """With the globals that the iterator assigns where the job's code may look up any name."""
+        reach = self._shipment.reach
+        by_name = [space for space, code in reach.visited if mentions(code).reads_globals_by_name]
+        unnamed = (
+            (label(space, name), reach.spaces[space].get(name))
+            for space in dict.fromkeys([*reach.as_objects, *by_name])
+            for name in sorted(self._set_by_iterator & reach.spaces[space].keys())
+            if (space, name) not in reach.sent
+        )
+        return [*self._code.items(), *reach.variables(), *unnamed]
 
     def _check_variables(self) -> None:
         fns_variables, fns_names = self._fns_own
         for name in changes(self._marks, take_marks(self._variables())):
             fns_leaves = (part for each in self._code.items() for _, part in leaves(*each, ()))
-            is_read = name in fns_variables or items_may_read(name, self._shipment.reach, fns_names, fns_leaves)
+            is_read = name in fns_variables or self._in_use.items_may_read(name, fns_names, fns_leaves)
             if is_read and not self._in_use.is_only_the_iterators(name.rpartition(".")[2]):
                 raise InputChanged(f"the iterator changed `{name}`, which fn uses. {_ADVICE}")
 

@@ -1,7 +1,6 @@
 """One call from its entry to its report: its deadline, and what is cleaned up however it ends."""
 
 import contextlib
-import gc
 import os
 import threading
 import time
@@ -11,6 +10,7 @@ from typing import Any, TypeVar
 
 from .. import _worker
 from .._pack.moment import InThread
+from .._python.collector import resuming_collections
 from .._python.frames import without_our_frames
 from .._report.report import Report
 from .._waiting import Readers
@@ -67,7 +67,7 @@ class Call:
         """Drops what refers to the inputs."""
 
     def run(self, work: Callable[["Call"], Result]) -> Result:
-        is_going_on, was_collecting = False, gc.isenabled()
+        is_going_on, resume_collections = False, resuming_collections()
         try:
             self.report_file = None if _worker.inside else next_report_file()
             if self._timeout is not None:
@@ -78,8 +78,7 @@ class Call:
             is_going_on = self.is_submitted and not self.job._reporter.done()
             return result
         except BaseException as error:
-            if was_collecting:  # Ctrl-C may have come just as it was held off.
-                gc.enable()
+            resume_collections()
             is_going_on, self.job._reporter.error = False, describe_error(error)
             without_our_frames(error)
             raise

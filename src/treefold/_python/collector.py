@@ -69,6 +69,11 @@ def no_collections() -> Iterator[None]:
         gc.enable()
 
 
+def resuming_collections() -> Callable[[], None]:
+    """What turns the collector on, if it is on now. Ctrl-C may come just as `no_collections` begins or ends."""
+    return gc.enable if gc.isenabled() else lambda: None
+
+
 class _MallocCounts(ctypes.Structure):
     _fields_ = (("counts", (ctypes.c_size_t if _IS_WIDE else ctypes.c_uint) * 10),)
 

@@ -3,6 +3,7 @@
 import collections
 import dis
 import gc
+import inspect
 import itertools
 import re
 import types
@@ -47,6 +48,10 @@ def runs_no_code(iterator: Any) -> bool:
     return type(iterator) in _READERS
 
 
+def is_a_generators(code: types.CodeType) -> bool:
+    return bool(code.co_flags & inspect.CO_GENERATOR)
+
+
 def names_in(iterator: Any) -> tuple[str, ...]:
     """The globals and attributes that a generator's own code names."""
     return iterator.gi_code.co_names if type(iterator) is types.GeneratorType else ()
@@ -63,7 +68,7 @@ def code_of(iterator: Any) -> set[types.CodeType]:
             code, names = each.gi_code, each.gi_frame.f_globals
             held = (*each.gi_frame.f_locals.values(), *gc.get_referents(each))
             pending += (part for part in held if isinstance(part, Iterator))
-        elif type(each) is types.FunctionType:
+        elif type(each) in (types.FunctionType, types.MethodType) and hasattr(each, "__code__"):
             code, names = each.__code__, each.__globals__
             pending += filter(None, [vars(each).get("__wrapped__")])
         else:

@@ -1,7 +1,7 @@
 """A node's copy of a folder that the caller imports from may be stale, or another account's."""
 
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from importlib import machinery
 from types import ModuleType
 
@@ -18,10 +18,10 @@ class CallersFolders:
     def __init__(self, caller_has: Callable[[str], bool]) -> None:
         self._caller_has, self._folders = caller_has, set[str]()
 
-    def add_to_search_path(self, folders: Iterable[str]) -> None:
-        """Those that it has already are the node's own."""
+    def add_to_search_path(self, folders: Sequence[str]) -> None:
+        """Those that it has already are the node's own. Programs take the first for their script's folder."""
         self.add(new := [each for each in dict.fromkeys(folders) if each not in sys.path])
-        sys.path += new
+        sys.path[:] = dict.fromkeys([*folders[:1], *sys.path, *new])
 
     def add(self, folders: Iterable[str]) -> None:
         if self._finder_for not in sys.path_hooks:
