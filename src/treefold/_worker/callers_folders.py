@@ -4,6 +4,7 @@ import sys
 from collections.abc import Callable, Iterable, Sequence
 from importlib import machinery
 from types import ModuleType
+from typing import Any
 
 _LOADERS = (
     (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
@@ -19,9 +20,12 @@ class CallersFolders:
         self._caller_has, self._folders = caller_has, set[str]()
 
     def add_to_search_path(self, folders: Sequence[str]) -> None:
-        """Those that it has already are the node's own. Programs take the first for their script's folder."""
+        """Those that it has already are the node's own."""
         self.add(new := [each for each in dict.fromkeys(folders) if each not in sys.path])
-        sys.path[:] = dict.fromkeys([*folders[:1], *sys.path, *new])
+        if not isinstance(sys.path, _SearchPath):
+            sys.path = _SearchPath(sys.path)
+        sys.path.extend(new)
+        sys.path.callers_first = dict(zip(sys.path, folders[:1], strict=False))
 
     def add(self, folders: Iterable[str]) -> None:
         if self._finder_for not in sys.path_hooks:
@@ -34,6 +38,20 @@ class CallersFolders:
         if folder not in self._folders:
             raise ImportError
         return _Finder(folder, self._caller_has)
+
+
+class _SearchPath(list[str]):
+    """Imports search the node's own folders first. But programs take `sys.path[0]` for their script's folder."""
+
+    callers_first: dict[str, str]
+    """By the node's first folder, so that one which the program has put before that is left alone."""
+
+    def __getitem__(self, place: Any) -> Any:
+        found = super().__getitem__(place)
+        return self.callers_first.get(found, found) if place == 0 else found
+
+    def __reduce__(self) -> Any:
+        return list, ([*self],)
 
 
 class _Finder(machinery.FileFinder):
