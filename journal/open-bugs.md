@@ -20,3 +20,12 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Add small arrays to `SmallContainers`, and protect the pages of large ones. |
 | `list_that_two_partials_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md). |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
+| `kernels_that_call_each_other_see_a_later_array` | A new compilation of one would call the old other, and so always differ. A stencil's versions are not listed either. | Copy the whole cycle. |
+| `alias_inside_a_library_is_ignored` | Only the user's code, and what the job's code names, is taken for a patch. | Compare the names of all of a library's functions with a worker's. Libraries rebind their own on first use, so that would refuse right programs. |
+| `fn_leaves_a_count_in_a_library` | A library's globals are not watched. | Watch those that the job's code both reads and assigns. A shim such as `np.float = float` must stay allowed. |
+| `librarys_cache_serves_a_later_job` | Only libraries with a `forget` are emptied, and [emptying all was rejected](bugs/libraries-caches-outlived-the-job.md). | A new worker for each job, at the cost of its imports. |
+| `task_that_fills_a_cache_changes_its_value` | Such a cache tells nobody of a fill, so its value is first marked at the task's end. | Wrap the function that it calls. |
+| `compiled_code_shares_a_cached_work_file`, `program_writes_an_output_under_a_cached_path` | `made_up` goes by Python's audit events and by the names in the caller's folder. | Use the tracer's list of what was written. |
+| `setstate_reads_the_global_that_holds_it` | The global is assigned only when its object has loaded. | Remove the import's value first, so that the read raises. |
+| `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members. | Send every class of a loaded module that has a library's base. |
+| `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. | Fetch it, at the cost of sending what `fn` may never read. |

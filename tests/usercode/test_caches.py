@@ -11,6 +11,7 @@ import os
 import secrets
 import shutil
 import subprocess
+import sys
 import sysconfig
 import tempfile
 import threading
@@ -367,6 +368,7 @@ def test_a_kernel_that_was_compiled_under_an_assigned_global_is_not_kept(one_wor
     assert one_worker.map_reduce(bands.scaled, max, [2]) == 2
 
 
+STORED = "@numba.njit('i8(i8)', cache=True)\ndef scaled(x): return x * ORDER"
 KERNELS = """
     import numba, numpy as np, constants
     ORDER, WEIGHTS = 1, np.ones(3)
@@ -376,6 +378,27 @@ KERNELS = """
     callback = numba.cfunc("f8(f8)")(lambda x: x * ORDER)
     weighted = numba.njit("f8(f8)")(lambda x: x * WEIGHTS[0])
     of_a_module = numba.njit("f8(f8)")(lambda x: x * constants.ORDER)
+
+    weighted_ufunc = numba.vectorize(["f8(f8)"])(lambda x: x * WEIGHTS[0])
+    weighted_callback = numba.cfunc("f8(f8)")(lambda x: x * WEIGHTS[0])
+
+    @numba.experimental.jitclass([("x", numba.float64)])
+    class Source:
+        def __init__(self, x):
+            self.x = x * WEIGHTS[0]
+
+    def of_a_class(x):
+        return Source(x).x
+
+    @numba.njit("f8(f8)")
+    def descending(x):
+        return 2 * WEIGHTS[0] if x < 1 else descending(x - 1)
+
+    @numba.njit("f8(f8)")
+    def with_objects(x):
+        with numba.objmode(y="f8"):
+            y = float(x)
+        return y * WEIGHTS[0]
 
     @numba.njit("f8(f8)")
     def recursive(x):
@@ -418,6 +441,43 @@ def test_so_is_one_whose_array_or_modules_attribute_changed_before_any_job(one_w
             one_worker.map_reduce(kernel, max, [2.0])
         kernel.recompile()
         assert one_worker.map_reduce(kernel, max, [2.0]) == 6
+
+
+@pytest.mark.parametrize("name", ["weighted_ufunc", "weighted_callback", "descending", "with_objects", "of_a_class"])
+def test_so_is_a_kernel_of_any_other_kind(one_worker, write_module, name):
+    pytest.importorskip("numba")
+    write_module("constants.py", "ORDER = 1")
+    write_module("compiled.py", KERNELS)
+    compiled = importlib.import_module("compiled")
+    kernel = getattr(compiled, name)
+    kernel(2.0)
+    compiled.WEIGHTS[0] = 3
+    with pytest.raises(treefold.NotSerializable, match="compiled when `WEIGHTS` had"):
+        one_worker.map_reduce(lambda x: kernel(x), max, [2.0])
+    compiled.WEIGHTS[0] = 1
+    assert one_worker.map_reduce(lambda x: kernel(x), max, [2.0]) == 2
+
+
+def test_so_is_one_that_the_disk_has_from_another_run(one_worker, write_module, monkeypatch):
+    pytest.importorskip("numba")
+    monkeypatch.setenv("ORDER", "1")
+    write_module("stored.py", "import numba, os\nORDER = int(os.environ['ORDER'])\n" + STORED)
+    stored = importlib.import_module("stored")
+    assert stored.scaled(2) == 2
+    assert one_worker.map_reduce(importlib.reload(stored).scaled, max, [2]) == 2
+    monkeypatch.setenv("ORDER", "3")
+    with pytest.raises(treefold.NotSerializable, match="compiled when `ORDER` had"):
+        one_worker.map_reduce(importlib.reload(stored).scaled, max, [2])
+
+
+def test_a_parallel_ufunc_that_no_module_has_is_refused_with_a_remedy(one_worker, monkeypatch):
+    def successor(x):
+        return x + 1
+
+    ufunc = pytest.importorskip("numba").vectorize(["f8(f8)"], target="parallel")(successor)
+    monkeypatch.setattr(sys.modules["__main__"], "successor", ufunc, raising=False)
+    with pytest.raises(treefold.NotSerializable, match=r'target="parallel". Define it in a module'):
+        one_worker.map_reduce(lambda x: ufunc(x), max, [2.0])
 
 
 def test_a_context_variable_has_the_callers_value_and_its_own_default(one_worker):

@@ -3,6 +3,7 @@
 import _bisect
 import importlib
 import importlib.metadata
+import importlib.util
 import itertools
 import operator
 import os
@@ -16,6 +17,7 @@ import pytest
 
 import treefold
 from treefold._machine import build_of
+from treefold._pack.packages import is_user_spec
 
 
 def each(cluster, fn):
@@ -338,3 +340,10 @@ def test_requirements_name_the_libraries_that_functions_and_items_use(packed):
     assert requirements.keys() - {"numpy"} == {"pandas", "scipy", "python-dateutil"}
     assert requirements["pandas"] == build_of(importlib.metadata.distribution("pandas"))
     assert requirements["pandas"].startswith(pd.__version__)
+
+
+def test_a_librarys_module_may_have_its_packages_name(tmp_path):
+    (info := tmp_path / "tiles-1.0.dist-info").mkdir()
+    (info / "METADATA").write_text("Metadata-Version: 2.1\nName: tiles\nVersion: 1.0\n")
+    (info / "RECORD").write_text("tiles/__init__.py,,\ntiles/tiles.py,,\n")
+    assert not is_user_spec(importlib.util.spec_from_file_location("tiles.tiles", tmp_path / "tiles/tiles.py"))

@@ -5,6 +5,7 @@ import importlib
 import re
 import secrets
 import sys
+import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -12,6 +13,7 @@ from treefold._libraries.row import Recipe, WorkerFacts
 
 _OTHER_NUMBA_MODULES = ("numba.stencils.stencil", "numba.core.ccallback", "numba.experimental.jitclass.base")
 _NUMBA_COPIES_BYTES = 10**6
+_NO_PART_OF_THE_CODE = re.compile(r"^[;!]|^attributes |NumbaEnv|@numba_unpickle|^@\S*\.const\.pickle")
 
 
 def _source_stamp(kernel: Any) -> object:
@@ -49,8 +51,8 @@ def _typed_list(kind: Any, item_type: Any, items: list[Any]) -> Any:
 def reduce_typed_dict(values: Any) -> Any:
     if not values._typed:
         return type(values), ()
-    types = values._dict_type.key_type, values._dict_type.value_type
-    return type(values).empty, types, None, None, iter([*values.items()])
+    kinds = values._dict_type.key_type, values._dict_type.value_type
+    return type(values).empty, kinds, None, None, iter([*values.items()])
 
 
 def may_hold_an_address(reached: Iterable[Any], arrays: list[Any]) -> bool:
@@ -68,13 +70,28 @@ def cannot_gain_loops(kernel: Any) -> bool:
     return bool(getattr(kernel, "_frozen", True))
 
 
+def _versions_of(kernel: Any) -> list[tuple[Any, Any]]:
+    """Each with its dispatcher."""
+    if type(kernel).__name__ == "JitClassType":
+        kind = kernel.class_type
+        accessors = [each for both in kind.jit_props.values() for each in both.values()]
+        dispatchers = [*kind.jit_methods.values(), *kind.jit_static_methods.values(), *accessors]
+    else:
+        builder = getattr(kernel, "gufunc_builder", None)
+        dispatchers = [getattr(builder, "nb_func", None) or getattr(kernel, "_dispatcher", kernel)]
+    return [(each, version) for each in dispatchers for version in list(getattr(each, "overloads", {}).values())]
+
+
+def is_from_the_disk(library: Any) -> bool:
+    """Such a version has recorded no globals."""
+    return bool(getattr(library, "_disable_inspection", False))
+
+
 def numbas_compiled_versions(kernel: Any) -> Iterator[tuple[Any, Any, dict[str, list[Any]]]]:
     if type(kernel).__name__ == "CFunc":
         yield kernel._pyfunc, kernel._library, {}
         return
-    builder = getattr(kernel, "gufunc_builder", None)
-    dispatcher = getattr(builder, "nb_func", None) or getattr(kernel, "_dispatcher", kernel)
-    for version in list(getattr(dispatcher, "overloads", {}).values()):
+    for dispatcher, version in _versions_of(kernel):
         recorded: dict[str, list[Any]] = {}
         blocks = getattr(version.type_annotation, "blocks", {})  # One from the cache on disk has none.
         loops = getattr((version.metadata or {}).get("parfor_diagnostics"), "hoist_info", {}).values()
@@ -87,31 +104,42 @@ def numbas_compiled_versions(kernel: Any) -> Iterator[tuple[Any, Any, dict[str, 
 
 def compiles_otherwise_now(kernel: Any, library: Any) -> bool:
     """Whether a version's code differs from what two new compilations agree on. False where that cannot be told."""
-    if type(kernel).__name__ != "CPUDispatcher":
-        return False
-    version = next(each for each in kernel.overloads.values() if each.library is library)
-    if not hasattr(version.type_annotation, "blocks") or version.objectmode:  # One from the cache on disk has none.
-        return False
-
-    def compile_again() -> list[str]:
-        new = sys.modules["numba"].jit(locals=kernel.locals, **inherited | kernel.targetoptions)(kernel.py_func)
-        new.compile(version.signature)
-        (again,) = new.overloads.values()
-        return _code_of(again.library if again.fndesc.abi_tags == version.fndesc.abi_tags else library)
-
     with contextlib.suppress(Exception):  # A worker's compilation will say why.
-        # A kernel takes some options from the one that first calls it. The tags show whether all are the same.
-        context = version.target_context
-        inherited = {"fastmath": context.fastmath} if context.fastmath else {}
-        inherited |= {} if context.error_model.raise_on_fp_zero_division else {"error_model": "numpy"}
-        return _code_of(library) != (now := compile_again()) and now == compile_again()
+        now = _code_of(_compile_again(kernel, library))
+        return _code_of(library) != now and now == _code_of(_compile_again(kernel, library))
     return False
 
 
+def _compile_again(kernel: Any, library: Any) -> Any:
+    """It gives `library` itself if the version's options cannot be had."""
+    if type(kernel).__name__ == "CFunc":
+        return _new_other_numba_kernel("CFunc", *_other_numba_parts("CFunc", kernel))._library
+    old, version = next(each for each in _versions_of(kernel) if each[1].library is library)
+    if version.objectmode:
+        return library
+    function, held = old.py_func, dict(old.py_func.__globals__)
+    function = types.FunctionType(function.__code__, held, None, function.__defaults__, function.__closure__)
+    if type(old).__name__ == "CPUDispatcher":
+        # A kernel takes some options from the one that first calls it. The tags show whether all are the same.
+        context = version.target_context
+        inherited = {"fastmath": context.fastmath} if context.fastmath else {}
+        if context.error_model and not context.error_model.raise_on_fp_zero_division:
+            inherited["error_model"] = "numpy"
+        new = sys.modules["numba"].jit(locals=old.locals, **inherited | old.targetoptions)(function)
+        held |= {name: new for name, value in held.items() if value is old}  # It may call itself.
+        with sys.modules["numba.core.typeinfer"].register_dispatcher(new):
+            new.compile(version.signature)
+    else:
+        (new := type(old)(function, old.locals, old.targetoptions)).compile(version.signature)
+    (again,) = new.overloads.values()
+    return again.library if again.fndesc.abi_tags == version.fndesc.abi_tags else library
+
+
 def _code_of(library: Any) -> list[str]:
-    """Without its names, which are numbered."""
-    lines = (line for line in library.get_llvm_str().splitlines() if "NumbaEnv" not in line and line[:1] != ";")
-    return sorted(re.sub(r'[@%!](?:"[^"]*"|[\w.$-]+)|^[\w.$-]+:.*', "", line) for line in lines)
+    """Without its names, which are numbered, and its pickles. One from the cache on disk has only this form of it."""
+    text = str(library._get_module_for_linking())
+    lines = (line for line in text.splitlines() if not _NO_PART_OF_THE_CODE.search(line))
+    return sorted(re.sub(r'[@%!#](?:"[^"]*"|[\w.$-]+)|^[\w.$-]+:.*', "", line) for line in lines)
 
 
 def _assigned_in(blocks: Iterable[Any]) -> Iterator[Any]:

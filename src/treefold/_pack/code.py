@@ -28,8 +28,8 @@ from treefold._pack.bundles import LEAST_ARRAYS, Bundles
 from treefold._pack.hooks import has_hooks, in_order, reducers_in_reach
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.kept_hashes import hash_fields
-from treefold._pack.kernels import refuse_to_trace, stale_signatures, stale_trace, why_stale
-from treefold._pack.left_behind import Culprit, culprits, refusal, reopener_for, stand_in
+from treefold._pack.kernels import is_a_parallel_ufunc, refuse_to_trace, stale_signatures, stale_trace, why_stale
+from treefold._pack.left_behind import Culprit, culprits, global_holding, refusal, reopener_for, stand_in
 from treefold._pack.members import base_of, has_a_reloaded_base
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, requirements
@@ -192,6 +192,8 @@ class InputPickler(Pickler):
             return base_of, self.reach.unnamed_bases[kind]
         if not (is_user_module(kind.__module__) and is_importable(kind)) and (recipe := caches.recipe_of(kind)):
             return self.reduce_cache(kind, recipe)
+        if self._shipment and not self._shipment.is_stamp and (why := why_stale(kind)):  # a module's `jitclass`
+            return receive, ("unavailable", why)
         if (
             is_user_module(kind.__module__)
             and is_importable(kind)
@@ -246,6 +248,13 @@ class InputPickler(Pickler):
             if not (is_library_module(type(obj).__module__) or module_space(globals_of(obj))):  # It has methods.
                 return types.ModuleType.__new__, (type(obj),), globals_of(obj), None, None, set_attributes
             return receive, ("module", self.reach.add_space(globals_of(obj), as_object=True))
+        if is_a_parallel_ufunc(obj) and not (
+            global_holding(obj, is_user_module) or global_holding(obj, is_library_module)
+        ):
+            raise TypeError(
+                'numba keeps no function for a ufunc with target="parallel". Define it in a module, or leave out the '
+                "target, since a worker has one thread."
+            )
         if callable(obj) and isinstance(module := getattr(obj, "__module__", None), str) and module != SCRIPT:
             self.reach.add_module(module)
         kind: Any = type(obj)

@@ -10,14 +10,14 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.jax import Traced, check_before_tracing, digest_of_trace, was_compiled_with_other_arrays
-from treefold._libraries.numba import compiles_otherwise_now, is_copied_in
+from treefold._libraries.numba import compiles_otherwise_now, is_copied_in, is_from_the_disk
 from treefold._libraries.table import row_of
 from treefold._pack.caches import recipe_of
 from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot, keep_in_memory
 from treefold._pack.variables import named_parts
 from treefold._python.mentions import mentions
-from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, walk
+from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, referents, walk
 
 Signature = tuple[str, dict[int, int]]
 """That of a trace, and the tokens of its static arguments that compare by identity, by their places."""
@@ -34,8 +34,8 @@ def why_stale(kernel: Any) -> str:
     for function, version, recorded in versions_of(kernel) if versions_of else ():
         now = {name: (value, _digest(value)) for name, value in _constants(function) if value is not kernel}
         if version not in _first_seen:
-            unrecorded = [name for name, (value, _) in now.items() if "." in name or _is_a_copied_array(value)]
-            if unrecorded and not _calls_itself(kernel) and compiles_otherwise_now(kernel, version):
+            unrecorded = [name for name, (value, _) in now.items() if _is_unrecorded(name, value, version)]
+            if unrecorded and not _is_called_back(kernel) and compiles_otherwise_now(kernel, version):
                 return _stale(function, "` or `".join(unrecorded[:5]))
         first = _first_seen.setdefault(version, now)
         for name, (value, digest) in now.items():
@@ -48,21 +48,32 @@ def why_stale(kernel: Any) -> str:
 def _stale(function: types.FunctionType, name: str) -> str:
     return (
         f"`{function.__name__}` was compiled when `{name}` had another value, and keeps that one, while a "
-        "worker would compile it with today's. Pass it as an argument, or call the kernel's `recompile()`."
+        "worker would compile it with today's. Pass it as an argument, define the kernel again, or call its "
+        "`recompile()`."
     )
 
 
-def _calls_itself(kernel: Any) -> bool:
-    """A new compilation would call the old one, and so differ."""
+def _is_called_back(kernel: Any) -> bool:
+    """By another kernel or through a closure. A new compilation would call the old one, and so differ."""
 
     def named_by(each: Any) -> list[Any]:
-        return [value for _, value in _constants(each.py_func)] if hasattr(each, "py_func") else []
+        if not hasattr(each, "py_func"):
+            return []
+        cells = each.py_func.__code__.co_freevars
+        return [value for name, value in _constants(each.py_func) if value is not each or name in cells]
 
     return any(each is kernel for each in walk(named_by(kernel), named_by))
 
 
-def _is_a_copied_array(value: Any) -> bool:
-    return isinstance(value, np.ndarray) and is_copied_in(value)
+def _is_unrecorded(name: str, value: Any, version: Any) -> bool:
+    if isinstance(value, np.ndarray):
+        return "." in name or is_copied_in(value)
+    return "." in name or (is_from_the_disk(version) and not callable(value))
+
+
+def is_a_parallel_ufunc(obj: Any) -> bool:
+    """numba makes a plain ufunc of it, and drops its function."""
+    return type(obj) is np.ufunc and any(type(each).__name__ == "_UFuncCleaner" for each in referents(obj))
 
 
 def stale_signatures(function: Any, traces: list[Traced]) -> list[Signature]:

@@ -89,14 +89,12 @@ def steps_in(value: Any) -> list[tuple[str, Any]]:
 def culprits(suspect: Culprit, failure: Callable[[Any], str], seen: set[int]) -> Iterator[Culprit]:
     """The smallest parts of `suspect.value` for which `failure` gives a reason. `suspect` itself has one."""
     seen.add(id(suspect.value))
-    if not suspect.is_a_modules and _global_holding(suspect.value, is_user_module):
+    if not suspect.is_a_modules and global_holding(suspect.value, is_user_module):
         suspect = suspect._replace(is_a_modules=True)
     tried = ((step, part, failure(part)) for step, part in steps_in(suspect.value) if type(part) not in ATOMS)
     # The holder of a part that has been left behind meanwhile may no longer fail.
     if not (failing := [each for each in tried if each[2]]) and (not suspect.holders or failure(suspect.value)):
-        yield suspect._replace(
-            place=_global_holding(suspect.value, is_library_module) or _compiled_place(suspect.value)
-        )
+        yield suspect._replace(place=global_holding(suspect.value, is_library_module) or _compiled_place(suspect.value))
     for step, part, reason in failing:
         if id(part) not in seen:
             name, holders = extend_name(suspect.name, step), (*suspect.holders, suspect.value)
@@ -114,7 +112,7 @@ def _compiled_place(value: Any) -> tuple[str, str] | None:
     return None
 
 
-def _global_holding(value: Any, is_wanted: Callable[[str], bool]) -> tuple[str, str] | None:
+def global_holding(value: Any, is_wanted: Callable[[str], bool]) -> tuple[str, str] | None:
     for module in filter(is_wanted, list(sys.modules)):
         held: Mapping[str, Any] = globals_of(sys.modules[module])
         if id(value) in map(id, held.values()):

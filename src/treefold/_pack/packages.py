@@ -88,7 +88,9 @@ def _is_user_path(name: str, path: str) -> bool:
     if folder_of_site := re.match(r".*/(site|dist)-packages(?=/)", path):
         return top in _installed_in(folder_of_site[0], own=True)
     # `pip install --target` and environment modules put libraries in folders of any name.
-    folder = re.sub(rf"(.*)/{re.escape(top)}\b.*", r"\1", path)
+    # The whole name comes first, since a package may have a module of its own name.
+    places = (re.match(rf"(.*)/{re.escape(each)}\b", path) for each in (name.replace(".", "/"), top))
+    folder = next((place[1] for place in places if place), path)
     return not path.startswith(_STANDARD_LIBRARY) and top not in _installed_in(folder, own=False)
 
 
