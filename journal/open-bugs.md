@@ -29,3 +29,4 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `setstate_reads_the_global_that_holds_it` | The global is assigned only when its object has loaded. | Remove the import's value first, so that the read raises. |
 | `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members. | Send every class of a loaded module that has a library's base. |
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. | Fetch it, at the cost of sending what `fn` may never read. |
+| `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |

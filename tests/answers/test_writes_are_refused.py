@@ -161,6 +161,12 @@ WRITES = {
         "norm`",
         None,
     ),
+    "archive in memory": (
+        "import io, zipfile\nown = functools.cache(lambda: zipfile.ZipFile(io.BytesIO(), 'w'))\n"
+        "fn = lambda i: own().writestr(str(i), '') or len(own().namelist())",
+        "`<lambda>` has cached",
+        None,
+    ),
     "environment variable": (
         "def fn(i):\n    os.environ['LAST_SHOT'], last = str(i), os.getenv('LAST_SHOT', '0')\n    return int(last)",
         "`LAST_SHOT` changed in os.environ.*put the old value back",
@@ -496,6 +502,40 @@ READS = {
         import obspy.taup
         model = obspy.taup.TauPyModel()
         reads = [lambda i: model.get_travel_times(10.5 + 7 * i, 30, ["P"])[0].time]
+    """,
+    "astropy tarfile": """
+        import tarfile
+        from astropy.io import fits
+        fits.HDUList([fits.PrimaryHDU(), *(fits.ImageHDU(np.full(3, i)) for i in range(9))]).writeto("images.fits")
+        with tarfile.open("shots.tar", "w") as made:
+            for i in range(9):
+                made.add("images.fits", str(i))
+        opened = functools.cache(lambda: (fits.open("images.fits"), tarfile.open("shots.tar")))
+        reads = [
+            lambda i: opened()[0][i + 1].data.sum() + opened()[0][i].header["NAXIS"],
+            lambda i: len(opened()[1].extractfile(str(i)).read()),
+        ]
+    """,
+    "tifffile tables pint": """
+        import pandas, pint, tifffile
+        tifffile.imwrite("slices.tif", np.ones((9, 5, 5), "f4"))
+        pandas.DataFrame({"a": range(9)}).to_hdf("wells.h5", key="wells")
+        opened = functools.cache(lambda: (tifffile.TiffFile("slices.tif"), pandas.HDFStore("wells.h5", "r")))
+        units = functools.cache(lambda: pint.UnitRegistry())
+        reads = [lambda i: opened()[0].pages[i].asarray().sum() + opened()[1]["wells"].a[i]]
+        reads += [lambda i: (i * units().km).to("mile").m]
+    """,
+    "zipfile tarfile wave": """
+        import tarfile, wave, zipfile
+        @functools.cache
+        def opened():
+            (sound := wave.open(f"{os.getpid()}.wav", "wb")).setparams((1, 1, 8000, 0, "NONE", ""))
+            return zipfile.ZipFile(f"{os.getpid()}.zip", "w"), tarfile.open(f"{os.getpid()}.tar", "w"), sound
+        def write(i):
+            zipped, tarred, sound = opened()
+            zipped.writestr(str(i), ""), tarred.addfile(tarfile.TarInfo(str(i))), sound.writeframes(b"a")
+            return i
+        reads = [write]
     """,
     "xarray cftime": """
         import xarray as xr

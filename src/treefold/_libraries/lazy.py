@@ -12,6 +12,26 @@ def never_written(_: Any) -> WhatCounts:
     return lambda: True
 
 
+def archive_on_disk(archive: Any) -> WhatCounts | None:
+    """A zip, tar or wave file keeps an index of what it has read or written. One in memory is the program's state."""
+    if type(archive).__module__ not in ("zipfile", "tarfile", "wave"):
+        return None
+    file = next(filter(None, (getattr(archive, name, None) for name in ("fp", "fileobj", "_file"))), archive)
+    try:
+        file.fileno()
+    except (OSError, ValueError):
+        return None
+    return never_written(archive)
+
+
+def units_of_a_fits_file(units: Any) -> WhatCounts | None:
+    """An open one reads its units, parses their headers and loads their data as they are asked for."""
+    if not units._file or units._file.closed:
+        return None
+    loaded = [each for each in units if each._data_loaded]
+    return lambda: ([repr([*each.header.items()]) for each in units], [each.data for each in loaded])
+
+
 def decimal_settings(context: Any) -> WhatCounts:
     """Every rounding raises one of its flags."""
     names = "prec", "rounding", "Emin", "Emax", "capitals", "clamp", "traps"

@@ -19,7 +19,15 @@ from treefold._libraries.expressions import adapt_numexpr, adapt_pandas
 from treefold._libraries.extensions import accessors, hdf5_filters
 from treefold._libraries.file_events import adapt_h5py, adapt_segyio
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
-from treefold._libraries.lazy import decimal_settings, devito_data, devito_parameters, never_written, unread_xarray_data
+from treefold._libraries.lazy import (
+    archive_on_disk,
+    decimal_settings,
+    devito_data,
+    devito_parameters,
+    never_written,
+    units_of_a_fits_file,
+    unread_xarray_data,
+)
 from treefold._libraries.numba import (
     adapt_numba,
     cannot_gain_loops,
@@ -215,6 +223,13 @@ TABLE = {
     "linecache": Library(forget=_forget_lines),
     "numexpr": Library(on_import=adapt_numexpr),
     "decimal": Library(lazy={"Context": decimal_settings}),
+    "zipfile": Library(lazy={"ZipFile": archive_on_disk}),
+    "tarfile": Library(lazy={"TarFile": archive_on_disk}),
+    "wave": Library(lazy={"Wave_write": archive_on_disk}),
+    "tifffile": Library(lazy={"TiffFile": never_written}),
+    "tables": Library(lazy={"File": never_written}),
+    "astropy": Library(lazy={"HDUList": units_of_a_fits_file}),
+    "pint": Library(lazy_fields={"GenericPlainRegistry": ["_units", "_units_casei"]}),  # It adds prefixed units.
     "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),
     "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),
     "mpmath": Library(lambda mpmath: mpmath.mp.prec, lambda mpmath, bits: setattr(mpmath.mp, "prec", bits)),
