@@ -100,6 +100,29 @@ fn, items = lambda header: [gains[header["station"]] * header.pop("line")], read
         survey = Survey()
         fn, items = survey.migrate, doubled(survey)
     """,
+    "counter that a constructor only sets": """
+        class Survey:
+            def __init__(self):
+                self.count, self.gain = 0, 2
+            def shots(self):
+                for shot in range(COUNT):
+                    self.count += 1
+                    yield f"{shot}.sgy"
+        survey = Survey()
+        fn = lambda name: [name.replace(".sgy", "") * survey.gain, type(survey) is Survey]
+        items = survey.shots()
+    """,
+    "work list of an iterable that comes second": """
+        class Line:
+            gain = 2
+            def __init__(self):
+                self.left = [*range(COUNT)]
+            def __iter__(self):
+                while self.left:
+                    yield self.left.pop()
+        line = Line()
+        fn, items = lambda shot: [shot * line.gain], itertools.chain((i for i in range(3)), line)
+    """,
     "changed object on two paths": STATIONS
     + """
 def read():

@@ -17,7 +17,7 @@ _BUILDING = ("__init__", "__new__", "__post_init__")
 _ITERATING = ("__iter__", "__next__")
 _READ_ANY = {"getattr", "attrgetter", "methodcaller"}
 _READ_ALL = {"vars", "__dict__", "asdict", "astuple"}
-_BUILD_ANY = {"type", "__class__", "replace"}
+_BUILD_ANY = {"type", "__class__"}
 _MOST_LOOKED_AT = 64
 
 
@@ -46,7 +46,8 @@ class NamesInUse:
             for code in called:
                 # The constructor of an item may count its calls. That is no setting of the iterator's.
                 is_an_items = any(kind in items for kind in self._built_by(code))
-                self.mapping |= _names_in([code]) & assigned if is_an_items else _names_in([code])
+                read = _names_in([code]) - (mentions(code).assigned - mentions(code).filled)
+                self.mapping |= read & assigned if is_an_items else read
 
     def is_only_the_iterators(self, name: str) -> bool:
         return name in self._drawing and name not in self.mapping and self.mapping.isdisjoint(_READ_ALL)

@@ -7,7 +7,7 @@ import inspect
 import itertools
 import re
 import types
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -58,7 +58,7 @@ def names_in(iterator: Any) -> tuple[str, ...]:
 
 
 def code_of(iterator: Any) -> set[types.CodeType]:
-    """Its own, that of the iterators which it is reading now, and that of the functions which those name."""
+    """Its own, that of the iterables which it holds, and that of the functions which those name."""
     found, seen, pending = set[types.CodeType](), dict[int, Any](), [iterator]
     while pending:
         if id(each := pending.pop()) in seen:
@@ -67,7 +67,7 @@ def code_of(iterator: Any) -> set[types.CodeType]:
         if type(each) is types.GeneratorType and each.gi_frame:
             code, names = each.gi_code, each.gi_frame.f_globals
             held = (*each.gi_frame.f_locals.values(), *gc.get_referents(each))
-            pending += (part for part in held if isinstance(part, Iterator))
+            pending += (part for part in held if isinstance(part, Iterable))
         elif type(each) in (types.FunctionType, types.MethodType) and hasattr(each, "__code__"):
             code, names = each.__code__, each.__globals__
             pending += filter(None, [vars(each).get("__wrapped__")])
@@ -77,6 +77,8 @@ def code_of(iterator: Any) -> set[types.CodeType]:
                 pending += itertools.islice(parts, _MOST_SOURCES)
             elif isinstance(each, Iterator):
                 pending.append(type(each).__next__)
+            elif type(begin := getattr(type(each), "__iter__", None)) is types.FunctionType:
+                pending.append(begin)
             continue
         found.add(code)
         named = (names.get(name) for name in mentions(code).globals)
