@@ -17,8 +17,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and a fork cannot ask the caller. Not tried. | A fork could leave the names for its worker to report. Another Python needs the tracer, or a `sitecustomize`. |
 | `op_changes_what_it_compares` | An object that `op` changes has to be a copy. | Refuse if it is also a key of something that `op` reaches. |
 | `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Name it by a path of any length. |
-| `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Add small arrays to `SmallContainers`, and protect the pages of large ones. |
-| `list_that_two_partials_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md). |
+| `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Protect the pages of large arrays. |
+| `list_that_two_user_dicts_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md). |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
 | `kernels_that_call_each_other_see_a_later_array` | A new compilation of one would call the old other, and so always differ. A stencil's versions are not listed either. | Copy the whole cycle. |
 | `alias_inside_a_library_is_ignored` | Only the user's code, and what the job's code names, is taken for a patch. | Compare the names of all of a library's functions with a worker's. Libraries rebind their own on first use, so that would refuse right programs. |

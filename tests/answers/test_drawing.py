@@ -170,6 +170,7 @@ REFUSED = {
         """
         for name, (make, change, read) in {
             "dict": ("dict(gain=1)", "target.update(gain=gain)", "settings['gain']"),
+            "array": ("np.ones(3)", "np.copyto(target, gain)", "settings[0]"),
             "object": ("types.SimpleNamespace(gain=1)", "setattr(target, 'gain', gain)", "settings.gain"),
         }.items()
     },

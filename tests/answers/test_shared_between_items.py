@@ -24,6 +24,11 @@ CHANGED = {
     + "items = [{0: trace} for trace in traces]\nitems[7] = items[3]\nfn = lambda item: gain(item[0])",
     "frame of two distant items": FRAMES + "def fn(frame):\n    frame['depth'] += 10\n    return frame.depth.sum()",
     "list in the cells of two frames": FRAMES + CELLS + "fn = lambda frame: frame.picks[0].append(1) or 0",
+    "list of two partials": """
+        lists = [[] for _ in range(20_000)]
+        lists[15_001] = lists[7]
+        fn, items = lambda task: task() or 0, [functools.partial(list.append, each, 1) for each in lists]
+    """,
     "list in two arrays of objects": """
         items = [np.array([None, []], object) for _ in range(600)]
         items[598][1] = items[3][1]
@@ -32,6 +37,7 @@ CHANGED = {
 }
 
 HARMLESS = {
+    "list of one partial": "fn, items = operator.call, [functools.partial(list.pop, [i]) for i in range(COUNT)]",
     "lists in the cells of one frame": FRAMES + CELLS + "fn = lambda frame: frame.picks[1].append(1) or 0",
     "column beside a shared cell": FRAMES + CELLS + "fn = lambda frame: frame.insert(0, 'x', 1) or len(frame.picks[0])",
     "array that one item holds twice": TRACES + GAIN + "fn, items = lambda item: gain(item[0]), [*zip(traces, traces)]",

@@ -2,10 +2,26 @@
 
 from typing import Any
 
+import numpy as np
+
 from treefold._pack.variables import nearest_objects
 from treefold._python.objects import CONSTANTS, shows_all_its_state
+from treefold._values.arrays import Array
 
-_MOST_OBJECTS, _MOST_ENTRIES = 256, 1024
+_MOST_OBJECTS, _MOST_ENTRIES, _ARRAY_COST = 256, 1024, 64
+
+
+class _Bytes:
+    """An array that compares with its copy as a container does."""
+
+    def __init__(self, array: Array) -> None:
+        self._array = array
+
+    def copy(self) -> bytes:
+        return self._array.tobytes()
+
+    def __eq__(self, other: object) -> bool:
+        return self._array.tobytes() == other
 
 
 class SmallContainers:
@@ -15,6 +31,9 @@ class SmallContainers:
             if type(each) in (dict, list, set) and len(each) < room:
                 self._live.append(each)
                 room -= len(each) + 1
+            elif type(each) is np.ndarray and each.size < room:
+                self._live.append(_Bytes(each))
+                room -= each.size + _ARRAY_COST
         self._copies = [each.copy() for each in self._live]
 
     def may_have_changed(self) -> bool:

@@ -4,6 +4,7 @@ It serves the tables that workers keep, long collections that `fn` captures, and
 """
 
 import collections
+import functools
 import itertools
 import operator
 import sys
@@ -135,9 +136,12 @@ def hide_nothing(kind: Any, group: list[Any]) -> bool:
     return is_plain and not (_has_slots(kind) or cached_properties(kind))
 
 
-def _arrays_of_objects(kind: Any, group: list[Any]) -> Iterable[Array]:
+def _users_parts(kind: Any, group: list[Any]) -> Iterable[Iterable[Any]]:
+    """Of the libraries' objects whose copies have them in the same order."""
+    if kind is functools.partial:
+        return ((*each.args, *each.keywords.values()) for each in group)
     if kind is np.ndarray:
-        return (each for each in group if each.dtype.kind == "O")
+        return (each.flat for each in group if each.dtype.kind == "O")
     return _flatten(map(columns_of_objects, group)) if is_a_pandas_table(kind) else ()
 
 
@@ -145,7 +149,7 @@ class Containers(list[Any]):
     """Those inside items, in an order that is the same for a copy. A plain object counts as its `__dict__`.
 
     Random generators count too, since a draw changes them. Whatever else is opaque is listed apart.
-    The cells of an array or a frame of objects are opened too.
+    The cells of an array or a frame of objects, and the arguments of a `partial`, are opened too.
     """
 
     def __init__(self, values: Iterable[Any], left_out: Set[int] = frozenset()) -> None:
@@ -187,7 +191,7 @@ class Containers(list[Any]):
             return _flatten(new) if kind in (list, collections.deque) else ()
         if not (kind is types.SimpleNamespace or is_plain_user_class(kind)):
             self.opaque += () if issubclass(kind, (*CONSTANTS, frozenset)) else group
-            return _flatten(each.flat for each in _arrays_of_objects(kind, _unseen(group, self._opened)))
+            return _flatten(_users_parts(kind, _unseen(group, self._opened)))
         if (lazy := cached_properties(kind)) and not _has_slots(kind):
             self.properties |= dict.fromkeys(map(id, map(vars, group)), lazy)
         return _flatten(map(dict.values, map(attributes, self._add(group)))) if _has_slots(kind) else map(vars, group)

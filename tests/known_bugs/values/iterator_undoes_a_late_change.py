@@ -12,7 +12,7 @@ CONTROL = "--control" in sys.argv
 
 
 def program(run):
-    gain = np.ones(1)
+    gain = np.ones(2000)
 
     def read():
         for i in range(2000):

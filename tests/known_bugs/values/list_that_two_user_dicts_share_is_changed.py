@@ -1,5 +1,6 @@
 """`fn` changes a list that two distant items hold inside a library's objects. With --control each has its own."""
 
+import collections
 import functools
 import operator
 import sys
@@ -9,15 +10,15 @@ import treefold
 CONTROL = "--control" in sys.argv
 
 
-def add_pick(picks):
-    picks.append(1)
-    return len(picks)
+def add_pick(shot):
+    shot["picks"].append(1)
+    return len(shot["picks"])
 
 
 def program(run):
     lists = [[] for _ in range(20_000)]
     lists[15_001] = [] if CONTROL else lists[7]
-    return run(operator.call, operator.add, [functools.partial(add_pick, each) for each in lists])
+    return run(add_pick, operator.add, [collections.UserDict(picks=each) for each in lists])
 
 
 try:
