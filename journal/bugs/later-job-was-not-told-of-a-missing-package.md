@@ -5,5 +5,5 @@
 - **Cause:** Only the job that saw an import fail knew of it, and only an idle worker was replaced, for a change on the path that it had searched.
 - **Fix:** A worker tells every job what it has done without. If a later call has the package, the worker is replaced, unless it holds another job and the call has not loaded or named the package.
 - **Attempts that failed:** Telling it in the check before the job is loaded, where the caller's folders still hide every module.
-- **Cost:** A worker that has seen an import fail asks one question in each call, and searches the path for each such name.
+- **Cost:** A worker that has seen an import fail asks one question in each call, and searches the path for each such name. A call that begins on a shared worker without a package that has come since fails with `EnvironmentMismatch` if that worker is replaced, as after an upgrade.
 - **Test:** `tests/usercode/test_upgrades.py -k without`

@@ -251,6 +251,8 @@ def test_a_worker_that_holds_another_job_tells_what_it_did_without(start_node, t
         os.kill(int(os.listdir(workers)[0]), signal.SIGKILL)
         try:
             assert cluster.map_reduce(meeting(tmp_path / "second", 2), operator.add, range(8)) in ({0: 8}, {1: 8})
+        except treefold.EnvironmentMismatch as error:  # The node may replace the one worker that began without it.
+            assert "wavelib is 1 there and missing where the job began" in str(error)
         finally:
             other.cancel()
 
