@@ -1,6 +1,7 @@
 """A write to captured state ends the job with advice that fits it. A read never does, whatever it fills."""
 
 import operator
+import os
 import textwrap
 
 import pytest
@@ -225,6 +226,18 @@ def test_a_write_is_seen_however_its_target_is_held(once, program):
     """Only a worker's first item changes it."""
     once.refused(Program(program.text + "\nfn = lambda i: [not seen(), seen().add(1)][0]"), treefold.ImpureFunction)
     once.same(Program(program.text + "\nfn = lambda i: len(seen()) + i"))
+
+
+def test_a_variable_that_an_earlier_job_has_left_is_not_the_old_value(clusters):
+    def fn(name, keep):
+        os.environ[name] = "1"
+        return os.environ[name] if keep else os.environ.pop(name)
+
+    cluster, names = clusters(LAYOUTS[0]), ["LEFT BEHIND"]
+    assert cluster.map_reduce(lambda name: fn(name, keep=True), max, names, scratch=[os.environ]) == "1"
+    assert cluster.map_reduce(lambda name: fn(name, keep=False), max, names) == "1"
+    with pytest.raises(treefold.ImpureFunction, match="LEFT BEHIND"):
+        cluster.map_reduce(lambda name: fn(name, keep=True), max, names)
 
 
 def test_a_write_to_a_value_of_a_cache_that_a_worker_made(once):

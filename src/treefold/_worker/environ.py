@@ -30,8 +30,11 @@ class _Reads:
         """The very names that the last listing gave."""
         self.note: Callable[[str, str], None] = lambda name, asker: None
         """It is told of each variable whose value has not come from the caller, and of the module that reads it."""
-        self.replaced: dict[str, str | None] = {}
-        """The values that the user's code has replaced in this task, outside imports and cached functions."""
+        self.replaced: dict[str, tuple[str | None, bool]] = {}
+        """The values that the user's code has replaced in this task, outside imports and cached functions.
+
+        With each: whether it was the job's. Any other is the node's, or an earlier job has left it.
+        """
         self.set_by_imports: set[str] = set()
         self.thread_counts: dict[str, str] = {}
         """Those that imports have set. The user's code and its programs see them, and libraries see the pinned ones."""
@@ -71,7 +74,7 @@ def install() -> None:
         def write_and_note(environ: Any, key: Any, *value: Any) -> None:
             writer = next((module for module, _ in callers() if module not in _WRITE_FOR_US), "")
             if not (is_library_module(writer) or is_the_nodes_own(name := os.fsdecode(key)) or _is_a_set_up()):
-                reads.replaced.setdefault(name, _value_of(name))
+                reads.replaced.setdefault(name, (_value_of(name), name in reads.settled))
             write(environ, key, *value)
             if not writer.startswith("treefold."):
                 reads.settled.add(os.fsdecode(key))
@@ -96,9 +99,13 @@ def _value_of(name: str) -> str | None:
 
 def undo_leftovers() -> list[str]:
     """Gives the variables that the task has left changed."""
-    left = {name: value for name, value in reads.replaced.items() if _value_of(name) != value}
-    swap_variables(left)
-    return sorted(left)
+    left = {name: _value_of(name) for name in reads.replaced}
+    for name, (value, was_the_jobs) in list(reads.replaced.items()):
+        swap_variables({name: value})
+        if not was_the_jobs and (value, left[name]) != (None, None):  # One that it set and removed is no change.
+            reads.settled.discard(name)
+            reads.fetch(name)
+    return sorted(name for name, value in left.items() if _value_of(name) != value)
 
 
 def give_to_programs(thread_counts: dict[str, str]) -> None:
