@@ -9,9 +9,10 @@ from collections.abc import Iterable
 
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
 _RESIDENT = re.compile(rb"^VmRSS:\s+(\d+) kB", re.MULTILINE)
+_OF_FILES = re.compile(rb"^RssFile:\s+(\d+) kB", re.MULTILINE)
 _COPIED = re.compile(rb"^(?:Private_Dirty|Anonymous):\s+(\d+) kB", re.MULTILINE)
 _PF_FORKNOEXEC = 0x40
-_WALK_SHARE = 0.02  # of the node's time, for each family
+_WALK_SHARE = 0.02  # of the node's time, for each process
 _walks: dict[tuple[int | None, ...], tuple[float, int]] = {}
 """By a parent and its forks: when their pages are next to be counted, and the last count."""
 _counts_shared_pages = False
@@ -40,7 +41,8 @@ def family_bytes(pid: int, inherited_bytes: int) -> int:
         return resident + sum(family_bytes(child, 0) for child in children)
     own, forks = own_bytes(pid), [child for child in children if _is_fork(child)]
     of_programs = sum(family_bytes(child, 0) for child in children if child not in forks)
-    of_forks = max(sum(family_bytes(fork, own) for fork in forks), _copied_bytes(pid, [*filter(own_bytes, forks)]))
+    copiers = [fork for fork in forks if _file_pages(fork) not in ([], _file_pages(pid))]
+    of_forks = max(sum(family_bytes(fork, own) for fork in forks), _copied_bytes(pid, copiers))
     return max(own - inherited_bytes, 0) + of_programs + of_forks
 
 
@@ -54,26 +56,27 @@ def children_of(pid: int) -> list[int]:
 
 
 def _copied_bytes(parent: int | None, forks: list[int]) -> int:
-    """A write to an inherited page changes no counter. Only a walk of all the pages shows that.
-
-    A program that is starting looks like a fork, and has its parent's own pages. So the first look only notes the
-    forks, and none counts while the parent is suspended, as it is for such a start.
-    """
+    """A write to an inherited page changes no counter. Only a walk of all the pages shows that."""
     if not forks:
         return 0
     now = time.monotonic()
-    if (family := (parent, *forks)) not in _walks:
+    due_at, last_bytes = _walks.get(family := (parent, *forks), (now, 0))
+    if now >= due_at:
         for old in [each for each, (due, _) in _walks.items() if due < now - 1]:
             del _walks[old]
-        _walks[family] = now, 0
-    elif now >= _walks[family][0] and _stat(parent)[:1] != [b"D"]:
         began, parents_shared = time.thread_time(), _pages(parent)[1] if parent else sys.maxsize
         private, shared = zip(*map(_pages, forks), strict=True)
         # What the parent has rewritten, its forks still share with each other.
         nbytes = sum(private) + max(max(shared) - parents_shared, 0)
         is_whole = all(_is_fork(fork) and own_bytes(fork) for fork in forks)  # One that ends leaves others its pages.
-        _walks[family] = now + (time.thread_time() - began) / _WALK_SHARE, nbytes if is_whole else _walks[family][1]
+        pause_s = (time.thread_time() - began) / _WALK_SHARE / len(family)
+        _walks[family] = now + pause_s, nbytes if is_whole else last_bytes
     return _walks[family][1]
+
+
+def _file_pages(pid: int) -> list[bytes]:
+    """A fork begins with none. A program that is starting looks like one, but has its parent's own address space."""
+    return _OF_FILES.findall(_read(f"/proc/{pid}/status"))
 
 
 def _pages(pid: int) -> tuple[int, int]:
