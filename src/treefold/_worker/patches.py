@@ -10,6 +10,7 @@ from typing import Any
 from treefold._pack.identity import globals_of
 from treefold._pack.packages import is_library_module
 from treefold._pack.patches import USERS, Patch, describe
+from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._worker import generators
 from treefold._worker.loaded import LoadedJob
@@ -61,7 +62,7 @@ def _held_by(owner: Any) -> Any:
     return vars(owner) if isinstance(owner, type) else globals_of(owner)
 
 
-@contextlib.contextmanager
+@around_users_code
 def refusing_patches(job: LoadedJob) -> Iterator[None]:
     """For one task."""
     with contextlib.ExitStack() as stack:
