@@ -2,6 +2,8 @@
 
 from program_tables import table
 
+import treefold
+
 CLASSES = {
     "a member that a base has too": """
         class Solver:
@@ -188,3 +190,11 @@ def test_a_class_is_the_callers(check, program):
 @table({name: FINALIZED.format(line) for name, line in FINALIZERS.items()})
 def test_no_copy_gives_up_what_its_original_owns(check, program):
     check.same(program)
+
+
+@table({"struct": "import msgspec\nclass Shot(msgspec.Struct):\n    x: int\nfn = lambda i: Shot(i).x"})
+def test_a_struct_class_must_be_a_modules(check, program):
+    if check.home == "script":
+        check.refused(program, treefold.NotSerializable, "`Shot.* top level of a module")
+    else:
+        check.same(program)

@@ -68,6 +68,32 @@ MEMBERS = {
         "class Settings:\n    gain = 1\n    def __reduce__(self):\n        return 'SETTINGS'\nSETTINGS = Settings()",
         "physics.SETTINGS.gain = 10\nfn = lambda i: physics.SETTINGS.gain",
     ),
+    "details of a dataclass's fields": program(
+        """
+        @dataclasses.dataclass
+        class Run:
+            owner: int = os.getpid()
+            line: list = dataclasses.field(default_factory=list, metadata={"of": np.full(2, os.getpid()), "by": abs})
+        """,
+        "fn = lambda i: [(repr(each.default)[:9], dict(each.metadata)) for each in dataclasses.fields(physics.Run)]",
+    ),
+    "limits that are the same": program(
+        """
+        # needs: pydantic attrs
+        import attrs, pydantic
+        class Run(pydantic.BaseModel):
+            name: str = pydantic.Field(pattern="^a", description=str(os.getpid()))
+            line: "typing.Annotated[Line | None, pydantic.AfterValidator(lambda x: x)]" = None
+            gain: "Gain" = 1
+        class Line(pydantic.BaseModel):
+            axis: typing.Literal["x", "z"] = "x"
+        Gain = pydantic.conint(gt=0)
+        @attrs.define
+        class Shot:
+            axis: str = attrs.field(validator=attrs.validators.in_({"x", "y", "z"}))
+        """,
+        "fn = lambda i: [physics.Run(name='a').gain, physics.Shot('x').axis]\nfn(0)",
+    ),
     "default of a pydantic model": program(
         """
         # needs: pydantic
@@ -181,6 +207,7 @@ MEMBERS = {
 }
 
 CONFIG = "import config\n{}\n# file: config.py\nORDER, AXES = 2, ['x', 'z']"
+MODEL = "# needs: pydantic\nimport pydantic\nclass Solver(pydantic.BaseModel):\n"
 SHAPES = {
     "bases": ("class Two: ...\nclass Four: ...\nclass Solver(Four if config.ORDER == 4 else Two): ...", "bases"),
     "enum": ("class Solver(enum.IntEnum):\n    ORDER = config.ORDER", "members"),
@@ -190,6 +217,14 @@ SHAPES = {
         "# needs: pydantic\nimport pydantic\n"
         "Solver = pydantic.create_model('Solver', __module__=__name__, **dict.fromkeys(config.AXES, (int, 0)))",
         "fields",
+    ),
+    "limit": (f"{MODEL}    order: int = pydantic.Field(le=config.ORDER)", "limits"),
+    "nested limit": (f"{MODEL}    orders: list[pydantic.conint(le=config.ORDER)] | None", "limits"),
+    "choice": (f"{MODEL}    axis: typing.Literal[config.AXES[0]]", "limits"),
+    "limit of attrs": (
+        "# needs: attrs\nimport attrs\n@attrs.define\n"
+        "class Solver:\n    order: int = attrs.field(validator=attrs.validators.le(config.ORDER))",
+        "limits",
     ),
 }
 

@@ -19,6 +19,16 @@ geo.FEET, wells = 3, {0}.{2}(dict(z=np.arange(COUNT)))
 fn = lambda row: wells.geo.depth(row)
 """
 PROGRAMS = {
+    "jinja2 templates that the caller has loaded": """
+        # needs: jinja2
+        # file: decks.py
+        import jinja2
+        env = jinja2.Environment(loader=jinja2.DictLoader({"deck": "{{ shot * gain }},", "end": ";"}))
+        # main
+        import decks
+        decks.env.get_template("deck", globals={"gain": 3}).render(shot=0)
+        fn = lambda i: "".join(decks.env.get_template(name).render(shot=i) for name in ("deck", "end"))
+    """,
     "pandas accessor": ACCESSOR.format("pandas", "api.extensions.register_dataframe_accessor", "DataFrame"),
     "xarray accessor": ACCESSOR.format("xarray", "register_dataset_accessor", "Dataset"),
     "hdf5plugin under xarray": """

@@ -1,9 +1,10 @@
 """`functools` caches and compiled kernels, which a worker builds anew."""
 
+import contextlib
 import functools
 import secrets
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from treefold._libraries.row import Recipe
@@ -16,6 +17,8 @@ ONE_COPY_ONLY = ""
 
 fill_listeners: list[Callable[[Any, Any], None]] = []
 """Each is called with a worker's cache and a value that it is about to keep."""
+filling: Callable[[str, Iterable[Any]], Any] = lambda *_: contextlib.nullcontext(lambda *_: None)
+"""A worker sets it. See `_worker/generators`."""
 
 CACHE: Any = type(functools.cache(len))
 _lru_cache = functools.lru_cache  # A worker replaces it.
@@ -60,7 +63,9 @@ def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:
     def fill(*arguments: Any, **keywords: Any) -> Any:
         add_to_recursion_limit(frames)
         try:
-            value = function(*arguments, **keywords)
+            with filling(getattr(own(), "__name__", ""), (*arguments, *keywords.values())) as examine:
+                value = function(*arguments, **keywords)
+                examine(value, functools.partial(function, *arguments, **keywords))
         finally:
             add_to_recursion_limit(-frames)
         for listener in fill_listeners:

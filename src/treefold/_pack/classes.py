@@ -30,6 +30,8 @@ _MADE_WITH_AN_ENUM = ("_generate_next_value_", "_member_names_", "_member_map_",
 
 def take_apart(kind: Any) -> tuple[Any, tuple[Any, ...], dict[str, Any]]:
     """A function and its arguments, which make the empty class, and the members."""
+    if hasattr(kind, "__struct_config__"):
+        raise TypeError("a Struct class of msgspec's cannot be made again. Define it at the top level of a module.")
     members = _members_of(kind)
     if issubclass(kind, enum.Enum):
         made = {*_MADE_WITH_AN_ENUM, *kind.__members__}

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._pack.field_details import limits_of
 from treefold._pack.model_defaults import plain_defaults
 from treefold._pack.packages import is_importable, is_library_module, is_user_module
 from treefold._pack.pickling import receive
@@ -67,7 +68,7 @@ def shape_of(kind: type, left: Collection[str]) -> dict[str, str]:
             shape[name] = _outline(vars(kind)[name] | dict.fromkeys(sent, "optional") if sent else held)
         elif not name.startswith("_"):
             shape[name] = type(vars(kind).get(name)).__name__
-    return shape
+    return shape | limits_of(kind)
 
 
 def _outline(value: Any) -> str:
@@ -87,7 +88,7 @@ def _outline(value: Any) -> str:
 
 def check_shape(kind: type, left: Collection[str], callers: dict[str, str]) -> None:
     for part, here in shape_of(kind, left).items():
-        if here != callers[part]:
+        if here != callers.get(part, here):
             raise NotSerializable(
                 f"the class `{kind.__module__}.{kind.__qualname__}` has other {_WORDS.get(part, part)} in a worker's "
                 f"import, {here[:200]}, than in the caller, {callers[part][:200]}. If its file was edited, reload the "

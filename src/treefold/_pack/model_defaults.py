@@ -13,12 +13,12 @@ def plain_defaults(kind: type) -> dict[str, Any]:
     """Those in force. A change to a field counts only once the model has been rebuilt."""
     fields = vars(kind).get("__pydantic_fields__", {})
     defaults = {name: field.default for name, field in fields.items()} | _compiled_defaults(kind)
-    return {name: default for name, default in defaults.items() if name in fields and _is_plain(default)}
+    return {name: default for name, default in defaults.items() if name in fields and is_plain(default)}
 
 
-def _is_plain(value: Any) -> bool:
+def is_plain(value: Any) -> bool:
     if type(value) in (tuple, list, set, frozenset, dict):
-        return all(map(_is_plain, value.items() if type(value) is dict else value))
+        return all(map(is_plain, value.items() if type(value) is dict else value))
     return type(value) in ATOMS or issubclass(type(value), pathlib.PurePath | uuid.UUID)
 
 

@@ -12,6 +12,7 @@ from typing import Any
 
 from treefold._libraries.table import extensions_in_use
 from treefold._pack.arrays import LARGE_BYTES
+from treefold._pack.field_details import details_of, set_details
 from treefold._pack.identity import Space, globals_of, module_space
 from treefold._pack.left_behind import Unavailable
 from treefold._pack.members import check_shape, is_users_member, order_subclasses, shape_of, virtual_subclasses
@@ -138,6 +139,8 @@ class Reach:
             self.pending.append((None, "", Call(check_shape, kind, left, shape_of(kind, left))))
             if defaults := plain_defaults(kind):
                 self.pending.append((None, "", Call(set_defaults, kind, defaults)))
+            if details := details_of(kind):
+                self.pending.append((None, "", Call(set_details, kind, details)))
             self.pending += [(None, "", each) for each in classes_in_schema(kind)]
             self.pending += [(None, "", each) for each in (*kind.__bases__, *{type(kind)} - {type(kind.__base__)})]
             self.pending += self.unsent(kind, wanted)

@@ -140,12 +140,16 @@ def _is_made_by_pickle(kind: Any) -> bool:
 
 
 def _is_a_factory(kind: Any) -> bool:
-    """pickle calls `__new__` with no arguments, for which `scipy.stats.Normal` gives a `StandardNormal`."""
+    """pickle calls `__new__` with no arguments, for which `scipy.stats.Normal` gives a `StandardNormal`.
+
+    jinja2's `Template` needs one.
+    """
     if type(new := kind.__new__) is not types.FunctionType or not _is_made_by_pickle(kind):
         return False
     code = new.__code__
     names_a_subclass = any(each.__name__ in code.co_names for each in type.__subclasses__(kind))
-    return names_a_subclass or (is_users_function(new) and code.co_argcount + code.co_kwonlyargcount > 1)
+    needs_more = code.co_argcount - len(new.__defaults__ or ()) > 1
+    return names_a_subclass or needs_more or (is_users_function(new) and code.co_argcount + code.co_kwonlyargcount > 1)
 
 
 def _reduce_from_a_factory(obj: Any) -> Any:

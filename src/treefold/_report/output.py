@@ -12,6 +12,7 @@ from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
+from treefold._report import loguru_files
 from treefold._report.progress import bars_hidden
 
 _FOLD_WINDOW_S = 10.0
@@ -46,7 +47,9 @@ class OutputPrinter:
 
     def log(self, node: str, record: bytes) -> None:
         fields = json.loads(record)
-        if logging.getLogger(fields["name"]).isEnabledFor(fields["levelno"]):
+        if fields["name"].startswith(loguru_files.SINK):
+            loguru_files.write(fields["name"], fields["msg"])
+        elif logging.getLogger(fields["name"]).isEnabledFor(fields["levelno"]):
             identity = (fields["name"], fields["levelno"], fields["msg"], fields["exc_text"])
             with self._lock:
                 self._fold(node, identity, functools.partial(_handle_record, fields))
@@ -167,6 +170,8 @@ def leave_files_to_the_caller() -> None:
     The caller has the same ones, and gets the records.
     """
     forwarders = [each for each in logging.root.handlers if isinstance(each, _Forwarder)]
+    for forwarder in forwarders:
+        loguru_files.leave_to_the_caller(_applied_levels, forwarder.emit)
     for logger in (logging.root, *logging.root.manager.loggerDict.copy().values()):
         for handler in filter(_is_for_one_process, [*getattr(logger, "handlers", ())]):
             assert isinstance(logger, logging.Logger)
@@ -176,6 +181,8 @@ def leave_files_to_the_caller() -> None:
 
 
 def _is_for_one_process(handler: logging.Handler) -> bool:
+    if isinstance(handler, getattr(sys.modules.get("logging.handlers"), "QueueHandler", ())):
+        return True  # The caller's listener gets the records, and a worker's would write them again.
     is_a_file = isinstance(handler, logging.StreamHandler) and not _prints(handler)
     mode = getattr(handler, "mode", None) or getattr(getattr(handler, "stream", None), "mode", "")
     return is_a_file and (hasattr(handler, "doRollover") or "w" in str(mode))
@@ -183,7 +190,7 @@ def _is_for_one_process(handler: logging.Handler) -> bool:
 
 def logging_levels() -> dict[str, int]:
     """The levels that this process has set, by logger name. The root's name is ""."""
-    levels = {"": logging.root.level, _DISABLED_UP_TO: logging.root.manager.disable}
+    levels = {"": logging.root.level, _DISABLED_UP_TO: logging.root.manager.disable} | loguru_files.levels()
     for name, logger in logging.root.manager.loggerDict.copy().items():
         if isinstance(logger, logging.Logger) and logger.level != logging.NOTSET:
             levels[name] = logger.level

@@ -11,7 +11,7 @@ from treefold._pack.packages import is_library_module
 from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
 from treefold._python.objects import ATOMS
-from treefold._worker import import_guard, leftovers
+from treefold._worker import generators, import_guard, leftovers
 from treefold._worker.namespaces import Namespaces
 
 
@@ -49,7 +49,10 @@ class CachedValues:
     def read_property(self, owner: Any, get: Callable[[], Any]) -> Any:
         if not (names := self._lazy.unfilled(owner)):
             return get()
-        before, result, now = dict(attributes(owner)), get(), attributes(owner)
+        before = dict(attributes(owner))
+        with generators.filling(f"{type(owner).__name__}.{min(names)}"):
+            result = get()
+        now = attributes(owner)
         for name in names:
             value, key = now.get(name, self), (id(owner), name)
             if value is not before.get(name, self) and value is not self._lazy.filled.get(key, self):
@@ -130,3 +133,4 @@ def install() -> None:
 
     functools.lru_cache = lru_cache
     caches.fill_listeners.append(_function_filled)
+    caches.filling = generators.filling

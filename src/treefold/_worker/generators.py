@@ -5,16 +5,21 @@ import ctypes
 import functools
 import pickle
 import random
+import secrets
 import threading
-from collections.abc import Callable, Iterator, Mapping
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
 from treefold._libraries.row import CompiledGenerators, GlobalGenerator
+from treefold._pack.snapshot import Snapshot
+from treefold._python.objects import is_immutable
 
 GLOBAL = "the global generator of "
 _MERSENNE_TWISTER_BYTES = 625 * 4
+_LEAST_TRIALS, _MOST_TRIALS, _TRIALS_S = 2, 32, 0.2
 
 
 def _numpy_state() -> bytes:
@@ -26,9 +31,9 @@ def _numpy_state() -> bytes:
 
 class _Generator:
     def __init__(self, about: GlobalGenerator) -> None:
-        self._read, self._save = about.read_state, about.save
-        self._restore = getattr(about.modules[0], about.restore)
-        self.state, self.was_used = self._read(), False
+        self.read, self._save = about.read_state, about.save
+        self.seed, self._restore = (getattr(about.modules[0], name) for name in (about.function, about.restore))
+        self.state, self.was_used = self.read(), False
         wrappers = {about.function: self._seeding, about.restore: self._restoring, about.tell_seed: self._telling}
         for name, wrapper in wrappers.items():
             if name:
@@ -37,20 +42,20 @@ class _Generator:
                     setattr(module, name, _wrapped(function, wrapper))
 
     def begin_item(self) -> None:
-        self.state = self._read()
+        self.state = self.read()
 
     def look(self) -> bool:
         """Whether any item of this task has used it without seeding it."""
-        self.was_used |= self not in _seeded and self._read() != self.state
+        self.was_used |= self not in _seeded and self.read() != self.state
         return self.was_used
 
     @contextlib.contextmanager
     def kept(self) -> Iterator[None]:
-        before, saved = self._read(), self._save()
+        before, saved = self.read(), self._save()
         try:
             yield
         finally:
-            if self._read() != before:
+            if self.read() != before:
                 self._restore(saved)
 
     def _seeding(self, seed: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
@@ -64,7 +69,7 @@ class _Generator:
     def _restoring(self, restore: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
         self.look()
         result = restore(*arguments, **keywords)
-        if self._read() == self.state:  # It is the worker's own again.
+        if self.read() == self.state:  # It is the worker's own again.
             _seeded.discard(self)
         else:
             _seeded.add(self)
@@ -84,6 +89,8 @@ _seeded: set[_Generator] = set()
 """By the running item."""
 compiled: dict[str, CompiledGenerators] = {}
 """By library."""
+moving_fills: set[str] = set()
+"""The caches whose filling has moved a seeded generator in this task."""
 _counting = threading.local()
 
 
@@ -106,6 +113,7 @@ def watching(fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
             _seeded.pop().begin_item()
         for each in compiled.values():
             each.begin_item()
+        _counting.item = id(item)
         return fn(item)
 
     return watched
@@ -117,7 +125,8 @@ def is_counting() -> bool:
 
 
 def begin_task() -> None:
-    _counting.is_on = True
+    _counting.is_on, _counting.item = True, None
+    moving_fills.clear()
     _seeded.clear()
     for each in _generators.values():
         each.was_used = False
@@ -149,6 +158,65 @@ def not_counted() -> Iterator[None]:
             each.begin_item()
         for library, own in compiled.items():
             own.set_drawn(drawn.get(library, set()))
+
+
+@contextlib.contextmanager
+def filling(cache: str, arguments: Iterable[Any] = ()) -> Iterator[Callable[[Any, Callable[[], Any]], None]]:
+    """The schedule decides which item fills a cache. So no seed serves across a fill that draws, in either direction.
+
+    An entry for the item itself may use the item's seed. So may one that keeps nothing of its draws, as a network
+    whose weights are then loaded: to show that, give the function that is yielded the value and what computes it.
+    """
+    if not is_counting():
+        yield lambda *_: None
+        return
+    before = {each: (each.state, each.read()) for each in _seeded}
+    innocent = [each for each in before if not each.was_used]
+    if before and _counting.item not in map(id, arguments):
+        _seeded.clear()
+        for each, (_, at_entry) in before.items():
+            each.state = at_entry
+
+    def examine(value: Any, compute: Callable[[], Any]) -> None:
+        if (drawn := [each for each in innocent if each.look()]) and _is_the_same_for_any_seed(value, compute, drawn):
+            for each in drawn:
+                each.was_used, each.state = False, each.read()
+
+    try:
+        yield examine
+    finally:
+        for each in {*before, *_seeded}:
+            now = each.read()
+            if each in before and now == before[each][1]:
+                each.state = before[each][0]
+                _seeded.add(each)
+                moving_fills.update([cache] * (each in innocent and each.was_used))
+            else:
+                each.look()
+                each.state = now
+                _seeded.discard(each)
+                moving_fills.add(cache)
+
+
+def _is_the_same_for_any_seed(value: Any, compute: Callable[[], Any], drawn: list[_Generator]) -> bool:
+    """A number or a name may come again by chance, so it is not tried."""
+    if is_immutable(value):
+        return False
+    digest, deadline = Snapshot(value).digest(), time.monotonic() + _TRIALS_S
+    for count in range(1, _MOST_TRIALS + 1):
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(not_counted())
+            for each in drawn:
+                stack.enter_context(each.kept())
+                each.seed(secrets.randbits(32))
+            try:
+                if Snapshot(compute()).digest() != digest:
+                    return False
+            except Exception:
+                return False
+        if count >= _LEAST_TRIALS and time.monotonic() > deadline:
+            break
+    return True
 
 
 def unseeded_draws() -> list[str]:

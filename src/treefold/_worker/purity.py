@@ -17,7 +17,7 @@ from treefold._ops.fold import Hold
 from treefold._pack.variables import quoted
 from treefold._partials.plain_data import PlainData
 from treefold._values.compare import digest
-from treefold._worker import generators
+from treefold._worker import generators, precision
 from treefold._worker.cached_values import CachedValues
 from treefold._worker.environ import reads, undo_leftovers
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
@@ -62,8 +62,12 @@ class Guard:
         def fold(items: Sequence[Any]) -> dict[Span, Any]:
             self._watch.before_first_item()
             generators.begin_task()
+            digits = precision.in_force(settings := self.job.manifest.settings)
             with refusing_patches(self.job):
-                return self.job.folder.fold_until_stopped(items, span[0], observers, hold)
+                values: dict[Span, Any] = self.job.folder.fold_until_stopped(items, span[0], observers, hold)
+            if self.job.manifest.check_fn:
+                precision.check(digits, precision.in_force(settings), [*values.values()], self.job.roots["op"])
+            return values
 
         self._enter(span)
         try:
@@ -134,6 +138,12 @@ def _refusal(writes: list[tuple[str, Write]], offers_scratch: bool) -> ImpureFun
     ]
     sentences += ["Return the value instead, or work on a copy."] * bool(changed)
     sentences += [remedy for how, remedy in _REMEDIES.items() if any(how is each for _, each in writes)]
+    if generators.moving_fills and any(name.startswith(generators.GLOBAL) for name in drawn):
+        sentences.append(
+            f"Filling the cache of {quoted(sorted(generators.moving_fills))} draws or seeds too, and only the first "
+            "item of each worker does that. Fill it before the job. Or let it seed for itself, and seed from the item "
+            "after you have called it."
+        )
     if offers_scratch:
         sentences.append(
             "Only if no item reads what another wrote, and you need none of it back, list it, or the object or cached "

@@ -1,0 +1,49 @@
+"""A log that a module has set up gets each line once, whichever process writes it."""
+
+from program_tables import table
+
+PROGRAM = """
+# file: survey.py
+{set_up}
+def fn(i):
+    logger.warning(f"shot{{i}};")
+    return i
+# main
+import glob, re, survey
+def program(run):
+    name = run.__name__
+    survey.logger.warning(f"{{name}}0;")
+    run(survey.fn, operator.add, range(COUNT))
+    for step in range(1, COUNT):
+        survey.logger.warning(f"{{name}}{{step}};")
+    {finish}
+    text = "".join(pathlib.Path(each).read_text() for each in glob.glob("shots*.log"))
+    calls.append(name)
+    return len(re.findall(name + r"\\d+;", text)), len(re.findall(r"shot\\d+;", text)) / len(calls)
+calls = []
+"""
+LOGURU = "# needs: loguru\nfrom loguru import logger\nlogger.remove()\nlogger.add({})"
+QUEUE = """
+import logging.handlers, queue
+logger, records = logging.getLogger("survey"), queue.Queue()
+logger.propagate = {}
+logger.addHandler(logging.handlers.QueueHandler(records))
+listener = logging.handlers.QueueListener(records, logging.FileHandler("shots.log"))
+"""
+SINKS = {
+    "append": "'shots.log'",
+    "write": "'shots.log', mode='w'",
+    "delay": "'shots.log', mode='w', delay=True",
+    "rotate": "'shots.log', mode='w', rotation='1 day'",
+    "stream": "open('shots.log', 'w')",
+}
+PROGRAMS = {f"loguru {name}": PROGRAM.format(set_up=LOGURU.format(sink), finish="") for name, sink in SINKS.items()} | {
+    "queue": PROGRAM.format(set_up=QUEUE.format(True) + "listener.start()", finish="survey.records.join()"),
+    "queue that the script serves": PROGRAM.format(set_up=QUEUE.format(False), finish="survey.records.join()")
+    + "survey.listener.start()",
+}
+
+
+@table(PROGRAMS)
+def test_each_line_is_in_the_file_once(script, program):
+    script(program)
