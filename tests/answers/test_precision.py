@@ -19,12 +19,14 @@ except treefold.ImpureFunction as error:
     sys.exit("leaves the precision" not in str(error))
 sys.exit("it was not refused")
 """
+SHOWN = "\nprogram = lambda run: (run(fn, operator.add, [0]{}), fn(0))[0]"
+"""A number's text follows the caller's precision, which `fn` sets."""
 HARMLESS = {
     "floats": "{0}\ndef fn(i):\n    {1}\n    return [float({2})]",
-    "joined lists": "{0}\ndef fn(i):\n    {1}\n    return [{2}]",
+    "joined lists": "{0}\ndef fn(i):\n    {1}\n    return [{2}]" + SHOWN.format(""),
     "set before": "{0}\n{1}\ndef fn(i):\n    {1}\n    return {2}\nop = max",
-    "set by setup": "{0}\ndef setup():\n    {1}\ndef fn(i):\n    setup()\n    return {2}\n"
-    "op, options = max, dict(setup=setup)",
+    "set by setup": "{0}\ndef setup():\n    {1}\ndef fn(i):\n    setup()\n    return {2}"
+    + SHOWN.format(", setup=setup"),
 }
 SUM = """
 # needs: sympy

@@ -19,6 +19,34 @@ geo.FEET, wells = 3, {0}.{2}(dict(z=np.arange(COUNT)))
 fn = lambda row: wells.geo.depth(row)
 """
 PROGRAMS = {
+    "a script's curried function": """
+        # needs: toolz
+        import toolz
+        @toolz.curry
+        def power(base, exponent):
+            return base * power(base)(exponent - 1) if exponent else gain
+        gain, of_two = 3, power(2)
+        fn = lambda i: power(i)(2) + of_two(i)
+    """,
+    "absl's flags": """
+        # needs: absl
+        # file: survey.py
+        import enum
+        from absl import flags
+        Wave = enum.Enum("Wave", "P S")
+        GAIN, _ = flags.DEFINE_integer("gain", 1, ""), flags.DEFINE_multi_enum_class("waves", ["P"], Wave, "")
+        flags.FLAGS(["survey"])
+        def fn(i):
+            return [i * GAIN.value, flags.FLAGS.gain, flags.FLAGS.waves == [Wave.S]]
+        # main
+        import survey
+        def program(run):
+            results = []
+            for gain, wave in (5, "S"), (7, "P"):
+                survey.flags.FLAGS.gain, survey.flags.FLAGS.waves = gain, [survey.Wave[wave]]
+                results += run(survey.fn, operator.add, range(COUNT))
+            return results
+    """,
     "jinja2 templates that the caller has loaded": """
         # needs: jinja2
         # file: decks.py

@@ -18,6 +18,7 @@ from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essen
 from treefold._libraries.expressions import adapt_numexpr, adapt_pandas
 from treefold._libraries.extensions import accessors, hdf5_filters
 from treefold._libraries.file_events import adapt_h5py, adapt_segyio
+from treefold._libraries.flags import get_flags, reduce_flags, set_flags
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
 from treefold._libraries.lazy import (
     archive_on_disk,
@@ -28,6 +29,7 @@ from treefold._libraries.lazy import (
     units_of_a_fits_file,
     unread_xarray_data,
 )
+from treefold._libraries.measures import measures_of_expression, measures_of_shape
 from treefold._libraries.numba import (
     adapt_numba,
     cannot_gain_loops,
@@ -45,6 +47,7 @@ from treefold._libraries.open_files import (
     reopen_segy,
 )
 from treefold._libraries.row import Library, Recipe
+from treefold._libraries.toolz import reduce_curry
 from treefold._libraries.torch import (
     get_torch,
     mark_of_tensor,
@@ -219,7 +222,11 @@ TABLE = {
     "statsmodels": Library(lazy_fields={"ModelData": ["predict_start", "predict_end", "predict_dates"]}),
     "uncertainties": Library(lazy={"LinearCombination": never_written}, has_users_keys=True),
     "cftime": Library(lazy={"datetime": never_written}),  # It keeps its day of the week and of the year.
-    "sympy": Library(forget=lambda sympy: sympy.core.cache.clear_cache()),
+    "sympy": Library(forget=lambda sympy: sympy.core.cache.clear_cache(), measures=measures_of_expression),
+    "shapely": Library(measures=measures_of_shape),
+    "toolz": Library(base_reducers={"curry": reduce_curry}),
+    "absl": Library(reducers={"FlagValues": reduce_flags}),
+    "absl.flags": Library(get_flags, set_flags),
     "linecache": Library(forget=_forget_lines),
     "numexpr": Library(on_import=adapt_numexpr),
     "decimal": Library(lazy={"Context": decimal_settings}),

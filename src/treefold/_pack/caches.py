@@ -17,13 +17,16 @@ ONE_COPY_ONLY = ""
 
 fill_listeners: list[Callable[[Any, Any], None]] = []
 """Each is called with a worker's cache and a value that it is about to keep."""
-filling: Callable[[str, Iterable[Any]], Any] = lambda *_: contextlib.nullcontext(lambda *_: None)
-"""A worker sets it. See `_worker/generators`."""
 
 CACHE: Any = type(functools.cache(len))
 _lru_cache = functools.lru_cache  # A worker replaces it.
 _listened_to: weakref.WeakSet[Any] = weakref.WeakSet()
 _tokens: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
+
+
+def filling(cache: str, arguments: Iterable[Any] = ()) -> Any:
+    """A worker replaces it. See `_worker/generators`."""
+    return contextlib.nullcontext(lambda *_: None)
 
 
 def recipe_of(obj: Any) -> Recipe | None:

@@ -10,6 +10,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._libraries.cupy import is_cupy_array
+from treefold._libraries.table import row_of
 from treefold._libraries.torch import is_tensor, numbers_of
 from treefold._python.objects import ATOMS, CONSTANTS
 
@@ -125,7 +126,7 @@ def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order
         summary[path] = _digest(repr(sorted(map(_text, value))).encode())
     elif not in_order and isinstance(value, Iterator):  # A chain, for example, is nested as it was grouped.
         summary[path] = "an iterator"
-    elif not in_order and (measures := _measures(value)) is not None:
+    elif not in_order and (measures := row_of(kind.__module__).measures(value)) is not None:
         for step, part in measures:
             _add(summary, path + step, part, seen, in_order)
     elif id(value) not in seen:
@@ -135,20 +136,6 @@ def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order
                 _add(summary, path + step, part, seen, in_order)
         if kind in (tuple, list, dict):  # These are visited again, unless that would be a cycle.
             del seen[id(value)]
-
-
-def _measures(value: Any) -> list[tuple[str, Any]] | None:
-    """For what holds floats in a form that follows the grouping: a sum's terms, or a shape's vertices."""
-    if isinstance(value, getattr(sys.modules.get("sympy"), "Expr", ())):
-        if value.is_Add or (value.is_Mul and value.args[0].is_Number):
-            terms = value.as_coefficients_dict().items()
-            if not any(term.has(sys.modules["sympy"].Float) for term, _ in terms):
-                return [(f"[{term}]", factor) for term, factor in terms]
-        return [(".type", type(value)), (".args", value.args or str(value))]
-    if isinstance(value, getattr(sys.modules.get("shapely"), "Geometry", ())):
-        names = ("area", "length", "bounds")
-        return [*((f".{name}", getattr(value, name)) for name in names), (".centre", value.centroid.bounds)]
-    return None
 
 
 def _rank(value: Any) -> list[tuple[str, float]]:

@@ -1,28 +1,15 @@
 """Refuses a precision that `fn` sets for good. A loop's `op` would have it, and a merge in another process does not."""
 
-import decimal
 import operator
-import pickle
-import sys
 from typing import Any
 
 from treefold._errors import ImpureFunction
-from treefold._pack.settings import Settings
 from treefold._python.objects import referents, walk
 
 _MOST_SEARCHED = 1000
 
 
-def in_force(callers: Settings) -> dict[str, int]:
-    """By library. Until mpmath is imported, it is what the import will give."""
-    if context := getattr(sys.modules.get("mpmath"), "mp", None):
-        bits = context.prec
-    else:
-        bits = pickle.loads(callers["mpmath"]) if "mpmath" in callers else sys.float_info.mant_dig
-    return {"decimal": decimal.getcontext().prec, "mpmath": bits}
-
-
-def check(before: dict[str, int], now: dict[str, int], values: list[Any], op: Any) -> None:
+def check_precision(before: dict[str, int], now: dict[str, int], values: list[Any], op: Any) -> None:
     """After a task. It does no harm unless `op` is to calculate with such numbers."""
     for library in (name for name in now if now[name] != before[name]):
         operands = [each for each in values if not (op is operator.add and type(each) in (list, tuple))]

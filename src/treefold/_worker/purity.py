@@ -13,15 +13,17 @@ from treefold._core.form import Checking
 from treefold._core.position import NO_ITEM
 from treefold._core.tree import Span
 from treefold._errors import ImpureFunction
+from treefold._libraries.precision import precisions
 from treefold._ops.fold import Hold
 from treefold._pack.variables import quoted
 from treefold._partials.plain_data import PlainData
 from treefold._values.compare import digest
-from treefold._worker import generators, precision
+from treefold._worker import generators
 from treefold._worker.cached_values import CachedValues
 from treefold._worker.environ import reads, undo_leftovers
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 from treefold._worker.patches import refusing_patches
+from treefold._worker.precision import check_precision
 from treefold._worker.watch import Watch, Write
 
 _Observers = dict[int, Callable[[Any], object]]
@@ -62,11 +64,11 @@ class Guard:
         def fold(items: Sequence[Any]) -> dict[Span, Any]:
             self._watch.before_first_item()
             generators.begin_task()
-            digits = precision.in_force(settings := self.job.manifest.settings)
+            digits = precisions(settings := self.job.manifest.settings)
             with refusing_patches(self.job):
                 values: dict[Span, Any] = self.job.folder.fold_until_stopped(items, span[0], observers, hold)
             if self.job.manifest.check_fn:
-                precision.check(digits, precision.in_force(settings), [*values.values()], self.job.roots["op"])
+                check_precision(digits, precisions(settings), [*values.values()], self.job.roots["op"])
             return values
 
         self._enter(span)
