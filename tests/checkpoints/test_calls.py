@@ -13,6 +13,7 @@ import time
 import typing
 import warnings
 import weakref
+from concurrent.futures import Future
 
 import numpy as np
 import psutil
@@ -443,6 +444,17 @@ def test_a_call_of_only_bad_items_fails_as_it_does_without_a_checkpoint(cluster,
         cluster.map_reduce(
             lambda i: os.stat("/missing/shot"), max, range(20), on_error=lambda *_: 0, checkpoint=tmp_path
         )
+
+
+def test_a_node_that_sits_out_a_later_stage_is_not_reported_as_lost():
+    with treefold.Cluster.local(nodes=1, workers=1) as cluster:
+        assert cluster.map_reduce(abs, operator.add, range(4)) == 6
+        first = cluster.last_report
+    reports = Reports(dataclasses.replace(first, nodes=()))
+    for stage in (first, dataclasses.replace(first, nodes=(dataclasses.replace(first.nodes[0], outcome="sat out"),))):
+        reports.add(reporter := Future())
+        reporter.set_result(lambda stage=stage: stage)
+    assert [node.outcome for node in reports.whole(first.wall_s, dict).nodes] == ["sat out"]
 
 
 def test_a_lost_node_is_in_the_whole_calls_report_and_the_model_travels_once(tmp_path):

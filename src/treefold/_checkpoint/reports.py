@@ -72,12 +72,9 @@ def _combine_nodes(earlier: NodeReport, later: NodeReport) -> NodeReport:
     }
     for cause, source in zip(_AT_THE_ENDS, (later, earlier), strict=True):
         idle_s[cause] = source.idle_s.get(cause, 0)
-    # A node that was lost in one stage is missing from the start of the next.
-    outcome = "lost" if later.outcome == "sat out" and earlier.items_mapped else later.outcome
     return _sum(
         earlier,
         later,
-        outcome=outcome,
         model_bytes_cached=earlier.model_bytes_cached,
         timeline=_joined([*earlier.timeline, *later.timeline]),
         idle_s={cause: seconds for cause, seconds in idle_s.items() if seconds},
