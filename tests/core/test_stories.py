@@ -15,6 +15,7 @@ from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import DRIVER
 from treefold._core.node.scheduler import Scheduler
+from treefold._core.timings import FLAP_S
 from treefold._driver.reporting import Tally, report
 
 
@@ -32,6 +33,31 @@ def test_large_items_cross_the_drivers_link_once():
     scenario = replace(healthy_job(16, 2, 100, 0.5, "noisy"), link_rate=125e6)
     world, _ = play(scenario, partial_bytes=MB, page_items=1, page_bytes=100 * MB)
     assert world.clock.now < 1.1 * 100 * 100 * MB / scenario.link_rate
+
+
+@pytest.mark.parametrize("period_s", [3, FLAP_S + 0.5])
+def test_resets_that_look_like_the_end_of_every_node_do_not_move_items_that_are_on_their_way(period_s):
+    def reset():
+        for number, link in enumerate(driver.links.values()):
+            world.clock.after(0.01 * number, firewall, link, 0.3)
+        world.clock.after(period_s, world.while_jobs_run, reset)
+
+    def firewall(link, refuses_s):
+        def reconnect():
+            driver.links[link.node.id] = link
+            driver._adopt(link)
+
+        driver._forget(link)
+        world.clock.after(refuses_s, world.while_jobs_run, reconnect)
+
+    scenario = replace(healthy_job(5, 2, 4, 0.01, "even"), link_rate=2.5 * MB, heal_at=600)
+    spec = replace(scenario.jobs[0], buffer_sizes=[1000], partial_bytes=8, page_items=1, page_bytes=10 * MB)
+    world = World(replace(scenario, jobs=[spec]))
+    (driver,) = world.drivers.values()
+    world.clock.after(3, reset)
+    world.run_jobs()
+    assert not any(member.spares for member in world.ended["job0"].coordinator.members.values())
+    assert world.clock.now < 1.25 * 4 * 10 * MB / scenario.link_rate
 
 
 def test_a_long_item_that_was_raced_in_vain_splits_no_piece():

@@ -121,6 +121,7 @@ class Assignment:
         live = heard
         is_settled = live and not is_spreading and now >= self._roster.all_silent_at + PATIENCE_S
         orphans = ranges.subtract(loose, self._may_be_mapping()) if loose and is_settled else []
+        orphans = orphans and ranges.subtract(orphans, self._may_be_fetching(now))
         self._roster.has_loose_items = orphans != loose
         if orphans:
             trusted = [member for member in live if not member.is_doubted] or live
@@ -239,7 +240,7 @@ class Assignment:
         if self._rebalance and (idle or is_planning) and len(live) > 1 and any(member.unstarted for member in live):
             self._steal(live, supplied, 2 * look_s, now, ahead=is_planning)
         for member in supplied.values():
-            if not (member.status and member.status.awaits_items and member.stalled_s < BLOCKED_S):
+            if not (member.awaits_items and member.stalled_s < BLOCKED_S):
                 self._help(member, idle, overdue_s, now)
 
     def _foresee(self, live: list[Member], now: float) -> bool:
@@ -359,9 +360,14 @@ class Assignment:
     def _may_be_mapping(self) -> Ranges:
         return ranges.union(*(member.may_be_mapping for member in self._roster.members.values() if member.answers))
 
+    def _may_be_fetching(self, now: float) -> Ranges:
+        """A firewall's reset looks like a node's end. If each one moved the items on their way, none might arrive."""
+        lost = (m for m in self._roster.members.values() if not m.answers and now < m.quiet_since + PATIENCE_S)
+        return ranges.union(*(member.wanted for member in lost if member.awaits_items))
+
     def _is_coming(self, member: Member, items: Span) -> bool:
         """Whether they are on their way to a node that is waiting for them, however slow the link has proved."""
-        if not (member.status and member.status.awaits_items and member.unstarted):
+        if not (member.awaits_items and member.unstarted):
             return False
         ahead = ranges.subtract(member.unstarted, [(items[0], self._count)])
         return ranges.size(ahead) < MOST_PAGE_FETCHES * self._page_items

@@ -137,6 +137,10 @@ class Member:
         return TERMS[self.cause].note.format(self.causes[self.cause]) if self.cause else ""
 
     @property
+    def awaits_items(self) -> bool:
+        return bool(self.status and self.status.awaits_items)
+
+    @property
     def is_doubted(self) -> bool:
         """It keeps the items that it has, but gets more only if no other node can."""
         return self.is_failing or self.is_flapping

@@ -108,7 +108,7 @@ class Roster:
 
     def recall_if_needed(self, now: float) -> None:
         """The last node never sits out, nor do others while every better one is kept from working."""
-        if not self.live and sum(member.cause is Cause.SILENT for member in self.members.values()) > 1:
+        if not self.live and sum(member.cause in (Cause.SILENT, Cause.GONE) for member in self.members.values()) > 1:
             self.all_silent_at = now
         aside = None
         if any(not (member.is_failing or member.is_blocked(BLOCKED_S)) for member in self.live):
