@@ -30,3 +30,4 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members. | Send every class of a loaded module that has a library's base. |
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. | Fetch it, at the cost of sending what `fn` may never read. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
+| `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |

@@ -5,4 +5,4 @@
 - **Fix:** such a spill is given up once a value has taken 5 s, and counts as refused. Until its thread is back, further ones are refused at once.
 - **Attempts that failed:** none.
 - **Cost:** on so slow a disk a job passes the stated peak. The hung thread keeps one partial, which the ledger does not count once the job has freed it.
-- **Test:** `tests/nodes/test_faulty_disks.py::test_a_job_with_memory_to_spare_does_not_wait_for_a_hung_disk`
+- **Test:** `tests/nodes/test_faulty_disks.py::test_a_job_with_memory_to_spare_does_without_a_faulty_disk`

@@ -21,6 +21,7 @@ import pytest
 
 import treefold
 from treefold._checkpoint.folder import MOST_FINISHED
+from treefold._checkpoint.reports import Reports
 from treefold._values.compare import digest
 
 

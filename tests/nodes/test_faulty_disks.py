@@ -28,6 +28,19 @@ def hang(_):
     threading.Event().wait()
 os.fdatasync = hang
 """
+FAILING_READ = """
+def fail(fd, *args, real=os.pread):
+    if "memfd:" in os.readlink(f"/proc/self/fd/{{fd}}") or os.fstat(fd).st_nlink:
+        return real(fd, *args)
+    open({note!r}, "w").close()
+    raise OSError(5, "Input/output error")
+os.pread = fail
+"""
+SMALL_DISK = """
+def small(fd):
+    return os.statvfs_result((1, 1, 0, 0, {nbytes} - 512 * os.fstat(fd).st_blocks, 0, 0, 0, 0, 0))
+os.fstatvfs = small
+"""
 NO_FALLOCATE = """
 import fcntl
 def emulated(fd, offset, nbytes, real=os.posix_fallocate):
@@ -87,17 +100,34 @@ def test_a_failed_write_back_is_named():
 
 
 @pytest.mark.parametrize("op", [operator.add, lambda a, b: a + b + 0], ids=["an add", "a merge"])
-def test_a_job_with_memory_to_spare_does_not_wait_for_a_hung_disk(op, tmp_path):
-    note = tmp_path / "hung"
+@pytest.mark.parametrize("fault", [HUNG_SYNC, FAILING_READ], ids=["a hung sync", "a failing read"])
+def test_a_job_with_memory_to_spare_does_without_a_faulty_disk(fault, op, tmp_path):
+    note = tmp_path / "struck"
 
     def shot(item):
         while item == 5 and not note.exists():
             time.sleep(0.01)
         return np.full(72 * MB // 8, float(item))
 
-    with AlteredNode(HUNG_SYNC.format(note=str(note)), workers=4) as node:
+    with AlteredNode(fault.format(note=str(note)), workers=4) as node:
         total = node.cluster.map_reduce(shot, op, range(64), timeout=90)
     assert total.min() == total.max() == sum(range(64))
+
+
+def test_a_job_with_memory_to_spare_leaves_half_of_the_disk_to_fn(tmp_path):
+    def shot(item):
+        (tmp_path / str(item)).touch()
+        while item % 16 == 5 and not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        return np.full(72 * MB // 8, float(item))
+
+    with AlteredNode(SMALL_DISK.format(nbytes=200 * MB), workers=5) as node:
+        job = node.cluster.submit(shot, lambda a, b: a + b + 0, range(64), timeout=120)
+        wait_until((tmp_path / "63").exists)
+        taken_bytes = node.disk_bytes()
+        (tmp_path / "go").touch()
+        assert job.result()[-1] == sum(range(64))
+    assert taken_bytes <= 100 * MB
 
 
 def test_a_file_system_without_fallocate_takes_a_spill():

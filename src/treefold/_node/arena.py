@@ -346,6 +346,12 @@ class Storage:
             return Segment(memoryview(bytearray(nbytes)))
         return (self.disk if on_disk else self.memory).allocate(nbytes)
 
+    def has_disk_to_spare(self, nbytes: int) -> bool:
+        """Whether as much would stay free as it has taken. The rest is for the files of `fn`, and of others."""
+        fds = [file.fileno() for file in self.disk.files]
+        disk, taken = os.fstatvfs(fds[0]), sum(512 * os.fstat(fd).st_blocks for fd in fds)
+        return taken + nbytes <= disk.f_bavail * disk.f_frsize - nbytes
+
     def copy_to_disk(self, segment: Segment) -> Segment:
         if segment.extent is None:
             return segment

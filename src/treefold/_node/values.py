@@ -20,7 +20,7 @@ from .._wire.channel import Channel
 from .._wire.pool import Scope
 from .arena import Segment, Storage, check_on_disk
 from .block_store import Block, BlockStore
-from .disk import NoRoom
+from .disk import Damaged, NoRoom
 from .job_transfers import JobTransfers
 from .owners import TRY_AGAIN_S, Owners
 
@@ -140,6 +140,8 @@ class Values:
         try:
             for value in reversed([*spill.values]):
                 if held := spill.values.get(value):
+                    if spill.command.is_optional and not held[0].has_disk_to_spare(len(held[1].view)):
+                        break
                     copy = held[0].copy_to_disk(held[1])
                     del held
                     self._owners.post(None, functools.partial(self._swap, spill, value, copy))
@@ -148,7 +150,8 @@ class Values:
                 self._blocks.spill(spill.blocks[-1])
                 spill.blocks.pop()
         except Exception as error:
-            if spill.command.is_last_resort or not isinstance(error, NoRoom):
+            # Whatever the disk did, the original is still in memory.
+            if spill.command.is_last_resort or not isinstance(error, NoRoom | Damaged | OSError):
                 # It comes before `_settle`, or the spill would be tried again.
                 self._owners.blame(spill.command.job, error)
         self._owners.post(None, lambda: self._end(spill))

@@ -1,0 +1,9 @@
+# A spill that only kept the peak down failed a job with memory to spare
+- **Found by:** the project's own review. The fix in `partials_that_wait_pass_the_peak.md` caused it.
+- **How it showed:** On a 20 GB node with 400 MB of disk, partials that waited for slow items filled the disk, and `fn` could not write a file of 30 MB. A disk that could not read back a fresh copy made the node sit the job out, although the original was still in memory.
+- **Cause:** Such a spill went on until the disk refused, and only a refusal counted as harmless.
+- **Fix:** It leaves as much free as it has taken (`Storage.has_disk_to_spare`). Any fault of the disk before the original is dropped counts as a refusal.
+- **Cost:** On a small disk a job passes its stated peak sooner, within `--memory`.
+- **Not mended:** An `fn` that needs over half of the free disk, or of a quota, can still find too little. A disk that goes bad after it has taken a partial still costs the node that job.
+  Bringing partials back was rejected: a worker may be reading the copy. Without these spills the peak is passed, or the maps wait for the slow items.
+- **Test:** `tests/nodes/test_faulty_disks.py`: the two that begin `test_a_job_with_memory_to_spare`.
