@@ -82,6 +82,33 @@ fn, items = lambda header: [gains[header["station"]] * header.pop("line")], read
                 self.is_first = Shot.made == 1
         fn, items = lambda shot: int(isinstance(shot, Shot)), (Shot() for _ in range(COUNT))
     """,
+    **{
+        f"counter that an unused method of a {base} names": f"""
+            import json
+            class Shot({base}):
+                made = 0
+                def __init__(self, x):
+                    self.x, Shot.made = x, Shot.made + 1
+                def how_many(self):
+                    return self.made
+            fn, items = lambda shot: shot.x, (Shot(x) for x in range(COUNT))
+        """
+        for base in ("object", "json.JSONEncoder")
+    },
+    "counter of a method that only a reader calls": """
+        class Shot:
+            made = 0
+            @classmethod
+            def parse(cls, x):
+                (shot := cls()).x, cls.made = x, cls.made + 1
+                return shot
+        class Reader:
+            def read(self, x):
+                return Shot.parse(x)
+            def __iter__(self):
+                return (self.read(x) for x in range(COUNT))
+        fn, items = lambda shot: shot.x, Reader()
+    """,
     "place of a reader whose method is fn": """
         class Survey:
             def __init__(self):

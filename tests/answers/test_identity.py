@@ -182,6 +182,23 @@ def op(a, b):
     return a
 fn, items = lambda shot: shot, shots
 """,
+    **{
+        f"but op {name} only once": f"""
+import tempfile
+def fn(i):
+    (path := pathlib.Path(tempfile.mkdtemp(dir="."), "part")).write_text(str(i))
+    return path, shots[0]
+def op(a, b):
+    assert a[1].number == b[1].number
+    {join}
+    return a
+program = lambda run: sorted(run(fn, op, range(COUNT), check_op=False)[0].read_text())
+"""
+        for name, join in {
+            "appends": "print(b[0].read_text(), end='', file=open(a[0], 'a'), flush=True), os.remove(b[0])",
+            "makes a folder": "os.mkdir(f'{b[0]}.done'), a[0].write_text(a[0].read_text() + b[0].read_text())",
+        }.items()
+    },
     "not a key that op changes": """
 def op(a, b):
     (ours,), (theirs,) = a[0], b[0]

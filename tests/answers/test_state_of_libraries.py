@@ -93,6 +93,13 @@ PROGRAMS = {
         import fixes
         fn = lambda i: fixes.mean([i])
     """,
+    "limit that fn sets itself": """
+        import statistics
+        def fn(i):
+            statistics.tau = 6.0
+            return statistics.tau * i
+        fn(0)
+    """,
     "linecache": """
         import linecache
         def program(run):

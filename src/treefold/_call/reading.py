@@ -7,6 +7,7 @@ import types
 from collections.abc import Collection, Iterable
 from typing import Any
 
+from treefold._pack.packages import is_library_module
 from treefold._pack.reach import Reach
 from treefold._pack.variables import nearest_objects
 from treefold._python.iterators import is_a_generators
@@ -55,6 +56,7 @@ class NamesInUse:
     def items_may_read(self, variable: str, fns_names: set[str], fns_leaves: Iterable[Any]) -> bool:
         """False if only the iterator calls the methods that name it, such as those that read an item from its file."""
         named, waiting = {*fns_names}, dict[types.FunctionType, set[str]]()
+        for_libraries = set[types.FunctionType]()
         for part in fns_leaves:
             if type(part) in (operator.attrgetter, operator.methodcaller):
                 named.update(re.findall(r"\w+", repr(part))[2:])
@@ -62,8 +64,19 @@ class NamesInUse:
             for name, member in (each for base in kind.__mro__ if base in self._classes for each in vars(base).items()):
                 if type(member := getattr(member, "__func__", member)) is types.FunctionType:
                     waiting.setdefault(member, set()).update([name, kind.__name__] if name in _BUILDING else [name])
+                    for_libraries.update([member] * any(map(_is_a_librarys, kind.__mro__)))
+        # What a class keeps for itself, such as a count of its objects, is no setting.
+        built = _names_in(each.__code__ for each, names in waiting.items() if not names.isdisjoint(_BUILDING))
+        if (last := variable.rpartition(".")[2]) in _names_in(self._iterators):
+            for_libraries = {*waiting}
+        elif last in built:
+            for_libraries = set()
         called = [each for each in self._originals.values() if type(each) is types.FunctionType and each not in waiting]
-        called += (each for each, names in waiting.items() if self._is_called_unnamed(each.__code__, names))
+        called += (
+            each
+            for each, names in waiting.items()
+            if self._is_called_unnamed(each.__code__, names, each in for_libraries)
+        )
         while True:
             codes = [each.__code__ for each in called]
             named |= _names_in(codes).union(*(code.co_varnames for code in codes))
@@ -71,12 +84,12 @@ class NamesInUse:
                 return not named.isdisjoint([*variable.split("."), *_READ_ANY])
             waiting = {each: names for each, names in waiting.items() if each not in called}
 
-    def _is_called_unnamed(self, method: types.CodeType, names: set[str]) -> bool:
+    def _is_called_unnamed(self, method: types.CodeType, names: set[str], is_for_libraries: bool) -> bool:
         """By Python, by whoever gets it as an item, or, if no code of the user's names it, by a library."""
         if method in self._iterators or not names.isdisjoint(_BUILDING):
             return False
         is_special = any(name.startswith("__") and name.endswith("__") for name in names)
-        return is_special or method in self._items or names.isdisjoint(self._named_anywhere)
+        return is_special or method in self._items or (is_for_libraries and names.isdisjoint(self._named_anywhere))
 
     def _may_be_called(self, code: types.CodeType) -> bool:
         if code.co_name == "__init__":
@@ -91,6 +104,10 @@ class NamesInUse:
     def _built_by(self, code: types.CodeType) -> list[type]:
         builders = ((kind, vars(base).get("__init__")) for kind in self._classes for base in kind.__mro__)
         return [kind for kind, each in builders if each and getattr(inspect.unwrap(each), "__code__", None) is code]
+
+
+def _is_a_librarys(kind: type) -> bool:
+    return kind.__module__ not in ("builtins", "abc", "typing") and is_library_module(kind.__module__)
 
 
 def _classes_in(value: Any) -> list[type]:

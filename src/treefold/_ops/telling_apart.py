@@ -1,19 +1,25 @@
 """Values hold copies, which `op` may change. An `op` that could tell a copy from its object gets the object instead.
 
 It is first run on other copies, to see which of them it changes. Those stay copies.
+An `op` that may write files must run only once, so all of its stay copies.
 """
 
-import contextlib
 from collections.abc import Callable
 from typing import Any
 
 from treefold._errors import NotSerializable
+from treefold._libraries.writers import SAVERS
+from treefold._ops.file_writes import names_reached
 from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
+from treefold._ops.trial import runs_without_writes
 from treefold._python.comparisons import may_compare_objects
 from treefold._python.objects import reachable
 from treefold._values.ownership import Ownership, Token
 from treefold._values.sameness import are_same
+
+_UNGUARDED_EFFECTS = SAVERS | {"mkdir", "makedirs", "mkdtemp", "execute", "executemany", "send", "sendall"}
+"""Nothing stops a write to what is open already, or a new folder."""
 
 
 class TellingApart:
@@ -31,7 +37,8 @@ class TellingApart:
         originals = [_originals_in(each, ownership, firsts) for each in stack[-2:]]
         if not any(originals):
             return False
-        changed = self._changed_by_op(stack[-2:])
+        if (changed := self._changed_by_op(stack[-2:])) is None:
+            return False
         for place, found in enumerate(originals, -2):
             if found := {key: each for key, each in found.items() if key not in changed and id(each) not in changed}:
                 stack[place] = ownership.copy(stack[place], found)
@@ -39,20 +46,20 @@ class TellingApart:
 
     def _can_tell(self, kinds: frozenset[type]) -> bool:
         if kinds not in self._verdicts:
-            self._verdicts[kinds] = may_compare_objects([self._op, *kinds])
+            may_compare = may_compare_objects([self._op, *kinds])
+            self._verdicts[kinds] = may_compare and _UNGUARDED_EFFECTS.isdisjoint(names_reached(self._op, *kinds))
         return self._verdicts[kinds]
 
-    def _changed_by_op(self, operands: list[Any]) -> set[int]:
-        """The ids of those of their objects."""
+    def _changed_by_op(self, operands: list[Any]) -> set[int] | None:
+        """The ids of those of their objects. None if it may write files."""
         trial = Ownership(self._op, keeps_keys=False)
         try:
             copies = [*map(trial.copy, operands)]
         except NotSerializable:  # Only a key can be at fault, since the rest has been copied before.
             copies = [*map((trial := Ownership(self._op)).copy, operands)]
         pairs = trial.origins.pairs()
-        with contextlib.suppress(Exception):  # It may look a copy up in vain.
-            self._op(*copies)
-        changed = {id(each) for copy, each in pairs if not are_same(copy, each)}
+        has_run = runs_without_writes(self._op, copies)
+        changed = {id(each) for copy, each in pairs if not are_same(copy, each)} if has_run else None
         trial.settle([], undo=True)
         return changed
 

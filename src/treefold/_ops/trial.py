@@ -326,3 +326,13 @@ REMEDY = (
     "`lambda acc, x: acc + x * x` becomes `operator.add`, with fn returning `x * x`. If the tree's value is what you "
     "want, as for a sketch, pass check_op=False."
 )
+
+
+def runs_without_writes(op: Callable[[Any, Any], Any], copies: list[Any]) -> bool:
+    """It is stopped before its first. Any error of its own is ignored, since it may look a copy up in vain."""
+    try:
+        with refusing_writes(op, copies), contextlib.suppress(Exception):
+            op(*copies)
+    except NotAssociative:
+        return False
+    return True

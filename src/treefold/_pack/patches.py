@@ -14,6 +14,7 @@ import numpy as np
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, top_of
 from treefold._pack.reach import Reach
+from treefold._python.mentions import mentions
 from treefold._python.objects import HEAP_TYPE
 
 USERS = "your "
@@ -38,7 +39,7 @@ class Patch(NamedTuple):
     name: str
     description: str
     is_named: bool = False
-    """Whether the job's code names it."""
+    """Whether the job's code names it, and does not assign it."""
 
 
 def describe(value: Any) -> str:
@@ -136,9 +137,10 @@ def patches_in_reach(reach: Reach, dependencies: Iterable[str]) -> list[Patch]:
             package.modules = loaded[top]
             with contextlib.suppress(RuntimeError):  # Another thread is importing a part of it.
                 found |= {each[:3]: each for each in package.patches()}
+    assigned = {name for _, code in reach.visited for name in mentions(code).assigned}  # A worker repeats that.
     for space in reach.as_objects:
         if isinstance(space, str) and is_library_module(space) and top_of(space) not in _ONLY_REPORT:
             for name in sorted(reach.names.intersection(held := reach.spaces[space])):
                 if (description := describe(held[name])) not in ("", name):
-                    found[space, "", name] = Patch(space, "", name, description, is_named=True)
+                    found[space, "", name] = Patch(space, "", name, description, is_named=name not in assigned)
     return list(found.values())
