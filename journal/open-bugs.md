@@ -26,6 +26,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `librarys_cache_serves_a_later_job` | Only libraries with a `forget` are emptied, and [emptying all was rejected](bugs/libraries-caches-outlived-the-job.md). | A new worker for each job, at the cost of its imports. |
 | `task_that_fills_a_cache_changes_its_value` | Such a cache tells nobody of a fill, so its value is first marked at the task's end. | Wrap the function that it calls. |
 | `compiled_code_shares_a_cached_work_file`, `program_writes_an_output_under_a_cached_path` | `made_up` goes by Python's audit events and by the names in the caller's folder. | Use the tracer's list of what was written. |
+| `library_keeps_a_modules_file` | Workers append, and the caller's descriptor keeps its position. Only [known loggers](bugs/modules-loguru-file-lost-lines.md) are covered. | `O_APPEND` on any such file would spoil one in which the caller seeks. Refuse a task's write to a file that the import's guard has connected. |
+| `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
+| `cache_fill_draws_in_a_kernel` | numba's generators are watched by compiled code, which [knows nothing of fills](bugs/cache-fill-moved-a-seeded-items-draws.md). | Give a fill its own item number, and put the item's back if nothing was drawn. |
 | `setstate_reads_the_global_that_holds_it` | The global is assigned only when its object has loaded. | Remove the import's value first, so that the read raises. |
 | `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members. | Send every class of a loaded module that has a library's base. |
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. | Fetch it, at the cost of sending what `fn` may never read. |

@@ -23,6 +23,12 @@ def program(run):
 calls = []
 """
 LOGURU = "# needs: loguru\nfrom loguru import logger\nlogger.remove()\nlogger.add({})"
+STRUCTLOG = """
+# needs: structlog
+import structlog
+structlog.configure(logger_factory=structlog.WriteLoggerFactory(open("shots.log", "w")))
+logger = structlog.get_logger()
+"""
 QUEUE = """
 import logging.handlers, queue
 logger, records = logging.getLogger("survey"), queue.Queue()
@@ -38,6 +44,7 @@ SINKS = {
     "stream": "open('shots.log', 'w')",
 }
 PROGRAMS = {f"loguru {name}": PROGRAM.format(set_up=LOGURU.format(sink), finish="") for name, sink in SINKS.items()} | {
+    "structlog": PROGRAM.format(set_up=STRUCTLOG, finish=""),
     "queue": PROGRAM.format(set_up=QUEUE.format(True) + "listener.start()", finish="survey.records.join()"),
     "queue that the script serves": PROGRAM.format(set_up=QUEUE.format(False), finish="survey.records.join()")
     + "survey.listener.start()",

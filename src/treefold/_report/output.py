@@ -1,6 +1,7 @@
 """Workers' prints and log records, brought to the caller, tagged by node, with repeats folded."""
 
 import contextlib
+import fcntl
 import functools
 import json
 import logging
@@ -188,8 +189,17 @@ def _is_for_one_process(handler: logging.Handler) -> bool:
     return is_a_file and (hasattr(handler, "doRollover") or "w" in str(mode))
 
 
+def _make_room_for_workers_lines() -> None:
+    """In the caller. Workers append to a file that a module has given to structlog, so this process must too."""
+    with contextlib.suppress(AttributeError, KeyError, OSError, ValueError):
+        file = sys.modules["structlog"].get_config()["logger_factory"]._file
+        if file.fileno() > 2:
+            fcntl.fcntl(file, fcntl.F_SETFL, fcntl.fcntl(file, fcntl.F_GETFL) | os.O_APPEND)
+
+
 def logging_levels() -> dict[str, int]:
-    """The levels that this process has set, by logger name. The root's name is ""."""
+    """The levels that this process has set, by logger name. The root's name is "". Each job asks as it starts."""
+    _make_room_for_workers_lines()
     levels = {"": logging.root.level, _DISABLED_UP_TO: logging.root.manager.disable} | loguru_files.levels()
     for name, logger in logging.root.manager.loggerDict.copy().items():
         if isinstance(logger, logging.Logger) and logger.level != logging.NOTSET:
