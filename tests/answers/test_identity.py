@@ -310,3 +310,20 @@ def test_a_key_that_the_caller_changes_after_submit_is_itself(clusters, layout):
     job = clusters(layout).submit(lambda header: {header}, operator.or_, headers)
     headers[0].number.append(1)
     assert job.result() == {*headers}
+
+
+TALLIES = """
+    class Tally:
+        def __init__(self, n):
+            self.n = n
+        def __iadd__(self, other):
+            self.n += other.n
+            return self
+    def program(run):
+        return run(lambda item: item, operator.iadd, [Tally(k) for k in range(20 * COUNT)]).n
+"""
+
+
+@table({"items that hold only numbers": TALLIES})
+def test_op_may_add_into_an_item_that_fn_returns(check, program):
+    check.same(program)

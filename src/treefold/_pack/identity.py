@@ -265,8 +265,8 @@ class ResultPickler(Pickler):
             return self._reduce_without_a_token(obj, origin)
         if (token := origin.number if type(origin) is Token else originals.token_of(origin)) is None:
             return self._reduce_without_a_token(obj, origin)
-        role = _Role.COPY if origin is not obj else _Role.KEY
-        role = _Role.LOAN if ownership and id(obj) in ownership.loans else role
+        role = _Role.LOAN if ownership and id(obj) in ownership.loans else _Role.KEY
+        role = role if origin is obj else _Role.COPY
         if role is _Role.KEY and token in originals.objects:
             return receive, ("original", token)
         if (parts := self.reduction(obj)) is None:
