@@ -343,7 +343,7 @@ def test_a_disk_that_fills_up_costs_a_warning(cluster, tmp_path, monkeypatch):
         if progress.items_saved:
             monkeypatch.setattr(os, "fsync", full)
 
-    with warnings.catch_warnings(record=True) as caught:
+    with warnings.catch_warnings(record=True, action="always", category=UserWarning) as caught:
         total = cluster.map_reduce(
             lambda i: time.sleep(0.02) or i, operator.add, range(300), checkpoint=tmp_path, progress=fill
         )

@@ -87,11 +87,9 @@ def test_a_sick_node_costs_no_item(two_nodes, tmp_path):
 
 
 @pytest.mark.parametrize("count", [1, 500])
-def test_a_job_in_which_nothing_succeeds_still_fails(cluster, tmp_path, count):
-    """Each item costs a new worker. With a function from here, each would also import this module, and pytest."""
-    paths = [str(tmp_path / f"shot {item}") for item in range(count)]
+def test_a_job_in_which_nothing_succeeds_still_fails(cluster, count):
     with pytest.raises(FileNotFoundError):
-        cluster.map_reduce(os.stat, operator.add, paths, on_error=operator.is_)
+        cluster.map_reduce(lambda _: FAILURES["errs"][0](), operator.add, range(count), on_error=lambda *_: 0)
 
 
 @pytest.mark.parametrize("failure", FAILURES)

@@ -385,7 +385,8 @@ def test_what_would_end_the_callers_loop_is_a_remote_error(cluster, kind, where)
 def test_ctrl_c_leaves_the_collector_on(cluster, monkeypatch, request):
     def interrupted(disable=gc.disable):
         disable()
-        raise KeyboardInterrupt
+        if threading.current_thread() is threading.main_thread():  # Ctrl-C reaches no other.
+            raise KeyboardInterrupt
 
     request.addfinalizer(gc.enable)
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):

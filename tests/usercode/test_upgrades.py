@@ -17,6 +17,7 @@ from pathlib import Path
 import pytest
 
 import treefold
+from tests.memory.gauge import wait_until
 
 
 def install_files(site, name, version, files):
@@ -68,11 +69,12 @@ def start_node(monkeypatch):
     monkeypatch.setenv("TREEFOLD_KEY", secrets.token_hex(32))
     with contextlib.ExitStack() as stack:
 
-        def start(site, listen="127.0.0.1:0"):
+        def start(site, listen="127.0.0.1:0", join=""):
             site.mkdir(exist_ok=True)
             path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
             variables = os.environ | {"PYTHONPATH": path, "PYTHONDONTWRITEBYTECODE": "1"}
             command = [sys.executable, "-m", "treefold", "node", "--listen", listen, "--workers=1"]
+            command += ["--join", join] if join else []
             node = stack.enter_context(subprocess.Popen(command, env=variables, stdout=subprocess.PIPE, text=True))
             stack.callback(node.send_signal, signal.SIGINT)
             node.address = node.stdout.readline().split()[-1]
@@ -241,18 +243,16 @@ def test_a_worker_that_did_without_a_package_is_replaced_for_a_caller_that_adds_
 
 @pytest.mark.filterwarnings("ignore:.*wavelib is")
 def test_a_worker_that_holds_another_job_tells_what_it_did_without(start_node, tmp_path):
+    """The new worker is a new node's. After a kill, the item's retry might replace the old worker too."""
     install_front(site := tmp_path / "site")
-    (workers := tmp_path / "first").mkdir()
-    with treefold.Cluster([start_node(site).address for _ in range(2)], min_nodes=2) as cluster:
-        other = cluster.submit(meeting(workers, 2), operator.add, range(10**5))
-        while len(os.listdir(workers)) < 2:
-            time.sleep(0.01)
-        install(site, 1)
-        os.kill(int(os.listdir(workers)[0]), signal.SIGKILL)
+    with treefold.Cluster(first := start_node(site).address) as cluster:
+        other = cluster.submit(meeting(tmp_path / "first", 1), operator.add, range(10**5))
         try:
+            wait_until((tmp_path / "first").exists)
+            install(site, 1)
+            start_node(site, join=first)
+            wait_until(lambda: len(cluster.status()) == 2)
             assert cluster.map_reduce(meeting(tmp_path / "second", 2), operator.add, range(8)) in ({0: 8}, {1: 8})
-        except treefold.EnvironmentMismatch as error:  # The node may replace the one worker that began without it.
-            assert "wavelib is 1 there and missing where the job began" in str(error)
         finally:
             other.cancel()
 
