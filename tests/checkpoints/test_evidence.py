@@ -504,7 +504,6 @@ def test_a_call_never_takes_a_later_rounds_files_for_those_of_a_resumed_call(run
     assert run(INVERSION, ROUNDS="3") == (after(3), 18), run.said
     said = start_script(ROUNDS="1", DIVISOR="20").communicate()[1]
     assert "InputChanged" in said
-    shutil.rmtree(said.partition("Remove ")[2].split()[0])
     assert run(INVERSION, ROUNDS="1", DIVISOR="20") == (after(1, 20), 0)
 
 
@@ -523,15 +522,106 @@ def test_a_later_call_may_read_a_cache_that_has_been_restored_or_removed(run, tm
 def test_a_script_never_reads_a_later_rounds_files(run, start_script):
     body = """
         fn = lambda shot: pathlib.Path(f"residual{shot}").write_text(str(model))
-        for model in (1, 2):
+        for model in (1, 2, 3):
             treefold.map_reduce(fn, op, items, checkpoint="saved", **options)
-            print(pathlib.Path("residual0").read_text())
+            print(pathlib.Path("residual0").read_text() if os.environ.get("READS") else 0)
         sys.exit()
     """
-    assert run(body) == (1, 2)
-    printed, said = start_script().communicate()
+    assert run(body) == (0, 0, 0)
+    printed, said = start_script(READS="1").communicate()
     assert not printed and "InputChanged: your script reads" in said
-    assert run(body, OPTIONS='{"same_inputs": true}') == (2, 2)
+    assert [run(body, READS="1"), run(body, READS="1")] == [(1, 2, 3)] * 2
+    assert run(body, READS="1", OPTIONS='{"same_inputs": true}') == (3, 3, 3)
+
+
+KILLED = """
+import functools, glob, h5py, shutil
+resumed = 0
+def call(fn, is_last=True, **options):
+    global resumed
+    def watch(progress):
+        if is_last and os.environ.get("DIES") and progress.items_saved:
+            os.kill(os.getpid(), 9)
+    def mapped(i):
+        fn(i)
+        return 0
+    treefold.map_reduce(mapped, op, range(32), checkpoint="saved", progress=watch, **options)
+    if is_last and os.environ.get("DIES"):
+        os.kill(os.getpid(), 9)
+    resumed += treefold.last_report().items_resumed > 0
+def write(k, i):
+    pathlib.Path(f"out/{i}").write_text(str(k))
+def write_hdf5(k, i):
+    with h5py.File(f"out/{i}", "w") as file:
+        file.attrs["k"] = k
+def log(i):
+    with open("out/log", "a") as file:
+        print(i, file=file)
+def rounds(write, before=lambda: None, after=lambda: None):
+    for k in (1, 2, 3):
+        before()
+        call(functools.partial(write, k), k == 3)
+        after()
+def wipe():
+    shutil.rmtree("out")
+    os.mkdir("out")
+total = lambda: sum(int(open(f"out/{i}").read()) for i in range(32))
+os.makedirs("out", exist_ok=True)
+STEPS
+print(result, resumed)
+sys.exit()
+"""
+RESTARTS = {
+    "rounds that look before they write": (
+        "rounds(write_hdf5); result = sum(h5py.File(f'out/{i}').attrs['k'] for i in range(32))",
+        (96, 3),
+    ),
+    "rounds that the script reads": (
+        "seen = []; rounds(write, after=lambda: seen.append(total())); result = sum(seen)",
+        (192, 0),
+    ),
+    "a folder that each round wipes first": ("rounds(write, before=wipe); result = total()", (96, 2)),
+    "a folder that the script wipes first": ("wipe(); call(functools.partial(write, 1)); result = total()", (32, 0)),
+    "files that the script removes by name": (
+        "rounds(write, after=lambda: os.remove('out/0')); result = len(os.listdir('out'))",
+        (31, 2),
+    ),
+    "a first round that starts afresh": (
+        "call(functools.partial(write, os.getpid()), False); call(functools.partial(write, 2)); result = total()",
+        (64, 0),
+    ),
+    "a log": ("call(log); result = len({*open('out/log')})", (32, 1)),
+    "a listing after the script has cleared up": (
+        "call(functools.partial(write, 1), False); [*map(os.remove, glob.glob('out/1*'))]\n"
+        "call(lambda i: os.listdir('out')); result = len(os.listdir('out'))",
+        (21, 2),
+    ),
+    "an item that the script tries first": (
+        "write(1, 0); call(functools.partial(write, 1)); result = total()",
+        (32, 1),
+    ),
+    "verified items": ("call(functools.partial(write, 1), verify=2); result = total()", (32, 1)),
+}
+
+
+@pytest.mark.parametrize("how", RESTARTS)
+def test_a_killed_script_ends_with_the_files_of_an_uninterrupted_run(run, start_script, tmp_path, how):
+    """The numbers are its result, and how many calls have resumed."""
+    steps, expected = RESTARTS[how]
+    (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", KILLED.replace("STEPS", steps)))
+    (first := start_script(DIES="1")).communicate()
+    assert first.returncode == -signal.SIGKILL
+    assert run("") == expected, run.said
+
+
+def test_outputs_that_a_later_call_has_used_are_written_again_if_they_are_gone(run, tmp_path):
+    body = f"""
+        treefold.map_reduce(lambda i: {FOUND} or {WRITE}, op, items, checkpoint="saved")
+        fn = lambda i: {READ} if {FOUND} else 0
+    """
+    assert run(body) == (9, 0)
+    (tmp_path / "pick3").unlink()
+    assert run(body)[0] == 9
 
 
 def test_a_file_that_the_script_updates_through_a_map(run, tmp_path):

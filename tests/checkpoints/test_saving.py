@@ -52,7 +52,7 @@ class Call:
     def files(self, done):
         return [{"read": [], "named": []}]
 
-    def first_changed(self, facts, files):
+    def first_changed(self, facts, files, entry):
         return ""
 
     def digest_of_items(self, span, like=""):
@@ -61,7 +61,7 @@ class Call:
     def bad_items(self):
         return self.bad
 
-    def adopt(self, facts, files, bad_items, entry):
+    def adopt(self, facts, files, bad_items, entry, is_finished):
         self.bad |= bad_items
 
     def forget_values(self):

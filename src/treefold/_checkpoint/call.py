@@ -8,6 +8,7 @@ import os
 import pickle
 import secrets
 import sys
+import time
 from collections import ChainMap
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -41,7 +42,7 @@ from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
 from treefold._values.window import Window
 
-_RUNS = 2048
+_RUNS, _TICK_S = 2048, 0.01
 
 
 class CheckpointedJob(PackedJob):
@@ -86,6 +87,8 @@ class CheckpointedJob(PackedJob):
             if self._needs_copies and not isinstance(self.items, range):
                 for run in _runs((0, self.count), self._run_items, self.count):
                     self._digest_of_run(run)
+        if self.is_verified:
+            self._data_files.skipped_writes.verifies_since_ns = _next_file_time_ns()
         super().detach(copies)
 
     # Stages
@@ -229,16 +232,21 @@ class CheckpointedJob(PackedJob):
             sources = {*self.identity.sources}
         return self._data_files.lists(self.bad_items(), sources, done)
 
-    def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str:
-        return self._data_files.first_changed(files, reads_times=TIMES in facts)
+    def first_changed(self, facts: dict[str, str], files: list[FileList], entry: Path) -> str:
+        return self._data_files.first_changed(files, entry, reads_times=TIMES in facts)
+
+    def note_delivery(self, entry: Path) -> None:
+        self._data_files.skipped_writes.finish(entry)
 
     def bad_items(self) -> dict[int, str]:
         return dict(sorted((self._earlier_bad_items | super().bad_items()).items()))
 
-    def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path) -> None:
+    def adopt(
+        self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path, is_finished: bool
+    ) -> None:
         self._earlier_bad_items |= bad_items
         self.identity.adopt(facts)
-        self._data_files.adopt(files, entry)
+        self._data_files.adopt(files, entry, is_finished=is_finished)
         builds = {key.removeprefix("library "): facts[key] for key in facts if key.startswith("library ")}
         if self.is_watched:
             builds |= {name: build for each in files for name, build in each.get("library", ())}
@@ -265,6 +273,13 @@ class CheckpointedJob(PackedJob):
     def encode(self, value: Any) -> Encoded:
         originals = self._originals()
         return Encoded(value, functools.cache(self.find_class), cast(Any, ChainMap(originals.objects, originals.local)))
+
+
+def _next_file_time_ns() -> int:
+    """Files get their times from a clock that lags by up to a tick."""
+    now = time.time_ns()
+    time.sleep(_TICK_S)
+    return now
 
 
 def _has_a_nan(data: PlainData) -> bool:

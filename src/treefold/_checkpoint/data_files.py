@@ -1,5 +1,6 @@
 """What a job's workers have used outside the job, and whether it is all as it was. See `_evidence`."""
 
+import functools
 import os
 import queue
 import weakref
@@ -24,6 +25,7 @@ from treefold._evidence import (
     LEFT,
     MADE,
     MISSING,
+    OF_SHARED_FILES,
     OUT_OF_REACH,
     REWRITTEN,
     SPECIAL,
@@ -65,7 +67,8 @@ class DataFiles:
         self._sealed: list[FileList] = []
         self._open = _empty()
         self._contents = Contents(states_on_nodes)
-        self._callers_copies, self.skipped_writes = CallersCopies(working_folder), SkippedWrites(states_on_nodes)
+        self._callers_copies = CallersCopies(working_folder)
+        self.skipped_writes = SkippedWrites(states_on_nodes, functools.partial(_with_other_bytes, self._contents))
         weakref.finalize(self, setattr, self._contents, "is_stopped", True)
         self._add([_VOUCHED_FOR] * is_vouched_for)
         if not is_vouched_for:
@@ -73,8 +76,10 @@ class DataFiles:
 
     def note(self, uses: list[Use], stage: Span, failed_item: int | None) -> None:
         """From any thread. What a stage has made counts once that is saved, since a repeat may rewrite it."""
-        self.news.put(([use for use in uses if use.how == REWRITTEN], None))
-        self.skipped_writes.note(inputs := [use for use in uses if use.how not in (LEFT, MADE, REWRITTEN)])
+        shared = [use for use in uses if use.how == LEFT and use.state in OF_SHARED_FILES]  # A worker says so once.
+        self.news.put(([*shared, *(use for use in uses if use.how == REWRITTEN)], None))
+        self.skipped_writes.note(uses)
+        inputs = [use for use in uses if use.how not in (LEFT, MADE, REWRITTEN)]
         beside = self._callers_copies.uses_beside(use for use in inputs if use not in self._known)
         self.news.put(([*inputs, *beside], failed_item))
         if made := [use for use in uses if use.how in (LEFT, MADE)]:
@@ -101,12 +106,12 @@ class DataFiles:
             self._sealed, self._open = [*self._sealed, self._open], _empty()
         return [*self._sealed, {how: [*pairs] for how, pairs in self._open.items()}]
 
-    def adopt(self, lists: list[FileList], entry: Path) -> None:
+    def adopt(self, lists: list[FileList], entry: Path, *, is_finished: bool) -> None:
         self._want(self._add(_uses_in(lists)))
         if not self._is_vouched_for:
-            self.skipped_writes.adopt([*_uses_in(lists)], entry)
+            self._add(self.skipped_writes.adopt([*_uses_in(lists)], entry, is_finished=is_finished))
 
-    def first_changed(self, lists: list[FileList], *, reads_times: bool = False) -> str:
+    def first_changed(self, lists: list[FileList], entry: Path | None = None, *, reads_times: bool = False) -> str:
         """The words for it. Each node may have a copy of its own of a file, and this machine none."""
         if self._is_vouched_for:
             return ""
@@ -116,6 +121,7 @@ class DataFiles:
                 return f"inputs that nobody watched ({name}). If those are the same, pass same_inputs=True"
         reads_times |= any(use.how == TIMED for use in uses)
         uses = dict.fromkeys(_without_looks_at_outputs(uses))
+        uses = dict.fromkeys(self.skipped_writes.without_replaced(uses, entry)) if entry else uses
         inputs = (use for use in uses if use.how in ("read", "looked", "dated", IN_MEMORY))
         for each, is_as_written in self.skipped_writes.verdicts(inputs).items():
             if not is_as_written:
@@ -145,7 +151,10 @@ class DataFiles:
         changed = self._first_with_other_content(states, differing, {} if reads_times else contents)
         changed = changed or self._first_changed_in_memory(uses, differing)
         changed = changed or self._first_changed_here(doubts, states, present, contents)
-        return _WORDS[changed[0]].format(changed[1]) if changed else ""
+        if changed:
+            return _WORDS[changed[0]].format(changed[1])
+        needed = self.skipped_writes.first_needed([*_uses_in(lists)], entry) if entry else ""
+        return needed and f"its output {needed}"
 
     def _first_changed_here(
         self, doubts: list[Use], saved: _States, present: _States, contents: dict[Use, set[str]]
@@ -204,14 +213,18 @@ class DataFiles:
     def _want(self, uses: list[Use]) -> None:
         contents = _contents_among(uses)
         for how, name, state in uses:
-            if how == MADE and Use(REWRITTEN, real_path_of(Use(how, name, state)), SPECIAL) in self._known:
-                continue  # A worker that is updating it would take our read for its own.
-            if (
-                how in CONTENT_OF
-                and is_of_a_file(state)
-                and (version := Use(CONTENT_OF[how], name, state)) not in contents
-            ):
-                self._contents.want(version, can_wait=how == MADE)
+            if (is_an_output := how in (LEFT, MADE)) and self._may_be_updated(Use(how, name, state)):
+                continue
+            kind = BYTES if how == LEFT else CONTENT_OF.get(how)
+            if kind and is_of_a_file(state) and (version := Use(kind, name, state)) not in contents:
+                self._contents.want(version, can_wait=is_an_output)
+
+    def _may_be_updated(self, output: Use) -> bool:
+        """A worker that is updating it would take our read for its own."""
+        path = real_path_of(output)
+        if output.how == MADE:
+            return Use(REWRITTEN, path, SPECIAL) in self._known
+        return any(Use(LEFT, path, state) in self._known for state in OF_SHARED_FILES)
 
 
 def _empty() -> FileList:
@@ -233,6 +246,23 @@ def _contents_among(uses: Iterable[Use]) -> dict[Use, set[str]]:
             state, _, content = use.state.partition("\0")
             contents[use._replace(state=state)].add(content)
     return contents
+
+
+def _with_other_bytes(contents: Contents, uses: Collection[Use], now: dict[str, set[str]]) -> dict[str, set[str]]:
+    """Of outputs that have other times than they were left with. One that items share may have had many contents."""
+    saved, left = _contents_among(uses), defaultdict[str, list[str]](list)
+    for use in uses:
+        if use.how == LEFT and use.name in now:
+            left[use.name].append(use.state)
+    wanted = {
+        Use(BYTES, path, state): then
+        for path, states in left.items()
+        if (then := saved.get(Use(BYTES, path, states[-1])))
+        for state in now[path]
+        if is_of_a_file(state) and size_in(state) == size_in(states[-1])
+    }
+    same = {version.name for version, content in contents.now(wanted).items() if content in wanted[version]}
+    return {path: states for path, states in now.items() if path not in same}
 
 
 def _without_looks_at_outputs(uses: Collection[Use]) -> Iterable[Use]:

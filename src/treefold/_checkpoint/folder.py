@@ -27,9 +27,9 @@ _ENTRY, _INDEX = re.compile(r"job-[0-9a-f]{16}"), re.compile(r"(\d+)\.index")
 _NAMED = re.compile(r"([0-9a-f]{32})\.(value|files)")
 ENDED, EXITED = "ended", "exited"
 """The script will not ask again, or has called `sys.exit`, and so may. That file has a digest of its command."""
-_FORMAT, _LOCK, _MOST_TRIES = "format", "lock", 100
+_FORMAT, _LOCK, _FATES, _MOST_TRIES = "format", "lock", "outputs", 100
 _OURS = re.compile(
-    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|{ENDED}|{EXITED})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?"
+    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|{_FATES}|{ENDED}|{EXITED})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?"
 )
 """No other name is ever removed."""
 _AS_A_FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -215,6 +215,20 @@ class Entry:
             return time.time() - os.fstat(folder).st_mtime > GIVEN_UP_S and file.read(len(command)) == command
         return False
 
+    def fates(self) -> list[bytes]:
+        """The lines that say what has become of its outputs."""
+        with contextlib.suppress(OSError), self._opened() as folder, files.reader(self.path / _FATES, folder) as file:
+            return file.read().split(b"\n")
+        return []
+
+    def add_fates(self, lines: list[bytes]) -> None:
+        """It only appends, so it needs no lock."""
+        with contextlib.suppress(OSError), self._opened() as folder:
+            flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+            with open(files.open_plain(self.path / _FATES, flags, folder), "ab") as file:
+                if os.fstat(file.fileno()).st_nlink == 1:  # Another name could be that of any file of the user's.
+                    file.write(b"\n".join([b"", *lines]))
+
     def has(self, name: str) -> bool:
         with self._opened() as folder:
             return name in self._sound and os.access(name, os.F_OK, dir_fd=folder)
@@ -239,11 +253,11 @@ class Entry:
             os.fsync(folder)
         earlier = self._kept
         self.continue_from((name, index))
-        self._keep_only(earlier | self._kept | self.pinned)
+        self._keep_only(earlier | self._kept | self.pinned | {_FATES})
 
     def make_room(self) -> None:
         """Keep only the last good save."""
-        self._keep_only(self._kept | self.pinned)
+        self._keep_only(self._kept | self.pinned | {_FATES})
 
     def _keep_only(self, wanted: set[str]) -> None:
         self._sound &= wanted

@@ -5,6 +5,7 @@ import contextlib
 import os
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,8 @@ from treefold._python.main_frame import MainFrame
 
 class _Script:
     def __init__(self) -> None:
+        self.on_missing_file: Callable[[], None] = lambda: None
+        """For a script that has died of one, which a resumed call may once have written."""
         self.forget()
 
     def forget(self) -> None:
@@ -25,8 +28,10 @@ class _Script:
         """Of the finished entries that it has read, with their times. An entry's facts never change."""
         self.compacted: set[Path] = set()
         """The entries that pruning can do no more to until a script ends."""
+        self.outputs: dict[str, Any] = {}
         self.outdated: dict[str, Any] = {}
-        """See `SkippedWrites`."""
+        self.calls, self.skips_no_writes = 0, False
+        """For these four, see `SkippedWrites`."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False
@@ -40,6 +45,8 @@ class _Script:
             self._command = self._command or blake3(ascii((os.getcwd(), sys.orig_argv)).encode()).hexdigest().encode()
 
     def end(self) -> None:
+        if isinstance(getattr(sys, "last_value", None), FileNotFoundError):
+            self.on_missing_file()
         if self.is_cut_short or self.was_warned or hasattr(sys, "last_value"):  # That is an uncaught exception.
             return
         has_exited = self._main and not self._main.has_returned()

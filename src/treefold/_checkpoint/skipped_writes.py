@@ -1,103 +1,192 @@
-"""A resumed item does not write its outputs again. A later call may read them, and find a later round's."""
+"""A resumed item does not write its outputs again. If they have changed, it resumes only where nobody can tell.
 
-import functools
+So the script must not read them, and what they now hold must not come from an earlier point of the script, unless a
+later point replaces it. A later call is compared with what the item left, and is refused if it has to read them.
+"""
+
+import contextlib
 import os
-import sys
+import re
 from collections import defaultdict
-from collections.abc import Iterable
-from pathlib import Path
-from typing import Any, NamedTuple
+from collections.abc import Callable, Collection, Iterable
+from pathlib import Path, PurePath
 
+from treefold._checkpoint import outputs
 from treefold._checkpoint.contents import StatesOnNodes
+from treefold._checkpoint.outputs import READ, REFUSED, REMOVED, REPLACED, USED, Fates, Outdated, Output, version
 from treefold._checkpoint.script import script
-from treefold._errors import InputChanged
-from treefold._evidence import LEFT, MADE, MISSING, REWRITTEN, SPECIAL, Use, real_path_of, state_of
-from treefold._file_stamps import with_any_ctime
-from treefold._python.frames import callers
+from treefold._environment import STARTED_AT_NS
+from treefold._evidence import (
+    APPENDED,
+    LEFT,
+    MADE,
+    MISSING,
+    OF_SHARED_FILES,
+    REWRITTEN,
+    SPECIAL,
+    Use,
+    is_of_a_file,
+    real_path_of,
+    size_in,
+    state_of,
+)
 
-
-class Outdated(NamedTuple):
-    left: set[str]
-    found: set[str]
-    """Its states as the call resumed. Once it has others, this run has written it."""
-    entry: Path
-    is_a_cache: bool
-    """It was made because it was missing, and is gone, so a later call may make it again."""
+_States = dict[str, set[str]]
+"""By real path."""
+_RUN_BEGAN_NS = STARTED_AT_NS + 10**7  # That is rounded down to a tick.
 
 
 class SkippedWrites:
     """It knows those of the process's earlier calls."""
 
-    def __init__(self, states_on_nodes: StatesOnNodes) -> None:
-        self._states_on_nodes = states_on_nodes
+    def __init__(
+        self, states_on_nodes: StatesOnNodes, with_other_bytes: Callable[[Collection[Use], _States], _States]
+    ) -> None:
+        self._states_on_nodes, self._with_other_bytes = states_on_nodes, with_other_bytes
+        script.calls += 1
         self._files: dict[str, Outdated] = script.outdated.copy()
-        self._folders = {os.path.dirname(path): path for path, each in self._files.items() if each.found == {MISSING}}
+        gone = (path for path, each in self._files.items() if each.found == {MISSING})
+        self._folders = {os.path.dirname(it): it for it in gone if not self._files[it].fates.was_removed_by_now(it)}
         self._misread = ""
+        self._fates, self._left = Fates(), defaultdict[str, set[str]](set)
+        self._outdated: dict[str, Outdated] = {}
+        self.verifies_since_ns: int | None = None
+        """The caller maps some items itself, before the call resumes."""
 
-    def adopt(self, uses: list[Use], entry: Path) -> None:
-        made = {real_path_of(use) for use in uses if use.how == MADE} - {
-            use.name for use in uses if use.how == REWRITTEN
-        }
-        left = defaultdict[str, set[str]](set)
-        for use in uses:
-            if use.how == LEFT:
-                left[use.name].add(_version(use.state))
-                script.outdated.pop(use.name, None)
-        doubted = [path for path, then in left.items() if then.isdisjoint((SPECIAL, _version(state_of(LEFT, path))))]
-        for path, now in zip(doubted, self._now(doubted), strict=True):
-            if left[path].isdisjoint(now) and (path not in made or now == {MISSING}):  # Else it has been compared.
-                script.outdated[path] = Outdated(left[path], now, entry, path in made)
-                _watch_the_script()
+    # Resuming
+
+    def without_replaced(self, uses: Iterable[Use], entry: Path) -> Iterable[Use]:
+        """What a later round replaces is no cache. A kill may have kept it from telling of some such names."""
+        (fates := Fates()).load(entry)
+        names = {_without_numbers(path) for fate, path in fates.known if fate == REPLACED}
+        return (use for use in uses if not (use.how == MADE and _without_numbers(real_path_of(use)) in names))
+
+    def first_needed(self, uses: Collection[Use], entry: Path) -> str:
+        """Of a save's outputs, one that has to be written again."""
+        (fates := Fates()).load(entry)
+        for path, now in self._changed(uses).items():
+            if self._is_verifys(path):
+                continue
+            if fates.known.get((REFUSED, "")):
+                fates.add(REFUSED, [""], 0)
+                script.skips_no_writes = True
+            is_final = (REPLACED, path) not in fates.known and (REMOVED, path) not in fates.known
+            is_lost = now == {MISSING} and (USED, path) in fates.known
+            is_wrong = is_final and (is_lost or _is_from_earlier(path, now))
+            if script.skips_no_writes:  # Or a later run would prefer this save to the one that is now made.
+                fates.add(READ, [path], 0)
+            if is_wrong or (READ, path) in fates.known:
+                return path
+        return ""
+
+    def adopt(self, uses: Collection[Use], entry: Path, *, is_finished: bool) -> list[Use]:
+        """It gives what the call itself has written since the save."""
+        self._fates.load(entry)
+        left, own = _left_by(uses), list[Use]()
+        rewritten = {use.name for use in uses if use.how == REWRITTEN}
+        made = {real_path_of(use) for use in self.without_replaced(uses, entry) if use.how == MADE} - rewritten
+        for path, now in self._changed(uses).items():
+            is_shared = len(left[path]) > 1 and now != {MISSING}
+            if self._is_verifys(path) or (is_shared and not is_finished):
+                own += (Use(LEFT, path, state) for state in now - {MISSING})
+            elif path not in made or now == {MISSING}:  # Else it has been compared.
+                self._outdated[path] = Outdated(left[path], now, self._fates)
+        self._wrote([*uses, *own])
+        return own
 
     def verdicts(self, uses: Iterable[Use]) -> dict[Use, bool]:
         """For a save's uses of such files: whether they found what an uninterrupted run would find now."""
         paths = {use: path for use in uses if self._files and (path := real_path_of(use)) in self._files}
-        asked = [*{*paths.values()}]
-        still = {path for path, now in zip(asked, self._now(asked), strict=True) if now <= self._files[path].found}
-        return {use: _version(use.state) in self._files[path].left for use, path in paths.items() if path in still}
+        now = self._now({*paths.values()})
+        still = {path for path in now if {*map(version, now[path])} <= self._files[path].found}
+        return {use: version(use.state) in self._files[path].left for use, path in paths.items() if path in still}
 
-    def note(self, uses: Iterable[Use]) -> None:
+    def _changed(self, uses: Collection[Use]) -> _States:
+        left = _left_by(uses)
+        now = self._now([path for path, then in left.items() if not _is_as_left(then, {state_of(LEFT, path)})])
+        changed = self._with_other_bytes(
+            uses, {path: it for path, it in now.items() if not _is_as_left(left[path], it)}
+        )
+        return {path: {*map(version, states)} for path, states in changed.items()}
+
+    def _is_verifys(self, path: str) -> bool:
+        since = self.verifies_since_ns
+        return since is not None and os.path.exists(path) and _changed_at_ns(path) >= since
+
+    def _now(self, paths: Collection[str]) -> _States:
+        return dict(zip(paths, self._states_on_nodes([(LEFT, path) for path in paths]) if paths else (), strict=True))
+
+    # Going on
+
+    def note(self, uses: list[Use]) -> None:
         """What workers have just used."""
         for use in uses if self._files else ():
             file = self._files.get(path := real_path_of(use))
-            if use.how == "read" and file and not file.is_a_cache and _version(use.state) in file.found:
-                self._misread = path
+            if use.how == "read" and file and version(use.state) in file.found and not file.is_rightly_gone(path):
+                self._refuse(path)
             elif use.how == "listed" and (gone := self._folders.get(path)) and not os.path.lexists(gone):
-                self._misread = gone
+                self._refuse(gone)
+        for use in uses:
+            if use.how == LEFT:
+                self._outdated.pop(use.name, None)
+        self._wrote(uses)
+        outputs.note_uses(real_path_of(use) for use in uses if use.how == "read")
+
+    def _refuse(self, path: str) -> None:
+        """At once, since the item may fail for what it has found."""
+        if not self._misread:
+            self._misread = path
+            self._files[path].fates.add(REFUSED, [""], 1)
+            outputs.skip_nothing_next_time()
+
+    def _wrote(self, uses: list[Use]) -> None:
+        left = _left_by(uses)
+        for path, states in left.items():
+            self._left[path] |= states
+        outputs.end((path for path in left if self._left[path].isdisjoint(OF_SHARED_FILES)), REPLACED)
 
     def check(self) -> None:
         if self._misread:
-            raise _refusal("this job", self._misread, self._files[self._misread])
+            raise outputs.refusal("this job", self._misread)
 
-    def _now(self, paths: list[str]) -> list[set[str]]:
-        return (
-            [{*map(_version, now)} for now in self._states_on_nodes([(LEFT, path) for path in paths])] if paths else []
-        )
-
-
-@functools.cache
-def _watch_the_script() -> None:
-    sys.addaudithook(_check_an_open)
+    def finish(self, entry: Path) -> None:
+        self._fates.entries.add(entry)
+        for path, left in self._left.copy().items():
+            script.outputs[path] = Output(left, self._fates)
+            script.outdated.pop(path, None)
+            outputs.watch_the_script()
+        script.outdated |= self._outdated
 
 
-def _check_an_open(event: str, arguments: tuple[Any, ...]) -> None:
-    if event != "open" or not script.outdated or isinstance(arguments[0], int):
-        return
-    if arguments[2] & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL | os.O_APPEND | os.O_PATH):
-        return
-    file = script.outdated.get(path := os.path.realpath(os.fsdecode(arguments[0])))
-    is_outdated = file and (state := state_of(LEFT, path)) != MISSING and _version(state) in file.found
-    if file and is_outdated and not next(callers(), ("",))[0].startswith("treefold."):
-        raise _refusal("your script", path, file)
+def _left_by(uses: Iterable[Use]) -> _States:
+    left = defaultdict[str, set[str]](set)
+    for use in uses:
+        if use.how == LEFT:
+            left[use.name].add(version(use.state))
+    return left
 
 
-def _refusal(reader: str, path: str, file: Outdated) -> InputChanged:
-    return InputChanged(
-        f"{reader} reads {path}, which an earlier call would have written. That call has resumed from its checkpoint "
-        f"instead, and the file has changed since. Remove {file.entry} and run the script again, and give each "
-        "round's files names of their own. If the file is right as it is, pass same_inputs=True to that call."
-    )
+def _is_as_left(left: set[str], now: set[str]) -> bool:
+    """A log may have grown."""
+    if SPECIAL in left or not left.isdisjoint(map(version, now)):
+        return True
+    then, since = ([size_in(state) for state in states if is_of_a_file(state)] for states in (left, now))
+    return not then or (APPENDED in left and max(since, default=0) > max(then))
 
 
-def _version(state: str) -> str:
-    return with_any_ctime(state.partition(" -> ")[0])
+def _is_from_earlier(path: str, now: set[str]) -> bool:
+    """Whether an earlier call of the script has left it so, or anything in this run."""
+    earlier = script.outputs.get(path)
+    return bool(earlier and earlier.left & now) or _changed_at_ns(path) > _RUN_BEGAN_NS
+
+
+def _changed_at_ns(path: str) -> int:
+    """For one that is gone, its folder tells."""
+    for each in (PurePath(path), *PurePath(path).parents):
+        with contextlib.suppress(OSError):
+            return os.stat(each).st_ctime_ns
+    return 0
+
+
+def _without_numbers(path: str) -> str:
+    return re.sub(r"\d+", "0", path)

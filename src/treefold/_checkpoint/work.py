@@ -33,9 +33,11 @@ class Job(Protocol):
     def files(self, done: list[Span]) -> list[FileList]: ...
     def digest_of_items(self, span: Span, like: str = "") -> str: ...
     def differences(self, facts: dict[str, str]) -> list[str]: ...
-    def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str: ...
+    def first_changed(self, facts: dict[str, str], files: list[FileList], entry: Path) -> str: ...
     def bad_items(self) -> dict[int, str]: ...
-    def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path) -> None: ...
+    def adopt(
+        self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path, is_finished: bool
+    ) -> None: ...
     def forget_values(self) -> None: ...
     def import_class(self, module: str, name: str) -> type | None: ...
     def encode(self, value: Any) -> Encoded: ...
@@ -196,10 +198,10 @@ class Work:
             if index.count == job.count and index.all_items:
                 match.is_the_same_job = job.digest_of_items((0, job.count), like=index.all_items) == index.all_items
             match.files.extend(match.entry.load(name).data for name in index.files)
-            changed = job.first_changed(index.facts, match.files)
+            changed = job.first_changed(index.facts, match.files, match.entry.path)
             differences = [changed] if changed else job.differences(index.facts)
         if differences:
-            self._nearest.append((len(differences), -index.saved_at, differences))
+            self._nearest.append((len(differences) - bool(match.files), -index.saved_at, differences))
         return None if differences else match
 
     def _take_up(self, found: _Match, processors: set[str]) -> None:
@@ -221,7 +223,9 @@ class Work:
                 return
             newest = match.newest
             self._items = {span: each for span, each in match.items.items() if ranges.contains(self.done, span)}
-            self._job.adopt(newest.facts, match.files, dict(_among(self.done, newest.bad_items)), entry.path)
+            self._job.adopt(
+                newest.facts, match.files, dict(_among(self.done, newest.bad_items)), entry.path, newest.is_finished
+            )
             # The next save would remove what cannot be read now.
             is_mine &= match.is_the_same_job and not any(isinstance(each, Unreadable) for each in damage + match.damage)
             self.processor, self.saved, self._is_saved = newest.processor, self.done, is_mine and not damage

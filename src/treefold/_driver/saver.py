@@ -94,6 +94,8 @@ class Saver:
         """A call is finished only when its caller has the result."""
         (script.finished.add if has_result else script.finished.discard)(self.work.path)
         script.is_cut_short = not has_result
+        if has_result:
+            self._packed.note_delivery(self.work.path)
 
     def stop(self, error: BaseException) -> None:
         """It first saves what it has been given."""

@@ -7,7 +7,19 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import PurePath
 
-from treefold._evidence import LEFT, MADE, MISSING, REWRITTEN, SPECIAL, Event, is_of_a_file, look_at, state_of
+from treefold._evidence import (
+    APPENDED,
+    LEFT,
+    MADE,
+    MISSING,
+    REWRITTEN,
+    SPECIAL,
+    UPDATED,
+    Event,
+    is_of_a_file,
+    look_at,
+    state_of,
+)
 from treefold._worker.system_calls import path_of
 
 
@@ -19,6 +31,7 @@ class _File:
     first_use: str
     is_read: bool = False
     is_added_to: bool = False
+    is_updated: bool = False
 
 
 class MadeFiles:
@@ -36,6 +49,7 @@ class MadeFiles:
         file = self._files.setdefault(real, _File(path, state.partition(" -> ")[0], how))
         file.is_read |= how in ("read", "listed") or (how == "updating" and takes_what_is_there)
         file.is_added_to |= how in ("wrote", "updating") and (takes_what_is_there or is_of_a_file(state))
+        file.is_updated |= how == "updating"
         if how == "updating" and state != MISSING:
             self.changed(real, is_emptied=False)
 
@@ -52,6 +66,8 @@ class MadeFiles:
             is_changed = (state := look_at(real)[0]) != file.state or is_emptied or not is_settled
             if is_changed and is_of_a_file(state) and not os.path.islink(real):
                 events.append(Event(LEFT, real, state if is_settled else SPECIAL))
+                if file.is_added_to and (file.state == MISSING or not is_emptied):
+                    events.append(Event(LEFT, real, UPDATED if file.is_updated else APPENDED))
             if is_changed and file.state != MISSING:
                 events.append(Event(REWRITTEN, real, SPECIAL))
             elif is_settled:
