@@ -583,8 +583,8 @@ RESTARTS = {
     "a folder that each round wipes first": ("rounds(write, before=wipe); result = total()", (96, 2)),
     "a folder that the script wipes first": ("wipe(); call(functools.partial(write, 1)); result = total()", (32, 0)),
     "files that the script removes by name": (
-        "rounds(write, after=lambda: os.remove('out/0')); result = len(os.listdir('out'))",
-        (31, 2),
+        "rounds(write, after=lambda: [os.remove(f'out/{i}') for i in range(32)]); result = len(os.listdir('out'))",
+        (0, 2),
     ),
     "a first round that starts afresh": (
         "call(functools.partial(write, os.getpid()), False); call(functools.partial(write, 2)); result = total()",

@@ -7,6 +7,7 @@ later point replaces it. A later call is compared with what the item left, and i
 import contextlib
 import os
 import re
+import stat
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path, PurePath
@@ -181,10 +182,10 @@ def _is_from_earlier(path: str, now: set[str]) -> bool:
 
 
 def _changed_at_ns(path: str) -> int:
-    """For one that is gone, its folder tells."""
+    """For one that is gone, its folder tells, unless every program uses that, like /tmp."""
     for each in (PurePath(path), *PurePath(path).parents):
         with contextlib.suppress(OSError):
-            return os.stat(each).st_ctime_ns
+            return 0 if (status := os.stat(each)).st_mode & stat.S_ISVTX else status.st_ctime_ns
     return 0
 
 
