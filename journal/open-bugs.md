@@ -4,7 +4,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 
 | Scripts | Cause | Lead |
 |---|---|---|
-| `untraced_import_differs_from_its_trial` | The [trial](bugs/untraced-import-destroyed-files.md) is another run of the import than the worker's own. | None. Only a tracer can guard the worker itself and then let it go. |
+| `untraced_import_empties_a_file`, `untraced_import_keeps_its_lock` | Only a tracer sees compiled code and other programs, and the node forbids `ptrace`. | None known. [A trial in a fork](bugs/untraced-import-destroyed-files.md) did more harm than good. |
+| `unknown_buffer_is_lost_with_its_worker` | Nothing shows whether compiled code holds output back for a descriptor. [To assume so](bugs/open-files-failed-healthy-jobs.md) failed healthy jobs. | Fortran's runtime can flush all its units. |
 | `untraced_c_library_reads_a_stale_copy` | Only a tracer sees compiled code, and nothing shows that it has run. | inotify tells of opens, but not of a missing file, and a user has only 128 instances. |
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |

@@ -1,10 +1,12 @@
 """What `fn` leaves open is closed before the call returns, as a loop's would be before its script ends."""
 
 import atexit
+import contextlib
 import ctypes
 import functools
 import gzip
 import importlib
+import io
 import logging.handlers
 import operator
 import os
@@ -313,8 +315,40 @@ def test_so_is_a_finalizer_that_opens_its_own_file(warm):
         warm.map_reduce(lambda item: totals().append(item) or item, max, range(4), scratch=[totals])
 
 
+class Reader:
+    def export(self):
+        np.save("traces", [])
+
+    def __del__(self):
+        getattr(self, "file", None)
+
+
+def test_a_method_that_a_finalizer_does_not_call_is_no_bar(warm):
+    reader = functools.cache(Reader)
+    assert warm.map_reduce(lambda item: reader() and item, max, range(4)) == 3
+
+
+@pytest.mark.parametrize("is_committed", [True, False])
+def test_a_handler_that_commits_is_refused_only_if_it_has_something_to_commit(warm, tmp_path, is_committed):
+    @functools.cache
+    def database():
+        own = sqlite3.connect(tmp_path / f"{os.getpid()}.db")
+        own.execute("create table picks (shot)")
+        atexit.register(lambda: (own.commit(), own.close()))
+        return own
+
+    def fn(item):
+        database().execute("insert into picks values (1)")
+        return (is_committed and database().commit()) or item
+
+    with contextlib.nullcontext() if is_committed else pytest.raises(treefold.JobError, match="to run at exit"):
+        assert warm.map_reduce(fn, max, range(4), scratch=[database]) == 3
+
+
 def test_a_harmless_exit_handler_is_no_bar(warm):
     def fn(item):
+        pipe = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE).stdin
+        atexit.register(lambda: pipe.write(b"quit"))
         atexit.register(shutil.rmtree, tempfile.mkdtemp())
         atexit.register(lambda: sys.stderr.write("done"))
         return item
@@ -370,8 +404,46 @@ def own_pipe(folder, then="true"):
 def test_a_program_on_a_pipe_gets_to_finish(warm, folder):
     assert warm.map_reduce(lambda item: own_pipe(folder).write(f"{item}\n"), max, range(6), scratch=True) == 2
     assert written(folder) == [*range(6)]
+
+
+def test_its_exit_status_is_its_own_affair(warm, folder):
+    assert warm.map_reduce(lambda item: own_pipe(folder, "false").write(f"{item}\n"), max, range(6), scratch=True) == 2
+    assert written(folder) == [*range(6)]
+
+
+def test_a_job_fails_if_such_a_program_has_to_be_ended_at_work(warm, folder):
+    endless = "while :; do :; done"
     with pytest.raises(treefold.JobError, match=r"the output of .*gzip"):
-        warm.map_reduce(lambda item: own_pipe(folder, "false").write(f"{item}\n"), max, range(6), scratch=True)
+        warm.map_reduce(lambda item: own_pipe(folder, endless).write(f"{item}\n"), max, range(1), scratch=True)
+
+
+@functools.cache
+def own_helper(folder, kind):
+    path, pipe = f"{folder}/{os.getpid()}", subprocess.PIPE
+    if kind == "tee":
+        os.dup2(subprocess.Popen(["tee", path], stdin=pipe, stdout=subprocess.DEVNULL).stdin.fileno(), 1)
+        return functools.partial(os.write, 1)
+    if kind.startswith("pipeline"):
+        first = subprocess.Popen(["sort"], stdin=pipe, stdout=pipe)
+        subprocess.Popen(f"sleep 0.3; gzip >{path}.gz", shell=True, stdin=first.stdout)
+        if kind == "pipeline":
+            first.stdout.close()
+        return first.stdin.write
+    helper = subprocess.Popen(["sleep", "600"], stdin=pipe)
+    if kind == "killed":
+        helper.kill()
+    return open(path, "wb").write
+
+
+@pytest.mark.parametrize("kind", ["tee", "pipeline", "pipeline with a spare end", "server", "killed"])
+def test_other_programs_on_a_pipe_lose_nothing_and_fail_nothing(warm, folder, kind):
+    assert warm.map_reduce(lambda item: own_helper(folder, kind)(b"%d\n" % item), max, range(6), scratch=True) == 2
+    assert written(folder) == [*range(6)]
+
+
+class Tee(io.TextIOBase):
+    def __init__(self, file):
+        self.file, self.write = file, file.write
 
 
 @functools.cache
@@ -389,11 +461,24 @@ def own_plain(folder, kind):
     if kind == "log":
         handler = logging.FileHandler(path, "w")
         return lambda text: handler.emit(logging.makeLogRecord({"msg": text.decode()}))
-    if kind == "C":
+    if kind == "dup":
+        with open(path, "ab") as file:
+            return functools.partial(os.write, os.dup(file.fileno()))
+    if kind == "wrapper":
+        tee = Tee(open(path, "w"))  # noqa: SIM115
+        return lambda text: tee.write(text.decode())
+    if kind == "unused gzip":
+        unused = gzip.open(f"{folder}/../errors.gz", "wt")  # noqa: SIM115
+        return lambda text: (unused, own_plain(folder, "open")(text))
+    if kind == "server":
+        return own_helper(folder, kind)
+    if kind.endswith("C"):
         libc = ctypes.CDLL(None)
         libc.fopen.restype = ctypes.c_void_p
         stream = ctypes.c_void_p(libc.fopen(path.encode(), b"w"))
-        return lambda text: libc.fputs(text, stream)
+        if kind == "unbuffered C":
+            libc.setbuf(stream, None)
+        return own_plain(folder, "bare") if kind == "unused C" else lambda text: libc.fputs(text, stream)
     return open(path, "wb").write
 
 
@@ -408,14 +493,39 @@ def killed_once_in_the_last(write, folder):
     return fn
 
 
-@pytest.mark.parametrize("kind", ["open", "bare", "log", "C", "database"])
+@pytest.mark.parametrize(
+    "kind",
+    ["open", "bare", "dup", "wrapper", "log", "C", "unused C", "unbuffered C", "unused gzip", "server", "database"],
+)
 def test_a_kill_costs_only_time_if_nothing_is_held_back(one_worker, folder, kind):
     fn = killed_once_in_the_last(lambda folder, item: own_plain(folder, kind)(b"%d " % item), folder)
-    assert one_worker.map_reduce(fn, operator.add, range(6), scratch=[own_plain]) == 15
+    assert one_worker.map_reduce(fn, operator.add, range(6), scratch=[own_plain, own_helper]) == 15
     assert {*written(folder)} == {*range(6)}
 
 
+@functools.cache
+def own_wrapper(write):
+    return gzip.GzipFile(fileobj=write.__self__, mode="wb")
+
+
+def wrap_later(folder, item):
+    write = own_plain(folder, "open")
+    if item >= 3:
+        own_wrapper(write).write(b"%d " % item)
+
+
+@functools.cache
+def own_library_file(folder, library):
+    path = f"{folder}/{os.getpid()}"
+    if library == "h5py":
+        return importlib.import_module(library).File(path, "w").attrs.__setitem__
+    return importlib.import_module("netCDF4").Dataset(path, "w", format=library).setncattr
+
+
 BUFFERED = {
+    "wrapped later": wrap_later,
+    "h5py": lambda folder, item: own_library_file(folder, "h5py")(f"shot{item}", item),
+    "netCDF4": lambda folder, item: own_library_file(folder, "NETCDF4")(f"shot{item}", item),
     "finalizer": WRITERS["cached"],
     "gzip": WRITERS["appended"],
     "pipe": lambda folder, item: own_pipe(folder).write(f"{item}\n"),
@@ -425,8 +535,10 @@ BUFFERED = {
 @pytest.mark.parametrize("is_submitted", [False, True])
 @pytest.mark.parametrize("kind", BUFFERED)
 def test_a_job_fails_if_a_finished_items_output_went_with_its_worker(one_worker, folder, kind, is_submitted):
+    if kind in ("h5py", "netCDF4"):
+        pytest.importorskip(kind)
     call = killed_once_in_the_last(BUFFERED[kind], folder), operator.add, range(6)
-    scratch = [own_archive, own_gzip, own_pipe]
+    scratch = [own_archive, own_gzip, own_pipe, own_plain, own_wrapper, own_library_file]
     with pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item"):
         one_worker.submit(*call, scratch=scratch).result() if is_submitted else one_worker.map_reduce(
             *call, scratch=scratch
@@ -466,3 +578,46 @@ def test_a_job_fails_if_such_output_went_with_its_node(tmp_path, folder):
                 job.result()
     finally:
         nodes.close()
+
+
+@pytest.mark.parametrize("kind", ["gzip", "finalizer", "pipe"])
+def test_the_loser_of_a_speculation_closes_its_files(tmp_path, folder, kind):
+    write, done = BUFFERED[kind], functools.cache(lambda: [])
+
+    def fn(item):
+        if len(done()) == 2:
+            with contextlib.suppress(FileExistsError):
+                (tmp_path / "slow").touch(exist_ok=False)
+                time.sleep(600)
+        time.sleep(0.1)
+        write(str(folder), item)
+        done().append(item)
+        return item
+
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        assert cluster.map_reduce(fn, operator.add, range(40), scratch=True, speculate=True) == 780
+        assert {*written(folder)} == {*range(40)}
+
+
+def test_a_node_that_is_paused_over_the_jobs_end_has_lost_nothing(tmp_path, folder):
+    def write(item):
+        node = psutil.Process().parent().ppid()
+        if len([*tmp_path.glob(f"done * {node}")]) == 2:
+            (tmp_path / f"third {node}").touch()
+            wait_until((tmp_path / "go").exists)
+        own_gzip(str(folder)).write(f"{item}\n")
+        (tmp_path / f"done {item} {node}").touch()
+        return item
+
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        job = cluster.submit(write, operator.add, range(8), scratch=[own_gzip])
+        wait_until(lambda: len([*tmp_path.glob("third *")]) == 2)
+        wait_until(lambda: len(cluster._session.links._outputs) == 2)
+        os.kill(node := int(next(tmp_path.glob("third *")).name.split()[-1]), signal.SIGSTOP)
+        try:
+            (tmp_path / "go").touch()
+            assert job.result() == 28
+        finally:
+            os.kill(node, signal.SIGCONT)
+        wait_until(lambda: not cluster._session.links.unfinished_output(job.id))
+    assert {*written(folder)} == {*range(8)}

@@ -139,23 +139,16 @@ def untraced():
         yield cluster
 
 
-@pytest.mark.parametrize("name", [name for name in REFUSED if " C" in name or name.endswith("import")])
-def test_compiled_code_is_guarded_where_ptrace_is_forbidden(untraced, module, tmp_path, name):
-    loaded, before = import_and_save(module, REFUSED[name])
-    with pytest.raises(treefold.JobError, match=f"{tmp_path}/a"):
-        untraced.map_reduce(loaded.shoot, operator.add, range(8))
-    assert contents() == before
+def test_a_module_is_imported_once_where_ptrace_is_forbidden(untraced, module):
+    """A fork that tried the import would move the position of a file that the worker has open."""
+    Path("model").write_bytes(bytes(range(250)) * 400)
+    store = module("FILE = open('model', 'rb'); FILE.read(8)", is_imported=False)
+    tables = module(f"from {store} import FILE; FILE.seek(800); DATA = FILE.read(80_000)", is_imported=False)
 
+    def fn(names):
+        return [*map(importlib.import_module, names)][-1].DATA
 
-@pytest.mark.parametrize("is_named", [True, False])
-def test_a_trial_gets_what_only_the_caller_has(untraced, module, tmp_path, is_named):
-    Path("plugin").write_text(module("", is_imported=False))
-    text = f"import importlib; importlib.import_module(pathlib.Path('plugin').read_text()); {REFUSED['creat in C']}"
-    loaded, before = import_and_save(module, text)
-    fn = (lambda name: loaded.shoot(0)) if is_named else (lambda name: importlib.import_module(name).shoot(0))
-    with pytest.raises(treefold.JobError, match=f"{tmp_path}/a"):
-        untraced.map_reduce(fn, max, [loaded.__name__])
-    assert contents() == before
+    assert untraced.map_reduce(fn, max, [(store, tables)]) == Path("model").read_bytes()[800:80_800]
 
 
 @pytest.mark.parametrize(

@@ -112,6 +112,8 @@ class Links:
         """Those that new jobs go without. To running ones they are silent, and may yet come back."""
         self._outputs: dict[NodeId, OpenFiles] = {}
         """What each node has last said, even if it has gone."""
+        self._ended: set[NodeId] = set()
+        """Those of them that are known to have gone for good."""
         self._seeds, self._keys, self._listener = seeds, keys, listener
         self._owner = f"{_user()}@{socket.gethostname()}, pid {os.getpid()}".encode(errors="replace").decode()
         note_caller()
@@ -124,6 +126,7 @@ class Links:
         self._answered_at = self._slowest_dial_s = 0.0
         self._reported: set[str] | None = None
         """Addresses that the user knows to be out of reach. None until the cluster is ready for jobs."""
+        self._is_closed = False
         self._turns = itertools.count()
         self._tried: set[str] = set()
         self.errors: dict[str, Exception] = {}
@@ -168,11 +171,22 @@ class Links:
 
     def wait_for_open_files(self, call: str, deadline: float | None) -> None:
         """From another thread, once the call has ended. The user may read those files next, or write to them."""
-        began = time.monotonic()
-        while (now := time.monotonic()) < min(began + CLOSING_S, math.inf if deadline is None else deadline) and any(
-            call in link.open_files and not link.silent and (link.control or now < began + DIAL_S)
-            for link in [*self.by_node.values()]
+        began = asked_at = time.monotonic()
+
+        def is_awaited(link: Link) -> bool:
+            if (told := self._outputs.get(link.facts.node)) and call in told.unfinished:
+                return not self._is_closed and now < link.heard_at + CLOSING_S
+            is_heard = not link.silent and bool(link.control or now < began + DIAL_S)
+            return call in link.open_files and is_heard and now < began + CLOSING_S
+
+        while (now := time.monotonic()) < (math.inf if deadline is None else deadline) and (
+            awaited := [*filter(is_awaited, [*self.by_node.values()])]
         ):
+            if now > asked_at + 1:  # A node without a job says nothing unasked.
+                asked_at = now
+                with contextlib.suppress(RuntimeError):  # The loop has closed.
+                    for link in awaited:
+                        self._loop.call_soon_threadsafe(link.send, AskMembers(self._members.checksum))
             time.sleep(0.002)
 
     def unfinished_output(self, call: str) -> str:
@@ -181,13 +195,16 @@ class Links:
         return next(filter(None, (each.lost.get(call) or each.unfinished.get(call) for each in told)), "")
 
     def check_output(self, call: str, *, has_ended: bool) -> None:
-        """Once the call has ended, and has waited for its files, what is still unfinished is lost too."""
-        is_lost = has_ended or any(call in each.lost for each in self._outputs.values())
-        if is_lost and (what := self.unfinished_output(call)):
-            raise JobError(
-                f"fn left {what} open, and a worker was lost before it had closed that, or failed to. What finished "
-                "items wrote to it may be gone. Close each file in the item that writes it, or return the values."
-            )
+        """A node that is only silent has lost nothing. One that seems to have gone has until the call's end."""
+        for node, told in [*self._outputs.items()]:
+            unfinished = told.unfinished.get(call) if has_ended else None
+            if what := told.lost.get(call) or (node in self._ended and unfinished):
+                raise JobError(
+                    f"fn left {what} open, and a worker was lost before it had closed that, or failed to. What finished"
+                    " items wrote to it may be gone. Close each file in the item that writes it, or return the values."
+                )
+            if unfinished:
+                self._listener.warn(f"fn left {unfinished} open, which is incomplete until its node answers again")
 
     def ask_for_members(self) -> None:
         """A seed has the freshest list. Others are asked in turn, in case the seeds are lost."""
@@ -200,6 +217,7 @@ class Links:
 
     def close(self) -> None:
         self.lag.close()
+        self._is_closed = True
         for task in self._tasks.values():
             task.cancel()
         for link in self.by_node.values():
@@ -319,6 +337,8 @@ class Links:
             self._listener.warn(f"jobs go without these nodes until this process can reach them: {named}{more}")
 
     async def _adopt(self, link: Link, connection: Connection) -> None:
+        has_told = False
+
         def opened() -> None:
             earlier, link.control = link.control, control
             link.opened_at = link.heard_at = self._loop.time()
@@ -328,6 +348,7 @@ class Links:
             self._listener.connected(link)
 
         def heard(message: NodeSays) -> None:
+            nonlocal has_told
             if not isinstance(message, Busy):  # which a node whose loop is stuck for good keeps saying
                 link.heard_at, link.silent = self._loop.time(), False
             if isinstance(message, Status | Busy):
@@ -335,9 +356,12 @@ class Links:
             link.is_leaving |= isinstance(message, Status) and message.is_leaving
             if isinstance(message, Members):
                 self._learn(message)
+                if not has_told:  # It has forgotten this caller, after it had its workers close their files.
+                    self._outputs.pop(link.facts.node, None)
             elif isinstance(message, OpenFiles):
                 self._outputs[link.facts.node] = message
-                link.open_files = message.calls
+                self._ended.discard(link.facts.node)
+                link.open_files, has_told = message.calls, True
             elif isinstance(message, Stopping):
                 self._forget_nodes_at(link.dialled, but=None)
                 link.wants_redial.set()
@@ -369,8 +393,10 @@ class Links:
         for node in [node for node, link in self.by_node.items() if link.dialled == address and node != but]:
             now = self._loop.time()
             self._gone = [*(each for each in self._gone if now < each[1] + NO_NODES_S), (self.by_node[node].facts, now)]
+            self._ended |= {node} & self._outputs.keys()
             self._listener.disconnected(self._drop(node), gone=True)
         for node in [node for node, link in self._left_out.items() if link.dialled == address and node != but]:
+            self._ended |= {node} & self._outputs.keys()
             self._listener.disconnected(self._left_out.pop(node), gone=True)
 
     def _drop(self, node: NodeId) -> Link:

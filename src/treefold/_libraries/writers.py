@@ -10,12 +10,18 @@ OPENERS = frozenset({"open", "save", "File", "Dataset"})
 """What other libraries call the functions that do."""
 TO_OPEN_FILES = frozenset(
     {"write", "writev", "pwrite", "writelines", "writerow", "writerows", "writestr", "write_table"}
-    | {"dump", "commit", "create_dataset"}
+    | {"dump", "create_dataset"}
 )
+"""These may as well write to a pipe, a socket or memory."""
 SAVERS = (
     WRITERS
-    | TO_OPEN_FILES
     | {"save", "savez", "savez_compressed", "savetxt", "savemat", "savefig", "tofile", "writeto"}
     | {"write_text", "write_bytes", "to_csv", "to_json", "to_pickle"}
 )
 """Code that names one of these is taken to write output, through Python or not."""
+BUFFERING = frozenset({"gzip", "bz2", "lzma", "compression", "zipfile", "tarfile", "lz4", "scipy"})
+"""Their objects around one of Python's files complete it only as they are closed."""
+NATIVE_BUFFERING = frozenset({"h5py", "netCDF4", "tables", "pyarrow"})
+"""So do these, with descriptors of their own."""
+SIGNATURES = (b"\x89HDF", b"CDF\1", b"CDF\2", b"CDF\5")
+"""How the files of the HDF5 and netCDF libraries begin."""

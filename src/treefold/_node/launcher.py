@@ -59,11 +59,11 @@ class Launcher:
         self.signal(worker, signal.SIGKILL)  # while the zygote waited for a core, the worker would go on growing
         self._tell(Kill(worker), [])
 
-    def signal(self, worker: WorkerId, number: int) -> None:
-        """To its whole group. Once the zygote has reaped it, its id may be a stranger's."""
+    def signal(self, worker: WorkerId, number: int, *, is_for_its_group: bool = True) -> None:
+        """Once the zygote has reaped it, its id may be a stranger's."""
         if (process := self.processes.get(worker)) and process.pid and parent_of(process.pid) == self._zygote.pid:
             with contextlib.suppress(OSError):
-                os.killpg(process.pid, number)
+                (os.killpg if is_for_its_group else os.kill)(process.pid, number)
 
     def find_orphans(self) -> None:
         workers, orphans = {process.pid: process.id for process in self.processes.values()}, defaultdict(list)

@@ -13,6 +13,7 @@ from .._core.node.scheduler import Scheduler
 from .._core.node.workers import SAMPLE_S
 from .._core.timings import CLOSING_S
 from .._supervision.protocol import (
+    CLOSE_FILES,
     Answer,
     Ask,
     Compute,
@@ -115,6 +116,10 @@ class Tasks:
             process.is_ending = True
             self._unload(process, process.loaded.keys())
             asyncio.get_running_loop().call_later(CLOSING_S, self._kill_if_there, worker)
+        elif process and process.unfinished and self._scheduler.workers.all[worker].patience_s:
+            process.is_ending = True
+            self.pause(worker, False)
+            self._launcher.signal(worker, CLOSE_FILES, is_for_its_group=False)
         elif process:
             self._launcher.kill(worker)
         elif worker in self._scheduler.workers.all:
@@ -125,11 +130,15 @@ class Tasks:
         """Before the node leaves. True once no worker is still closing any."""
         for process in [each for each in self._processes.values() if each.open_files and not each.task]:
             self._scheduler.retire(process.id)
-        return not any(each.open_files and not each.task for each in self._processes.values())
+        return not any(each.open_files and (each.is_ending or not each.task) for each in self._processes.values())
 
     def _kill_if_there(self, worker: WorkerId) -> None:
         if worker in self._processes:
             self._launcher.kill(worker)
+
+    def _kill_if_unloading(self, process: WorkerProcess, jobs: Set[JobId]) -> None:
+        if jobs & process.unloading:
+            self._kill_if_there(process.id)
 
     def place_result(self, worker: WorkerId, task: Task, nbytes: int) -> None:
         if (on_disk := self._scheduler.place_result(worker, nbytes)) is None:
@@ -165,6 +174,9 @@ class Tasks:
                 process.task = scheduler.task_stopped(process.id, reached)
             if process.last_stages:
                 self._unload_ended_jobs(process)
+            if process.is_ending and process.task and scheduler.workers.all[process.id].is_out_of_time:
+                process.is_ending = False
+                self._launcher.kill(process.id)
         if now >= self._sample_at:
             self._sample_at = now + SAMPLE_S
             for process in self._processes.values():
@@ -221,8 +233,10 @@ class Tasks:
                 self._scheduler.retire(process.id)
         elif isinstance(message, Spent):
             self._scheduler.retire(process.id)
+            self._launcher.kill(process.id)
         elif isinstance(message, Unfinished):
-            process.unfinished = message.what
+            if process.unfinished or not self._scheduler.workers.all[process.id].ending:  # Its last task is dropped.
+                process.unfinished = message.what
         elif isinstance(message, Ask):
             self._owners.work_for(message.job, self._pass_on, process, message)
         elif isinstance(message, Unloaded):
@@ -305,6 +319,9 @@ class Tasks:
             self._unload(process, process.loaded.keys() - self._jobs.keys() - {*process.last_stages.values()})
 
     def _unload(self, process: WorkerProcess, jobs: Set[JobId]) -> None:
+        if process.unfinished and (new := jobs - process.unloading) and jobs >= process.loaded.keys():
+            self.pause(process.id, False)  # The caller waits until its output is either finished or lost.
+            asyncio.get_running_loop().call_later(CLOSING_S, self._kill_if_unloading, process, new)
         for job in jobs - process.unloading:
             process.unloading.add(job)
             process.send(Unload(job))

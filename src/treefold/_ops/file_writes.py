@@ -86,7 +86,7 @@ def _is_users(path: object) -> bool:
 def _compiled_writer(op: Any, value: Any) -> str:
     """The name of a function or a library that `op` may write through, or ""."""
     parts = [*reachable([value])]
-    names, libraries = _mentioned([op, *{type(part) for part in parts}])
+    names, libraries, _ = _mentioned([op, *{type(part) for part in parts}])
     libraries -= (sys.stdlib_module_names - {"ctypes", "dbm"}) | ONLY_BY_NAME
     if writers := names & WRITERS:
         return min(writers)
@@ -96,8 +96,8 @@ def _compiled_writer(op: Any, value: Any) -> str:
     return f"{min(libraries)} and {min(names & OPENERS)}" if libraries and names & OPENERS else ""
 
 
-def names_reached(function: Any, *arguments: Any) -> set[str]:
-    """Its name if it is a library's, and those in the user's code that it reaches. Constructors do not count."""
+def reach_of(function: Any, *arguments: Any) -> tuple[set[str], list[Any]]:
+    """Its name if it is a library's, and the names and objects that its code surely reaches."""
     inner = function.func if isinstance(function, functools.partial) else function
     given = [*arguments, *getattr(function, "args", ()), getattr(inner, "__self__", None)]
     own = (
@@ -105,11 +105,12 @@ def names_reached(function: Any, *arguments: Any) -> set[str]:
         if _names_users_module(getattr(inner, "__module__", None) or "builtins")
         else [getattr(inner, "__name__", "")]
     )
-    return _mentioned([function, *given], with_special=False)[0].union(own)
+    names, _, objects = _mentioned([function, *given], with_unnamed=False)
+    return names.union(own), objects
 
 
-def _mentioned(pending: list[Any], *, with_special: bool = True) -> tuple[set[str], set[str]]:
-    """The names in the user's code that these reach, and the libraries that it uses."""
+def _mentioned(pending: list[Any], *, with_unnamed: bool = True) -> tuple[set[str], set[str], list[Any]]:
+    """The names in the user's code that these reach, the libraries that it uses, and the objects on the way."""
     names: set[str] = set()
     libraries: set[str] = set()
     seen: dict[int, Any] = {}
@@ -117,7 +118,7 @@ def _mentioned(pending: list[Any], *, with_special: bool = True) -> tuple[set[st
     strings: set[str] = set()
 
     def named_members() -> list[Any]:
-        is_any = not names.isdisjoint(("getattr", "methodcaller", "attrgetter"))
+        is_any = with_unnamed and not names.isdisjoint(("getattr", "methodcaller", "attrgetter"))
         return [each for name, each in members if id(each) not in seen and (is_any or name in names or name in strings)]
 
     while pending or (pending := named_members()):
@@ -144,7 +145,7 @@ def _mentioned(pending: list[Any], *, with_special: bool = True) -> tuple[set[st
             pending += (
                 member
                 for name, member in vars(each).items()
-                if with_special and (str(name).startswith("__") or any(name in vars(base) for base in bases))
+                if with_unnamed and (str(name).startswith("__") or any(name in vars(base) for base in bases))
             )
         elif isinstance(each, type | types.FunctionType | types.BuiltinFunctionType):
             # A library's wrapper, such as a dataclass's `__repr__`, bears the name of the user's module.
@@ -154,7 +155,7 @@ def _mentioned(pending: list[Any], *, with_special: bool = True) -> tuple[set[st
             libraries.add("Fortran")
         else:
             pending.append(type(each))
-    return names, {name.partition(".")[0] for name in libraries}
+    return names, {name.partition(".")[0] for name in libraries}, [*seen.values()]
 
 
 def _names_users_module(name: str) -> bool:

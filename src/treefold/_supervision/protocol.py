@@ -86,8 +86,12 @@ class Prepared(Message):
     succeeded: bool
 
 
+CLOSE_FILES = 62
+"""A real-time signal, on which a worker gives up its task and closes its files."""
+
+
 class Spent(Message):
-    """Another job has changed it, so it will not begin its task, and waits to be ended."""
+    """It waits to be ended, since another job has changed it, or since it has got `CLOSE_FILES`."""
 
 
 class Unfinished(Message):

@@ -31,9 +31,7 @@ class Damage:
     def __init__(self, thread: int, free_starts: tuple[str, ...]) -> None:
         self._importer, self._free_starts = thread, free_starts
         self._settings = os.path.realpath(os.path.expanduser("~")) + "/."
-        self.made: set[str] = set()
         self._own: set[str] = set()
-        """Those, and what it has been told to spare."""
         self._sizes: dict[str, int] = {}
         """Of the files that it has opened for writing. It may add to them, and change what it has added."""
         self.refusals: dict[str, bool] = {}
@@ -84,7 +82,6 @@ class Damage:
     def _note_made(self, path: str) -> None:
         if not os.path.lexists(path):
             self._own.add(path)
-            self.made.add(path)
 
     def _opened(self, thread: int, path: str, flags: int) -> str:
         if flags & os.O_CREAT:

@@ -5,17 +5,16 @@ import contextlib
 import functools
 import io
 import logging
-import os
-import posix
 import sys
 import weakref
 from typing import Any
 
 from treefold._libc import flush_c_streams
+from treefold._python.frames import callers
 from treefold._worker import import_guard
+from treefold._worker.fed_programs import watch_pipe
 
-_open, _os_open = open, os.open
-_bare: dict[int, os.stat_result] = {}
+_open = open
 _written: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
@@ -29,31 +28,17 @@ class _TrackedOpen:
             opened = _open(file, mode, *arguments, **options)
         if opened.writable():
             _written.add(opened)
+            if type(file) is int and next(callers())[0] == "subprocess":
+                watch_pipe(opened)
         return opened
 
 
-class _TrackedOsOpen:
-    def __init__(self) -> None:
-        functools.update_wrapper(self, _os_open)
-        os.supports_dir_fd.add(self)
-
-    def __reduce__(self) -> str:
-        return "open"
-
-    def __call__(self, path: Any, flags: int, *arguments: Any, **options: Any) -> int:
-        fd = _os_open(path, flags, *arguments, **options)
-        if flags & os.O_ACCMODE:
-            _bare[fd] = os.fstat(fd)
-        return fd
-
-
-def is_bare(fd: int, status: os.stat_result) -> bool:
-    """Whether it came from `os.open`, and so has no buffer of compiled code's."""
-    return fd in _bare and os.path.samestat(_bare[fd], status)
+def count_holders() -> int:
+    """It changes when a task wraps one of them, as in a `GzipFile`."""
+    return sum(map(sys.getrefcount, _written))
 
 
 def install() -> None:
-    vars(os)["open"] = vars(posix)["open"] = _TrackedOsOpen()
     builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
 
 

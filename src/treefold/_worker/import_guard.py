@@ -1,7 +1,7 @@
 """A worker's import of a user's module leaves the files that exist as they are.
 
 Wrappers skip what the caller's import has done already. Python's audit hook sees whatever gets past those, and refuses.
-So does a tracer, for compiled code and other programs. Where the kernel forbids one, a fork tries the import.
+So does a tracer, for compiled code and other programs. Where the kernel forbids one, some libraries are still asked.
 """
 
 import contextlib
@@ -26,7 +26,7 @@ from treefold._pack.packages import is_library_module, top_of
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._supervision.tempfolder import devitos_caches
-from treefold._worker import import_trial, landlock, tracing
+from treefold._worker import landlock, tracing
 from treefold._worker.damage import is_precious
 
 _REMEDY = 'Each worker imports it again, so do that in a function, or under `if __name__ == "__main__":`.'
@@ -88,8 +88,7 @@ class Guard:
         self.refusal: JobError | None = None
         self.held: list[str] = []
         """What the import has asked to write to, and can only read."""
-        self.has_tracer = self.is_harmless = False
-        """The second, if a trial has shown it."""
+        self.has_tracer = False
         self._unwritable: set[int] = set()
         caches = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
         folders = ("/proc", "/sys", caches, tempfile.gettempdir())
@@ -115,21 +114,6 @@ class Guard:
             self.has_tracer = True
         except OSError:
             self.has_tracer = False
-
-    def begin_trial(self, flush: Callable[[], None]) -> bool:
-        """True in the fork that is to try the import. The worker goes on once that has ended, unless it did harm."""
-        flush()
-        with _unguarded():
-            outcome = import_trial.fork(self._free_starts)
-        if not outcome:
-            self.is_importing = True
-            self.trace_this_thread(True)
-            return True
-        self._made |= outcome.damage.made
-        self.is_harmless = outcome.is_whole and not outcome.damage.refusals
-        for path in (path for path, is_grave in outcome.damage.refusals.items() if is_grave):
-            self.refuse(path)
-        return False
 
     def stop_tracing(self) -> None:
         staying = [thread.native_id for thread, guard in [*_guards.items()] if guard is self]
@@ -239,14 +223,9 @@ def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *,
         with contextlib.nullcontext() if guard is outer else _with_private_maps():
             _traced.is_on = True
             guard.trace_this_thread(True)
-            is_a_trial, has_failed = False, True
             try:
-                is_a_trial = not (guard.has_tracer or guard is outer) and guard.begin_trial(flush)
                 yield
-                has_failed = False
             finally:
-                if is_a_trial:
-                    import_trial.end(flush, has_failed=has_failed)
                 if guard is outer:
                     guard.module, guard.is_callers = before
                 else:
@@ -396,8 +375,7 @@ def _rename(guard: Guard, rename: Callable[..., None], src: Any, dst: Any, **fol
 def _start(guard: Guard, start: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
     guard.held.append("any file through a program that it starts")
     with tracing.starting_a_traced_program():
-        # Landlock would not let it remove even its own files, such as git's lock.
-        if (guard.has_tracer or guard.is_harmless) and is_traced():
+        if guard.has_tracer and is_traced():  # Landlock would not let it remove even its own files, such as git's lock.
             return start(*arguments, **options)
         return landlock.confined(functools.partial(start, *arguments, **options), guard.free_folders)
 

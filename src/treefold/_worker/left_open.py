@@ -1,29 +1,51 @@
-"""Finishes the files that a job's tasks have left open, and tells which would lose output if the worker were killed."""
+"""Finishes the files that a job's tasks have left open, and tells which would lose output if the worker were killed.
+
+That costs a job or its checkpoint, so it takes a writer that is known to hold output back.
+"""
 
 import contextlib
 import io
 import os
 import re
 import stat
-import subprocess
+import sys
 import tempfile
-from typing import Any, ClassVar
+import time
+import weakref
+from typing import Any, ClassVar, NamedTuple
 
-from treefold._core.timings import CLOSING_S
 from treefold._libc import descriptors_of_c_streams
-from treefold._ops.file_writes import names_reached
+from treefold._libraries.open_files import mappings
+from treefold._libraries.writers import BUFFERING, NATIVE_BUFFERING, SIGNATURES
+from treefold._ops.file_writes import reach_of
 from treefold._pack.left_behind import reopener_for
 from treefold._pack.packages import top_of
 from treefold._python import collector, finalizers
+from treefold._python.frames import callers
 from treefold._worker import exit_handlers, files
 from treefold._worker.descriptors import Descriptors, Handle, is_new, new_handles
 from treefold._worker.exit_handlers import has_a_librarys_close
+from treefold._worker.fed_programs import Pipeline, pipelines_fed_by
 
 _FLUSHED = (io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
 """These need no closing."""
-_WRITE_THROUGH = ("codecs", "contextlib", "encodings", "logging", "loguru", "tempfile", "tqdm")
 _MOST_TOLD_APART = 8  # Each takes a look at the whole heap.
 _NO_OUTPUT = re.compile(r"[./_-]lock$|/lock\.mdb$|-(shm|wal|journal)$|/\.(cache|nv)/", re.IGNORECASE)
+
+
+class _Buffer(NamedTuple):
+    path: str
+    layers: list["weakref.ref[Any]"]
+    """The objects that hold its output back, if they can tell whether they have any."""
+
+    def has_output(self) -> bool:
+        layers = [each for layer in self.layers if (each := layer()) is not None]
+        writers = [each for each in layers if _is_buffering(each)]
+        for outer in layers if not any(map(_has_output, writers)) else ():
+            with contextlib.suppress(OSError, ValueError):
+                if type(outer) in _FLUSHED:  # It does not tell what it holds.
+                    outer.flush()
+        return not self.layers or any(map(_has_output, writers))
 
 
 class OpenFiles:
@@ -34,51 +56,51 @@ class OpenFiles:
 
     def __init__(self) -> None:
         self._files: list[Handle] = []
-        self._buffered: dict[Handle, str] = {}
-        """Those whose output may be incomplete until they are closed, with their paths."""
-        self._programs: list[subprocess.Popen[Any]] = []
-        """Those that tasks feed by a pipe, and that answer by none, as `gzip` does."""
+        self._buffered: dict[Handle, _Buffer] = {}
+        """Those whose output is incomplete until they are closed."""
+        self._pipelines: list[Pipeline] = []
+        self._holder_count = 0
 
     def __bool__(self) -> bool:
         self._files = [each for each in self._files if each.is_open()]
-        self._programs = [each for each in self._programs if each.stdin and not each.stdin.closed]
-        return bool(self._files or self._programs)
+        self._pipelines = [each for each in self._pipelines if each.is_open()]
+        return bool(self._files or self._pipelines)
 
     def unfinished(self) -> str:
-        """Some output that finished items may have written and that is not in its file, or nothing."""
-        self._buffered = {each: path for each, path in self._buffered.items() if each.is_open()}
-        programs = map(_output_of, self._programs if self else ())
-        return self.lost or next(iter([*self._buffered.values(), *programs]), "")
+        """Some output that finished items have written and that is not in its file, or nothing."""
+        self._buffered = {each: buffer for each, buffer in self._buffered.items() if each.is_open()}
+        paths = [each.path for each in self._buffered.values() if each.has_output()]
+        fed = [each.output for each in self._pipelines if each.is_open() and each.is_fed()]
+        return self.lost or next(iter(paths + fed), "")
 
     def note(self, before: Descriptors, now: Descriptors) -> None:
         """After a task."""
         self._files += (new := [each for each in new_handles(before, now) if each.is_a_file()])
         pipes = {fd for fd, status in now.items() if stat.S_ISFIFO(status.st_mode) and is_new(fd, status, before)}
-        for each in collector.instances_of(subprocess.Popen) if pipes else ():
-            if each.stdin and not (each.stdin.closed or each.stdout) and each.stdin.fileno() in pipes:
-                self._programs.append(each)
+        self._pipelines += pipelines_fed_by(pipes) if pipes else []
         if not all(each.only_reads() for each in new):
             collector.collect()  # One that the task has dropped may be in a cycle, and the worker may be killed.
-            outputs = {each: _path_of(each) for each in new if not each.only_reads() and each.is_open()}
-            if outputs := {each: path for each, path in outputs.items() if _may_be_an_output(path)}:
-                self._buffered |= {each: outputs[each] for each in _with_a_buffer([*outputs])}
+        count, self._holder_count = self._holder_count, files.count_holders()
+        if outputs := _outputs_among(new if count == self._holder_count else self._files):
+            self._buffered |= _buffers_of(outputs)
 
     def finalize_writers(self) -> None:
         """Before the job is unloaded, since a `__del__` needs its globals."""
-        if self.unfinished():
-            for each in _writing_finalizers([*self._buffered]):
+        if outputs := [each for each in self._buffered if each.is_open()]:
+            for each in _writing_finalizers(outputs, _holders(outputs, with_libraries=False)):
                 finalizers.finalize(each)
 
     def close(self) -> bool:
         """Once the job is unloaded. False if the worker has to end, since something else has kept one."""
         if self:
             collector.collect()
-        is_released = self._close_files()
-        for each in self._programs:
-            self._end(each)
-        self._programs, self._buffered = [], {}
-        exit_handlers.skipped.clear()
-        return is_released and not self.lost
+        released, closed_at = [self._close_files(), *map(Pipeline.close, self._pipelines)], time.monotonic()
+        for each in self._pipelines:
+            if each.is_cut_short(closed_at):
+                OpenFiles.lost = each.output
+        self._pipelines, self._buffered = [], {}
+        exit_handlers.in_doubt.clear()
+        return all(released) and not self.lost
 
     def _close_files(self) -> bool:
         written = [each for each in self._files if not each.only_reads() and each.is_open()]
@@ -87,72 +109,95 @@ class OpenFiles:
         holders = _holders(written)
         wrappers = (each for each in holders if isinstance(each, io.IOBase))
         is_plain = all(each.is_a_log() for each in self._files if each.is_open()) and not self._buffered
-        if is_plain and all(type(each) in _FLUSHED for each in wrappers):
+        if is_plain and all(type(each) in _FLUSHED for each in wrappers) and not _of_compiled_code(written, holders):
             return True
-        names = [*self._buffered.values()]
+        paths = [each.path for each in self._buffered.values() if each.has_output()]
         for close in [
             *reversed(exit_handlers.closers),
-            *(each.close for each in holders if has_a_librarys_close(each)),
+            *(each.close for each in (*holders, *_parquet_writers()) if has_a_librarys_close(each)),
         ]:
             try:
                 close()
             except OSError:  # as when the disk is full
-                OpenFiles.lost = next(iter(names), self.lost)
+                OpenFiles.lost = next(iter(paths), self.lost)
             except Exception:  # It has been closed by another.
                 continue
-        if any(each.is_open() for each in self._buffered):
+        if any(not _start_of(each).startswith(b"SQLite") for each in _of_compiled_code(written, holders)):
             exit_handlers.run_those_of_compiled_code()
-        if not exit_handlers.closers and any("close" in each for each in exit_handlers.skipped):
-            OpenFiles.lost = self.lost or next((path for each, path in self._buffered.items() if each.is_open()), "")
         return False
 
-    def _end(self, program: "subprocess.Popen[Any]") -> None:
-        assert program.stdin
-        with contextlib.suppress(OSError, subprocess.TimeoutExpired):
-            program.stdin.close()
-            program.wait(CLOSING_S / 2)
-        if program.poll() != 0:
-            OpenFiles.lost = _output_of(program)
+
+def is_in_mid_write() -> bool:
+    """For a signal's handler: whether to close the files now might break one."""
+    modules = [module for module, _ in callers()]
+    return __name__ in modules or any(top_of(each) in BUFFERING - {"scipy"} | NATIVE_BUFFERING for each in modules)
 
 
-def _output_of(program: "subprocess.Popen[Any]") -> str:
-    return f"the output of {program.args!r}"[:200]
+def _outputs_among(handles: list[Handle]) -> list[Handle]:
+    """A worker's temporary files are work space."""
+    paths = {each: _path_of(each) for each in handles if not each.only_reads() and each.is_open()}
+    return [
+        each
+        for each, path in paths.items()
+        if not (_NO_OUTPUT.search(path) or path.startswith(f"{tempfile.gettempdir()}/"))
+    ]
 
 
 def _path_of(handle: Handle) -> str:
     return os.readlink(f"/proc/self/fd/{handle.fd}")
 
 
-def _may_be_an_output(path: str) -> bool:
-    """A worker's temporary files are work space."""
-    return not (_NO_OUTPUT.search(path) or path.startswith(f"{tempfile.gettempdir()}/"))
-
-
-def _is_a_database(handle: Handle) -> bool:
-    """It has on disk all that was committed. Ask it last, since a checkpoint takes a file that is read for an input."""
+def _start_of(handle: Handle) -> bytes:
+    """Ask it last, since a checkpoint takes a file that is read for an input."""
     try:  # To close another descriptor of a database would give up its locks.
-        return os.pread(handle.fd, 6, 0) == b"SQLite"
+        return os.pread(handle.fd, 6, 0)
     except OSError:
+        return b""
+
+
+def _of_compiled_code(handles: list[Handle], holders: list[Any]) -> list[Handle]:
+    """The outputs that are not known to be flushed after each task."""
+    ours = {each.fileno() for each in holders if type(each) is io.FileIO and not each.closed}
+    flushed = ours | descriptors_of_c_streams() | {1, 2}
+    return [each for each in _outputs_among(handles) if each.fd not in flushed]
+
+
+def _buffers_of(outputs: list[Handle]) -> dict[Handle, _Buffer]:
+    holders = _holders(outputs, with_libraries=False)
+    layers = [each for each in holders if _is_buffering(each)]
+    has_finalizer = bool(_writing_finalizers(outputs, holders))
+    if (layers or has_finalizer) and 1 < len(outputs) <= _MOST_TOLD_APART:
+        return {handle: buffer for each in outputs for handle, buffer in _buffers_of([each]).items()}
+    outer = [each for each in holders if type(each) in _FLUSHED]
+    if has_finalizer:
+        return {each: _Buffer(_path_of(each), []) for each in outputs}
+    found = {each: _Buffer(_path_of(each), [*map(weakref.ref, outer + layers)]) for each in outputs if layers}
+    if others := _of_compiled_code(outputs, holders):
+        has_hdf5 = any("libhdf5" in path or "libnetcdf" in path for _, _, path in mappings())
+        parquets = {os.path.realpath(str(each.where)) for each in _parquet_writers()}
+        for each in others:
+            if (path := _path_of(each)) in parquets or (has_hdf5 and _start_of(each).startswith(SIGNATURES)):
+                found[each] = _Buffer(path, [])
+    return found
+
+
+def _is_buffering(holder: Any) -> bool:
+    return any(top_of(each.__module__) in BUFFERING for each in type(holder).__mro__)
+
+
+def _has_output(writer: Any) -> bool:
+    if getattr(writer, "closed", False) or getattr(writer, "fp", True) is None:
         return False
+    if hasattr(writer, "filelist"):  # a `ZipFile`
+        return bool(writer.filelist and writer._didModify)
+    with contextlib.suppress(AttributeError, OSError, ValueError):
+        return bool(writer.writable() and writer.tell())
+    return True
 
 
-def _with_a_buffer(handles: list[Handle]) -> list[Handle]:
-    """Python's and C's own buffers are flushed after each task. Other code may have one that nothing shows."""
-    holders = _holders(handles, with_libraries=False)
-    if any(map(_holds_back, holders)) or _writing_finalizers(handles):
-        is_worth_a_look = 1 < len(handles) <= _MOST_TOLD_APART
-        return [each for each in handles if not is_worth_a_look or _with_a_buffer([each])]
-    flushed = descriptors_of_c_streams() | {each.fileno() for each in holders if type(each) is io.FileIO}
-    plain = (each for each in handles if files.is_bare(each.fd, each.status))
-    flushed |= set() if exit_handlers.closers else {each.fd for each in plain}
-    return [each for each in handles if each.fd not in flushed and not _is_a_database(each)]
-
-
-def _holds_back(holder: Any) -> bool:
-    is_plain = type(holder) in _FLUSHED or any(
-        top_of(each.__module__) in _WRITE_THROUGH for each in type(holder).__mro__
-    )
-    return not is_plain and has_a_librarys_close(holder)
+def _parquet_writers() -> list[Any]:
+    kind = getattr(sys.modules.get("pyarrow.parquet"), "ParquetWriter", None)
+    return [each for each in collector.instances_of(kind) if getattr(each, "is_open", False)] if kind else []
 
 
 def _holders(handles: list[Handle], *, with_libraries: bool = True) -> list[Any]:
@@ -165,12 +210,12 @@ def _holders(handles: list[Handle], *, with_libraries: bool = True) -> list[Any]
     )
 
 
-def _writing_finalizers(handles: list[Handle]) -> list[Any]:
+def _writing_finalizers(handles: list[Handle], holders: list[Any]) -> list[Any]:
     """The user's objects that hold one of those files, and write in their `__del__`."""
-    fds, layers = {each.fd for each in handles}, {*map(id, _holders(handles, with_libraries=False))}
+    fds, layers = {each.fd for each in handles}, {*map(id, holders)}
     return [
         each
         for each in collector.instances_that(finalizers.has_users_finalizer)
         if any(id(part) in layers or (type(part) is int and part in fds) for part in collector.fields(each))
-        and exit_handlers.may_write(names_reached(each.__del__))
+        and exit_handlers.may_write(reach_of(each.__del__)[0])
     ]

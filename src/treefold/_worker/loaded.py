@@ -45,7 +45,6 @@ from treefold._pack.tables import KeptTables
 from treefold._pack.variables import Variables, leaves
 from treefold._python.notes import note_place
 from treefold._values.arrays import Array
-from treefold._worker import import_trial
 from treefold._worker.builds import BuildCheck
 from treefold._worker.caches import KeptCaches, State
 from treefold._worker.environ import reads
@@ -333,11 +332,8 @@ class LoadedJob(Originals):
             digests = tuple(digests_of_variables().items())
             self._other_variables = self._ask_once("other_variables", digests) or self._other_variables
 
-    def _cannot_ask(self) -> bool:
-        return os.getpid() != self._pid and not import_trial.is_this_process()
-
     def _fetch_variable(self, name: str) -> None:
-        if self._cannot_ask() and name in self._other_variables:
+        if os.getpid() != self._pid and name in self._other_variables:
             raise NotSerializable(f"a forked child read ${name}. {_FORKED}")
         if answer := self._ask_once("variable", name):
             self._add_variables({name: answer[0]})
@@ -349,7 +345,7 @@ class LoadedJob(Originals):
         LoadedJob._undo_variables = swap_variables(new) | LoadedJob._undo_variables
 
     def _fetch_file(self, module: str) -> None:
-        if self._cannot_ask() and module in self._names:
+        if os.getpid() != self._pid and module in self._names:
             raise NotSerializable(f"a forked child used `{module}`. {_FORKED}")
         self._add_bundles(self._ask_once("file", module) or [])
 
@@ -358,7 +354,7 @@ class LoadedJob(Originals):
         self._bundles.update(numbers)
 
     def _fetch_global(self, space: Space, name: str | None) -> None:
-        for each in self._names.get(space, ()) if self._cannot_ask() else ():
+        for each in self._names.get(space, ()) if os.getpid() != self._pid else ():
             if name in (None, each) and each not in self.namespace(space):
                 raise NotSerializable(f"a forked child used `{label(space, each)}`. {_FORKED}")
         parts, names = self._ask_once("globals", space, name) or (0, [])

@@ -28,7 +28,6 @@ from treefold._partials.encoding import Encoded, encode
 from treefold._python import collector
 from treefold._supervision.protocol import Compute
 from treefold._values.compare import digest
-from treefold._worker import import_trial
 from treefold._worker.builds import BuildCheck
 from treefold._worker.inputs import FileRange, Mapping, read_extents
 from treefold._worker.leaves import HeldLeaves
@@ -74,7 +73,7 @@ class Runner:
     ) -> None:
         """`buffers` says where each of the job's is."""
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
-        self._buffers, self._ask, self._position = buffers[1:], import_trial.relayed(ask), position or new_position()
+        self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
         self.looks = Looks(self._manifest.standpoint, ask)
         self.open_files = OpenFiles()
         self.builds = BuildCheck(self._manifest.builds, ask)

@@ -1,6 +1,5 @@
 """Linux's system calls as a tracer sees them: their numbers, and what their arguments name."""
 
-import contextlib
 import ctypes
 import errno
 import mmap
@@ -86,8 +85,7 @@ _AT_EMPTY_PATH, WAIT_FOR_ALL = 0x1000, 0x100
 _NAMES_NO_FILE = {"newfstatat": (3, _AT_EMPTY_PATH), "statx": (2, _AT_EMPTY_PATH), "mmap": (3, 0x20)}
 """An argument, and the flag in it with which the call is `fstat`, or maps plain memory."""
 
-_PR_SET_NO_NEW_PRIVS, _SET_FILTER, _ALL_THREADS, _NEW_LISTENER = 38, 1, 1, 8
-_TRACE, _NOTIFY = 0x7FF00000, 0x7FC00000
+_PR_SET_NO_NEW_PRIVS, _SET_FILTER, _ALL_THREADS = 38, 1, 1
 _KEEP_SPECULATING = 4  # Before Linux 5.16, a filter would otherwise slow all arithmetic.
 _LONGEST_PATH, _WORKING_FOLDER = 4096, -100
 
@@ -105,19 +103,10 @@ def _numbers(machine: Machine, table: _Table) -> dict[int, str]:
 
 def install_filter(machine: Machine) -> None:
     """Every thread, and all that they start, will stop for its tracer at each call that names a file."""
-    _install(machine, _NAME_FILES | SHIELDED, _TRACE, _ALL_THREADS)
-
-
-def install_listener(machine: Machine) -> int:
-    """Each call that names a file or writes to one will wait for whoever has this descriptor."""
-    return _install(machine, _NAME_FILES | _WRITE, _NOTIFY, _NEW_LISTENER)
-
-
-def _install(machine: Machine, calls: _Table, action: int, flags: int) -> int:
-    load, equals, has_bits, give, allow = 0x20, 0x15, 0x45, 0x06, 0x7FFF0000
+    load, equals, has_bits, give, allow, trace = 0x20, 0x15, 0x45, 0x06, 0x7FFF0000, 0x7FF00000
     steps = [(load, 0, 0, 4), (equals, 1, 0, machine.audit_code), (give, 0, 0, allow), (load, 0, 0, 0)]
-    for number, name in _numbers(machine, calls).items():
-        then = [(give, 0, 0, action)]
+    for number, name in _numbers(machine, _NAME_FILES | SHIELDED).items():
+        then = [(give, 0, 0, trace)]
         if name in _NAMES_NO_FILE:
             argument, flag = _NAMES_NO_FILE[name]
             then = [(load, 0, 0, 16 + 8 * argument), (has_bits, 0, 1, flag), (give, 0, 0, allow), *then]
@@ -128,10 +117,8 @@ def _install(machine: Machine, calls: _Table, action: int, flags: int) -> int:
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
     _libc.prctl(_PR_SET_NO_NEW_PRIVS, _long(1), _long(0), _long(0), _long(0))
-    result = int(_libc.syscall(_long(machine.seccomp), _long(_SET_FILTER), _long(flags | _KEEP_SPECULATING), program))
-    if result < 0 or (result and flags != _NEW_LISTENER):
+    if _libc.syscall(_long(machine.seccomp), _long(_SET_FILTER), _long(_ALL_THREADS | _KEEP_SPECULATING), program):
         raise OSError(ctypes.get_errno(), f"seccomp: {os.strerror(ctypes.get_errno())}")
-    return result
 
 
 def ptrace(request: int, thread: int, data: int, address: int = 0) -> int:
@@ -148,18 +135,15 @@ def bytes_at(thread: int, address: int, nbytes: int) -> bytes:
     local = struct.pack("QQ", ctypes.addressof(buffer), nbytes)
     remote = struct.pack("QQQQ", address, first, (address + first) % (1 << 64), nbytes - first)
     count = _libc.process_vm_readv(thread, local, _long(1), remote, _long(2), _long(0))
-    if count < 0 and ctypes.get_errno() not in (errno.EFAULT, errno.ESRCH):
-        with open(f"/proc/{thread}/mem", "rb", 0) as memory, contextlib.suppress(OSError, OverflowError):
-            return os.pread(memory.fileno(), nbytes, address)  # A container may forbid only the call.
+    if count < 0 and (code := ctypes.get_errno()) not in (errno.EFAULT, errno.ESRCH):
+        raise OSError(code, f"process_vm_readv: {os.strerror(code)}")
     return buffer.raw[: max(count, 0)]
 
 
 def put_bytes(thread: int, address: int, data: bytes) -> None:
     buffer = ctypes.create_string_buffer(data)
     local, remote = (struct.pack("QQ", each, len(data)) for each in (ctypes.addressof(buffer), address))
-    if _libc.process_vm_writev(thread, local, _long(1), remote, _long(1), _long(0)) < 0:
-        with contextlib.suppress(OSError, OverflowError), open(f"/proc/{thread}/mem", "r+b", 0) as memory:
-            os.pwrite(memory.fileno(), data, address)
+    _libc.process_vm_writev(thread, local, _long(1), remote, _long(1), _long(0))
 
 
 def width_of_a_path(call: str) -> int:

@@ -186,6 +186,8 @@ class MemoryBudget:
         """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
         if not self._has_paused and self.used_bytes() + len(self._workers.busy) * MOST_STOPPING_BYTES <= self._usable:
             return None
+        if self.used_bytes() > self._usable:
+            self._workers.end_all(lambda worker: worker.ending and worker.rise_bytes > NOISE_BYTES, patience_s=0)
         hopeless = self._stop_the_largest() if self._overflow() > 0 else None
         self._pause_growth(now)
         return hopeless or self._stop_growth()
@@ -223,7 +225,7 @@ class MemoryBudget:
         return None
 
     def _stop(self, culprit: WorkerState, others: list[WorkerState]) -> tuple[NodeJob, str] | None:
-        self._workers.end(culprit)
+        self._workers.end(culprit, patience_s=0)
         job, grown = culprit.job, culprit.private_bytes - culprit.bytes_before_task
         assert job is not None and culprit.task is not None
         job.folding.work.memory_stops += 1

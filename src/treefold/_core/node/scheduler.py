@@ -1,6 +1,7 @@
 """A node as it serves many jobs. Tell it what happened, then call `decide` and carry out the commands."""
 
 from itertools import count
+from math import inf
 
 from ..blocks import all_block_sizes
 from ..form import NOT_CHECKED, Checking, Form
@@ -19,7 +20,7 @@ from ..messages import (
     ToNode,
 )
 from ..stand_ins import Makers, StandIns
-from ..timings import ABSENCE_S, FORGET_S, NO_NODES_S, RECONNECT_S, YIELD_S
+from ..timings import ABSENCE_S, CLOSING_S, FORGET_S, NO_NODES_S, RECONNECT_S, YIELD_S
 from .admission import Admission
 from .budget import MemoryBudget
 from .commands import (
@@ -436,7 +437,7 @@ class Scheduler:
             job.folding.obey(orders)
             for worker in self.workers.working_for(job):
                 if worker.task and job.folding.is_unwanted(worker.task):
-                    self.workers.end(worker)
+                    self.workers.end(worker, patience_s=inf)
             if orders.sources and job.state == "fetching":
                 self._commands.append(FetchBlocks(orders.job, orders.sources))
 
@@ -444,9 +445,9 @@ class Scheduler:
         job = self.jobs.get(job_id)
         return job if job and job.admitted else None
 
-    def _vacate(self, job: NodeJob) -> None:
+    def _vacate(self, job: NodeJob, patience_s: float = CLOSING_S) -> None:
         if job.admitted:
-            self.workers.end_all(lambda worker: worker.job is job)
+            self.workers.end_all(lambda worker: worker.job is job, patience_s)
             job.folding.running.clear()
             job.is_relaying = False
             self._commands.append(Close(job.id))
@@ -456,7 +457,7 @@ class Scheduler:
         if job.admitted and job.folding.work.items:
             self._needs.remember(job.driver, job.admit, job.need)
         self._holds.stage_ended(job, now)
-        self._vacate(job)
+        self._vacate(job, inf if outcome in ("succeeded", "ended") else CLOSING_S)
         work, here = (
             job.folding.work,
             f"; here it failed: {job.failure.text or job.failure.kind}" if job.failure else "",

@@ -7,6 +7,7 @@ from math import inf
 
 from ..blocks import BlockKey
 from ..messages import DriverId, JobId, Running
+from ..timings import CLOSING_S
 from .commands import Command, EndWorker, PauseWorker, Task, WorkerId
 from .job import NodeJob
 
@@ -52,6 +53,8 @@ class WorkerState:
     """When its task will have overrun."""
     is_to_stop: bool = False
     ending: bool = False
+    patience_s: float = inf
+    """How long it may take to end, if finished items' output is in its buffers."""
     is_asking: bool = False
     """It is waiting for an answer from its driver."""
     unplaced_bytes: int = 0
@@ -71,6 +74,11 @@ class WorkerState:
         self.idle_s = self.idle_s + seconds if is_same and activity == self.activity else 0.0
         self.stopping_s += seconds * self.ending
         self.item, self.activity, self.sampled_at = item, activity, now
+
+    @property
+    def is_out_of_time(self) -> bool:
+        """To close its files as it ends. One that shows no sign of work will never get there."""
+        return self.stopping_s >= self.patience_s or min(self.stopping_s, self.idle_s) >= CLOSING_S
 
     def running(self, task: Task, now: float) -> Running:
         facts = (self.item, self.item_s, self.idle_s, self.stopping_s)
@@ -143,8 +151,9 @@ class WorkerTable:
         worker.task, worker.job, worker.since, worker.waits_until = None, None, now, None
         self.busy.pop(worker.id, None)
 
-    def end(self, worker: WorkerState) -> None:
+    def end(self, worker: WorkerState, patience_s: float = CLOSING_S) -> None:
         """It keeps its task and its memory until it is known to have exited."""
+        worker.patience_s = min(worker.patience_s, patience_s)
         if not worker.ending:
             worker.ending = True
             self._commands.append(EndWorker(worker.id))
@@ -154,6 +163,6 @@ class WorkerTable:
             worker.is_paused = is_paused
             self._commands.append(PauseWorker(worker.id, is_paused))
 
-    def end_all(self, chosen: Callable[[WorkerState], bool]) -> None:
+    def end_all(self, chosen: Callable[[WorkerState], bool], patience_s: float = CLOSING_S) -> None:
         for worker in filter(chosen, self.all.values()):
-            self.end(worker)
+            self.end(worker, patience_s)

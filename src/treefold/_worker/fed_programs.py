@@ -1,0 +1,108 @@
+"""Programs that tasks feed by a pipe and that answer by none, as `gzip` does. They finish once that is closed."""
+
+import contextlib
+import io
+import os
+import subprocess
+import time
+import weakref
+from collections.abc import Container
+from pathlib import Path
+from typing import Any
+
+from treefold._core.timings import CLOSING_S
+from treefold._python import collector
+
+_UNFED_S = 1.0  # Nothing shows that such a one has any output, and it may be a server that will never end.
+_fed: weakref.WeakSet[Any] = weakref.WeakSet()
+
+
+def watch_pipe(opened: Any) -> None:
+    """Until its first byte."""
+    held = weakref.ref(raw := _raw_of(opened))
+
+    def write(data: Any) -> int | None:
+        file: Any = held()
+        vars(file).pop("write", None)
+        _fed.add(file)
+        return io.FileIO.write(file, data)
+
+    vars(raw)["write"] = write
+
+
+def _raw_of(file: Any) -> Any:
+    return getattr(inner := getattr(file, "buffer", file), "raw", inner)
+
+
+class Pipeline:
+    def __init__(self, programs: list["subprocess.Popen[Any]"]) -> None:
+        assert programs[0].stdin
+        self._programs, self._input = programs, programs[0].stdin
+        self._pipe = os.fstat(self._input.fileno())
+        self.output = f"the output of {programs[-1].args!r}"[:200]
+
+    def is_open(self) -> bool:
+        return not self._input.closed and self._is_running()
+
+    def is_fed(self) -> bool:
+        return _raw_of(self._input) in _fed
+
+    def close(self) -> bool:
+        """False if the worker has to end, since other descriptors led to the pipe, as its `stdout` may."""
+        with contextlib.suppress(OSError, RuntimeError):
+            self._input.close()
+        others = []
+        for fd in map(int, os.listdir("/proc/self/fd")):
+            with contextlib.suppress(OSError):
+                others += [fd] if os.path.samestat(os.fstat(fd), self._pipe) else []
+        with open(os.devnull, "wb") as nowhere:
+            for fd in others:
+                os.dup2(nowhere.fileno(), fd)
+        return not others
+
+    def is_cut_short(self, closed_at: float) -> bool:
+        """It waits for them. An exit status tells nothing, and one that rests may only have ignored the pipe's end."""
+        ends_at, worked_at = closed_at + CLOSING_S / 2, closed_at
+        while self._is_running():
+            if (now := time.monotonic()) > ends_at:
+                return self.is_fed() and now < worked_at + _UNFED_S
+            if any(_is_at_work(each.pid) for each in self._programs):
+                worked_at = now
+            elif not self.is_fed() and now > worked_at + _UNFED_S:
+                break
+            time.sleep(0.005)
+        return False
+
+    def _is_running(self) -> bool:
+        return any(each.poll() is None for each in self._programs)
+
+
+def pipelines_fed_by(pipes: Container[int]) -> list[Pipeline]:
+    programs = [each for each in collector.instances_of(subprocess.Popen) if getattr(each, "pid", None)]
+    readers = {_link(each.pid, 0): each for each in programs if each.returncode is None}
+    found = []
+    for first in programs:
+        if first.stdin and not first.stdin.closed and first.stdin.fileno() in pipes:
+            line = [first]
+            while (pipe := _link(line[-1].pid, 1)).startswith("pipe:") and readers.get(pipe, first) not in line:
+                line.append(readers[pipe])
+            if not line[-1].stdout or line[-1].stdout.closed:
+                found.append(Pipeline(line))
+    return found
+
+
+def _link(process: int, fd: int) -> str:
+    with contextlib.suppress(OSError):
+        return os.readlink(f"/proc/{process}/fd/{fd}")
+    return ""
+
+
+def _is_at_work(process: int) -> bool:
+    """Whether it, or a program that it has started, computes or waits for a disk."""
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{process}/task").iterdir():
+            if (thread / "stat").read_bytes().rpartition(b")")[2].split()[0] in (b"R", b"D"):
+                return True
+            if any(map(_is_at_work, map(int, (thread / "children").read_bytes().split()))):
+                return True
+    return False
