@@ -133,6 +133,9 @@ def test_any_other_damage_is_refused_by_the_files_name(cluster, module, tmp_path
     assert contents() == before
 
 
+NEED_A_TRACER = ("a program writes in place", "a program gives up its lock", "a program's own file")
+
+
 @pytest.fixture(scope="module")
 def untraced():
     with nodes(NO_PTRACE) as (cluster, _):
@@ -151,9 +154,7 @@ def test_a_module_is_imported_once_where_ptrace_is_forbidden(untraced, module):
     assert untraced.map_reduce(fn, max, [(store, tables)]) == Path("model").read_bytes()[800:80_800]
 
 
-@pytest.mark.parametrize(
-    "name", [name for name in SKIPPED if name not in ("a program writes in place", "a program gives up its lock")]
-)
+@pytest.mark.parametrize("name", [name for name in SKIPPED if name not in NEED_A_TRACER])
 def test_a_harmless_import_works_there_too(untraced, module, name):
     test_what_the_callers_import_has_done_is_skipped(untraced, module, name)
 

@@ -1,5 +1,7 @@
 """Which libraries write files where Python's audit events do not show it."""
 
+import sys
+
 ONLY_BY_NAME = frozenset({"numpy", "scipy", "pandas", "polars", "xarray", "torch", "jax", "sklearn", "treefold"})
 """These do so only in the functions of `WRITERS`."""
 WRITERS = frozenset(
@@ -19,9 +21,17 @@ SAVERS = (
     | {"write_text", "write_bytes", "to_csv", "to_json", "to_pickle"}
 )
 """Code that names one of these is taken to write output, through Python or not."""
-BUFFERING = frozenset({"gzip", "bz2", "lzma", "compression", "zipfile", "tarfile", "lz4", "scipy"})
+_BUFFERING = frozenset({"gzip", "bz2", "lzma", "compression", "zipfile", "tarfile", "lz4", "scipy.io"})
 """Their objects around one of Python's files complete it only as they are closed."""
 NATIVE_BUFFERING = frozenset({"h5py", "netCDF4", "tables", "pyarrow"})
 """So do these, with descriptors of their own."""
 SIGNATURES = (b"\x89HDF", b"CDF\1", b"CDF\2", b"CDF\5")
 """How the files of the HDF5 and netCDF libraries begin."""
+
+
+def is_buffering(module: str) -> bool:
+    return any(f"{module}.".startswith(f"{each}.") for each in _BUFFERING)
+
+
+def parquet_writers_class() -> type | None:
+    return getattr(sys.modules.get("pyarrow.parquet"), "ParquetWriter", None)

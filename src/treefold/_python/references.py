@@ -27,6 +27,11 @@ def other_references_to_attribute(holder: Any, name: str) -> int:
     return getrefcount(getattr(holder, name)) - _ONE_HOLDER
 
 
+def total_references(objects: Iterable[Any]) -> int:
+    """Only a change in it tells anything."""
+    return sum(map(getrefcount, objects))
+
+
 def is_private(container: Any, key: Any, known: int = 0) -> bool:
     """Whether nothing else can reach `container[key]`, not even weakly, but for so many `known` references."""
     return getrefcount(container[key]) <= _ONE_HOLDER + known and not getweakrefcount(container[key])

@@ -11,6 +11,7 @@ from typing import Any
 
 from treefold._libc import flush_c_streams
 from treefold._python.frames import callers
+from treefold._python.references import total_references
 from treefold._worker import import_guard
 from treefold._worker.fed_programs import watch_pipe
 
@@ -35,7 +36,7 @@ class _TrackedOpen:
 
 def count_holders() -> int:
     """It changes when a task wraps one of them, as in a `GzipFile`."""
-    return sum(map(sys.getrefcount, _written))
+    return total_references([*_written])
 
 
 def install() -> None:

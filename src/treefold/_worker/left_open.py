@@ -8,7 +8,6 @@ import io
 import os
 import re
 import stat
-import sys
 import tempfile
 import time
 import weakref
@@ -16,7 +15,7 @@ from typing import Any, ClassVar, NamedTuple
 
 from treefold._libc import descriptors_of_c_streams
 from treefold._libraries.open_files import mappings
-from treefold._libraries.writers import BUFFERING, NATIVE_BUFFERING, SIGNATURES
+from treefold._libraries.writers import NATIVE_BUFFERING, SIGNATURES, is_buffering, parquet_writers_class
 from treefold._ops.file_writes import reach_of
 from treefold._pack.left_behind import reopener_for
 from treefold._pack.packages import top_of
@@ -129,8 +128,7 @@ class OpenFiles:
 
 def is_in_mid_write() -> bool:
     """For a signal's handler: whether to close the files now might break one."""
-    modules = [module for module, _ in callers()]
-    return __name__ in modules or any(top_of(each) in BUFFERING - {"scipy"} | NATIVE_BUFFERING for each in modules)
+    return any(each == __name__ or is_buffering(each) or top_of(each) in NATIVE_BUFFERING for each, _ in callers())
 
 
 def _outputs_among(handles: list[Handle]) -> list[Handle]:
@@ -182,7 +180,7 @@ def _buffers_of(outputs: list[Handle]) -> dict[Handle, _Buffer]:
 
 
 def _is_buffering(holder: Any) -> bool:
-    return any(top_of(each.__module__) in BUFFERING for each in type(holder).__mro__)
+    return any(is_buffering(each.__module__) for each in type(holder).__mro__)
 
 
 def _has_output(writer: Any) -> bool:
@@ -196,7 +194,7 @@ def _has_output(writer: Any) -> bool:
 
 
 def _parquet_writers() -> list[Any]:
-    kind = getattr(sys.modules.get("pyarrow.parquet"), "ParquetWriter", None)
+    kind = parquet_writers_class()
     return [each for each in collector.instances_of(kind) if getattr(each, "is_open", False)] if kind else []
 
 
