@@ -96,8 +96,8 @@ def _compiled_writer(op: Any, value: Any) -> str:
     return f"{min(libraries)} and {min(names & OPENERS)}" if libraries and names & OPENERS else ""
 
 
-def reach_of(function: Any, *arguments: Any) -> tuple[set[str], list[Any]]:
-    """Its name if it is a library's, and the names and objects that its code surely reaches."""
+def reach_of(function: Any, *arguments: Any, with_unnamed: bool = False) -> tuple[set[str], list[Any]]:
+    """Its name if it is a library's, and the names and objects that its code reaches. Constructors do not count."""
     inner = function.func if isinstance(function, functools.partial) else function
     given = [*arguments, *getattr(function, "args", ()), getattr(inner, "__self__", None)]
     own = (
@@ -105,12 +105,17 @@ def reach_of(function: Any, *arguments: Any) -> tuple[set[str], list[Any]]:
         if _names_users_module(getattr(inner, "__module__", None) or "builtins")
         else [getattr(inner, "__name__", "")]
     )
-    names, _, objects = _mentioned([function, *given], with_unnamed=False)
+    names, _, objects = _mentioned([function, *given], with_special=False, with_unnamed=with_unnamed)
     return names.union(own), objects
 
 
-def _mentioned(pending: list[Any], *, with_unnamed: bool = True) -> tuple[set[str], set[str], list[Any]]:
-    """The names in the user's code that these reach, the libraries that it uses, and the objects on the way."""
+def _mentioned(
+    pending: list[Any], *, with_special: bool = True, with_unnamed: bool = True
+) -> tuple[set[str], set[str], list[Any]]:
+    """The names in the user's code that these reach, the libraries that it uses, and the objects on the way.
+
+    `with_unnamed` takes in the methods that only a `getattr` could lead to.
+    """
     names: set[str] = set()
     libraries: set[str] = set()
     seen: dict[int, Any] = {}
@@ -145,7 +150,7 @@ def _mentioned(pending: list[Any], *, with_unnamed: bool = True) -> tuple[set[st
             pending += (
                 member
                 for name, member in vars(each).items()
-                if with_unnamed and (str(name).startswith("__") or any(name in vars(base) for base in bases))
+                if with_special and (str(name).startswith("__") or any(name in vars(base) for base in bases))
             )
         elif isinstance(each, type | types.FunctionType | types.BuiltinFunctionType):
             # A library's wrapper, such as a dataclass's `__repr__`, bears the name of the user's module.

@@ -9,7 +9,7 @@ from typing import Any
 
 from treefold._errors import NotSerializable
 from treefold._libraries.writers import SAVERS
-from treefold._ops.file_writes import names_reached
+from treefold._ops.file_writes import reach_of
 from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
 from treefold._ops.trial import runs_without_writes
@@ -47,7 +47,9 @@ class TellingApart:
     def _can_tell(self, kinds: frozenset[type]) -> bool:
         if kinds not in self._verdicts:
             may_compare = may_compare_objects([self._op, *kinds])
-            self._verdicts[kinds] = may_compare and _UNGUARDED_EFFECTS.isdisjoint(names_reached(self._op, *kinds))
+            self._verdicts[kinds] = may_compare and _UNGUARDED_EFFECTS.isdisjoint(
+                reach_of(self._op, *kinds, with_unnamed=True)[0]
+            )
         return self._verdicts[kinds]
 
     def _changed_by_op(self, operands: list[Any]) -> set[int] | None:
