@@ -15,23 +15,24 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `caller_reads_a_later_rounds_files` | Only Python's own opens are seen in the caller, and a call without a checkpoint is not watched. | To map every item again whose outputs have changed would keep a requeued inversion from finishing. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. A renamed file counts as made. | The tracer cannot ask the caller, so it would have to keep the file's digest from before the call. |
-| `childs_build_is_not_compared` | Only the worker's own imports are seen, and a fork cannot ask the caller. Not tried. | A fork could leave the names for its worker to report. Another Python needs the tracer, or a `sitecustomize`. |
+| `childs_build_is_not_compared` | Only the worker's own imports are seen, and a fork cannot ask the caller. | Three cures were weighed, and none built. Comparing all packages once `fn` starts a Python refuses nodes that differ in what nobody uses. Reading the child's command misses indirect imports, and its Python may be another. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `op_changes_what_it_compares` | An object that `op` changes has to be a copy. | Refuse if it is also a key of something that `op` reaches. |
 | `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Name it by a path of any length. |
 | `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Protect the pages of large arrays. |
 | `list_that_two_user_dicts_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md). |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
-| `kernels_that_call_each_other_see_a_later_array` | A new compilation of one would call the old other, and so always differ. A stencil's versions are not listed either. | Copy the whole cycle. |
-| `alias_inside_a_library_is_ignored` | Only the user's code, and what the job's code names, is taken for a patch. | Compare the names of all of a library's functions with a worker's. Libraries rebind their own on first use, so that would refuse right programs. |
-| `fn_leaves_a_count_in_a_library` | A library's globals are not watched. | Watch those that the job's code both reads and assigns. A shim such as `np.float = float` must stay allowed. |
-| `librarys_cache_serves_a_later_job` | Only libraries with a `forget` are emptied, and [emptying all was rejected](bugs/libraries-caches-outlived-the-job.md). | A new worker for each job, at the cost of its imports. |
-| `task_that_fills_a_cache_changes_its_value` | Such a cache tells nobody of a fill, so its value is first marked at the task's end. | Wrap the function that it calls. |
-| `compiled_code_shares_a_cached_work_file`, `program_writes_an_output_under_a_cached_path` | `made_up` goes by Python's audit events and by the names in the caller's folder. | Use the tracer's list of what was written. |
+| `kernels_that_call_each_other_see_a_later_array` | A [cycle is compiled again](bugs/kernels-that-call-each-other-were-stale.md) only if each kernel has one version and no closure. A stencil's versions are not listed. | Repeat the compilations in their first order. |
+| `alias_inside_a_library_is_ignored` | An alias [counts](bugs/alias-inside-a-library-was-ignored.md) only if running code assigns it with `=`, and its name is another. | None. Libraries rebind their own functions on first use, so to compare them all would refuse right programs. |
+| `fn_leaves_a_list_in_a_library` | Of a library's globals, only [counts](bugs/count-in-a-library-was-not-noticed.md) are watched. | None. To watch all that the job's code reads and assigns would refuse shims, and a `sys.argv` for each item. |
+| `librarys_cache_serves_a_later_job` | Only libraries with a `forget` are emptied, and [emptying all was rejected](bugs/libraries-caches-outlived-the-job.md). | A row for each library, as `filecmp` now has. Or a new worker for each job, at the cost of its imports. |
+| `task_changes_what_its_own_cache_holds` | A cache that `setup` or `fn` made tells nobody of a fill, so its value is first marked at the task's end. So it is with libraries other than [cachetools](bugs/first-change-to-a-cachetools-value.md). | Listen to every cache that a worker makes, which slows the fills of each. |
+| `compiled_code_shares_a_cached_work_file` | `made_up` goes by Python's audit events. | Weighed, not built: the tracer would slow every job that has a cached label, and an open for reading and writing is also how HDF5 makes an output. |
+| `program_writes_an_output_under_a_cached_path` | A file with a name that the caller's folder has may be the program's work file. | Weighed, not built: to make the file first with no time of access, as for Python's writes, stops programs that do not overwrite. To do so only after `>` refuses `solver > out.txt`. |
+| `setstate_reads_the_global_that_holds_it` | The global is assigned only when its object has loaded. Only the [fields and entries that the method names](bugs/setstate-read-its-own-global.md) are compared. | None. To compare all of it would refuse an object that enters itself in a registry. |
+| `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members, and a library's own registry [shows nothing](bugs/subclass-of-a-librarys-class-was-the-imports.md). | To send every class with a library's base would send, or refuse, models that the job never uses. |
+| `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. It [travels](bugs/type-passed-over-a-large-global.md) only if that function names its class, and not after `submit`. | To send it for any `type` would slow a job that lists its numeric settings. |
 | `library_keeps_a_modules_file` | Workers append, and the caller's descriptor keeps its position. Only [known loggers](bugs/modules-loguru-file-lost-lines.md) are covered. | `O_APPEND` on any such file would spoil one in which the caller seeks. Refuse a task's write to a file that the import's guard has connected. |
 | `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
 | `cache_fill_draws_in_a_kernel` | numba's generators are watched by compiled code, which [knows nothing of fills](bugs/cache-fill-moved-a-seeded-items-draws.md). | Give a fill its own item number, and put the item's back if nothing was drawn. |
-| `setstate_reads_the_global_that_holds_it` | The global is assigned only when its object has loaded. | Remove the import's value first, so that the read raises. |
-| `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members. | Send every class of a loaded module that has a library's base. |
-| `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. | Fetch it, at the cost of sending what `fn` may never read. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |

@@ -302,6 +302,32 @@ def test_it_is_refused_if_it_has_read_the_imports_by_a_computed_name(check, prog
     refused_in_a_script(check, program._replace(text=text), "`config.FREQUENCY` was read")
 
 
+HOLDER = """
+class Grid:
+    def __init__(self, spacing):
+        self.spacing, self.ratio, self.name = spacing, 1, "grid"
+    def __setstate__(self, state):
+        vars(self).update(state, ratio=state["spacing"] // BASE.spacing)
+BASE = Grid(1)
+"""
+
+
+@table({"setstate": program(HOLDER, "physics.BASE.spacing = 4\nfn = lambda i: physics.BASE.ratio")})
+def test_so_it_is_if_it_has_read_the_global_that_holds_its_object(check, program):
+    refused_in_a_script(check, program, "reads `physics.BASE`, which holds its object")
+    check._replace(folder=check.folder / "same").same(
+        program._replace(text=program.text.replace("spacing = 4", "name = 4"))
+    )
+
+
+PICKS_ARRAYS = "fn = lambda i: sum(each.sum() for each in vars(physics).values() if type(each) is np.ndarray)"
+
+
+@table({"large array": program("vp = np.ones(200_000)", PICKS_ARRAYS)})
+def test_a_global_that_is_picked_by_its_exact_type_travels(check, program):
+    check.same(program)
+
+
 @table(
     {
         "large array": program(

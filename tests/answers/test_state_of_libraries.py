@@ -100,6 +100,37 @@ PROGRAMS = {
             return statistics.tau * i
         fn(0)
     """,
+    "filecmp": """
+        import filecmp
+        def program(run):
+            verdicts = []
+            for text in "12":
+                for name, held in ("a", "1"), ("b", text):
+                    pathlib.Path(name).write_text(held), os.utime(name, (0, 0))
+                filecmp.clear_cache()
+                verdicts.append(run(lambda i: int(filecmp.cmp("a", "b", shallow=False)), operator.add, range(COUNT)))
+            return verdicts
+    """,
+    "class among the subclasses of a library's": """
+        # file: formats.py
+        import json
+        class Encoder(json.JSONEncoder):
+            gain = 1
+        def gain():
+            return sum(getattr(each, "gain", 0) for each in json.JSONEncoder.__subclasses__())
+        # main
+        import formats
+        formats.Encoder.gain = 5
+        fn = lambda i: formats.gain()
+    """,
+    "count that is put back, and a shim": """
+        def fn(i):
+            math.depth, math.old_pi = 0, math.pi + 0
+            math.depth += 1
+            found = math.depth * math.old_pi
+            del math.depth
+            return found
+    """,
     "linecache": """
         import linecache
         def program(run):
@@ -144,10 +175,31 @@ PATCHES = {
     "constant": ("math", "math.tau = 6.0", "math.tau", "i * math.tau"),
     "method": ("fractions", "fractions.Fraction.__abs__ = lambda _: 7", "__abs__", "abs(fractions.Fraction(i))"),
     "property": ("pandas", "pandas.Series.size = property(lambda _: 7)", "size", "pandas.Series([i]).size"),
+    "inner alias": ("statistics", "statistics.fsum = max", "statistics.fsum", "statistics.fmean([i, 2])"),
     "inner function": ("statistics", "statistics._convert = lambda *_: 7", "_convert", "statistics.mean([i])"),
 }
 
 
 @table({key: PATCHED.format(needs=a, patch=b, name=c, use=d) for key, (a, b, c, d) in PATCHES.items()})
 def test_a_patch_of_a_library_is_refused_until_setup_repeats_it(script, program):
+    script(program)
+
+
+COUNTS = {"new": 'math.calls = getattr(math, "calls", 0) + 1', "its own": "math.tau += 1"}
+COUNTING = """
+def fn(i):
+    {}
+    return i
+def program(run):
+    if run is treefold.map_reduce:
+        with treefold.Cluster.local(workers=1) as cluster:  # Its worker is spoiled.
+            try:
+                sys.exit(f"got {{cluster.map_reduce(fn, max, range(COUNT))}}")
+            except treefold.ImpureFunction as error:
+                assert "`math." in str(error), error
+"""
+
+
+@table({name: COUNTING.format(count) for name, count in COUNTS.items()})
+def test_a_count_in_a_library_is_refused(script, program):
     script(program)

@@ -458,6 +458,37 @@ def test_so_is_a_kernel_of_any_other_kind(one_worker, write_module, name):
     assert one_worker.map_reduce(lambda x: kernel(x), max, [2.0]) == 2
 
 
+CYCLE = """
+    import numba, numpy as np
+    WEIGHTS = np.ones(3)
+
+    @numba.njit
+    def down(level):
+        return 1.0 if level < 1 else up(level - 1)
+
+    @numba.njit
+    def up(level):
+        return WEIGHTS[1] if level < 1 else down(level - 1)
+
+    @numba.njit(fastmath=True)
+    def outer(level):
+        return down(level)
+"""
+
+
+@pytest.mark.parametrize("first", ["down", "up", "outer"])
+def test_so_are_kernels_that_call_each_other(one_worker, write_module, first):
+    pytest.importorskip("numba")
+    write_module("cycle.py", CYCLE)
+    cycle = importlib.import_module("cycle")
+    getattr(cycle, first)(2)
+    cycle.WEIGHTS[1] = 3
+    with pytest.raises(treefold.NotSerializable, match="compiled when `WEIGHTS` had"):
+        one_worker.map_reduce(cycle.up, max, [2])
+    cycle.WEIGHTS[1] = 1
+    assert one_worker.map_reduce(cycle.up, max, [2]) == 1
+
+
 def test_so_is_one_that_the_disk_has_from_another_run(one_worker, write_module, monkeypatch):
     pytest.importorskip("numba")
     monkeypatch.setenv("ORDER", "1")

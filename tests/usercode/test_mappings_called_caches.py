@@ -28,6 +28,17 @@ def test_so_is_one_to_a_value_that_it_has_memoized(one_worker):
     assert one_worker.map_reduce(lambda shot: sum(ramp(shot)), operator.add, range(40)) == 1560
 
 
+def test_so_is_one_that_only_the_item_which_fills_it_makes(one_worker):
+    gains = cachetools.cached({})(lambda: [])
+    with pytest.raises(treefold.ImpureFunction, match="has cached"):
+        one_worker.map_reduce(lambda shot: sum(gains() or gains().append(shot) or []), operator.add, range(1, 9))
+
+
+def test_a_memoized_function_recurses_as_deeply_as_in_a_loop_and_can_be_returned(one_worker):
+    depth = cachetools.cached({})(lambda n: n and 1 + depth(n - 1))
+    assert one_worker.map_reduce(lambda n: [(depth(n), depth)], operator.add, [250]) == [(250, depth)]
+
+
 def test_reading_it_and_a_function_that_it_memoizes_are_no_writes(cluster):
     gains = cachetools.LRUCache(100)
     gains.update({0: 1, 1: 2})

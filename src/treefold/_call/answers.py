@@ -15,8 +15,10 @@ from treefold._pack.identity import Space, globals_of
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import Builds
 from treefold._pack.packet import Packet, to_message
+from treefold._pack.reach import Reach
 from treefold._pack.settings import capture_variables, differing_variables
 from treefold._pack.working_folder import find
+from treefold._python.mentions import mentions
 from treefold._python.objects import is_larger
 
 
@@ -103,9 +105,8 @@ class Answers:
             reach.add_space(held := reach.spaces.get(space) or globals_of(sys.modules[str(space)]))
             names = [name] if name else list(reach.read(space, held))
             for _, each, value in reach.unsent(space, names):
-                reach.pending.append(
-                    (space, each, left_out(space, each, value) if not name and _is_large(value) else value)
-                )
+                stays_here = not name and _is_large(value) and not _is_picked_by_its_type(value, reach)
+                reach.pending.append((space, each, left_out(space, each, value) if stays_here else value))
                 if name and _is_large(value):
                     self._late.names = self._asked = [*self._asked, (space, name)]
         return self.send_news(reopens=bool(name)), names
@@ -143,6 +144,13 @@ class Answers:
     def parts(self, token: int) -> int:
         """`token` only makes the question a new one, so that a node does not repeat an earlier answer."""
         return self._first_later_part + len(self._later_parts)
+
+
+def _is_picked_by_its_type(value: Any, reach: Reach) -> bool:
+    """A stand-in can pass for it with `isinstance`, but not in `type(each) is np.ndarray`."""
+    asking = (mentions(code) for _, code in reach.visited if "type" in mentions(code).globals)
+    listing = (each for each in asking if not each.names.isdisjoint(("vars", "globals", "__dict__", "getmembers")))
+    return any(type(value).__name__ in each.names | each.strings for each in listing)
 
 
 def _is_large(value: Any) -> bool:

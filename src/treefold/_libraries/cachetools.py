@@ -1,6 +1,10 @@
-"""cachetools' decorator for methods."""
+"""cachetools' decorators."""
 
 from typing import Any
+
+
+def is_a_cached_function(value: Any) -> bool:
+    return type(value).__module__ == "cachetools._cached"
 
 
 def reduce_cached_method(descriptor: Any) -> Any:

@@ -102,23 +102,29 @@ def numbas_compiled_versions(kernel: Any) -> Iterator[tuple[Any, Any, dict[str, 
         yield dispatcher.py_func, version.library, recorded
 
 
-def compiles_otherwise_now(kernel: Any, library: Any) -> bool:
+def compiles_otherwise_now(kernel: Any, library: Any, cycle: list[Any]) -> bool:
     """Whether a version's code differs from what two new compilations agree on. False where that cannot be told."""
     with contextlib.suppress(Exception):  # A worker's compilation will say why.
-        now = _code_of(_compile_again(kernel, library))
-        return _code_of(library) != now and now == _code_of(_compile_again(kernel, library))
+        if cycle:  # The one that was compiled first has the code of all.
+            versions = [(each, version) for each in cycle for version in each.overloads.values()]
+            if len(versions) != len(cycle) or any(each.py_func.__closure__ for each in cycle):
+                return False
+            kernel, first = min(versions, key=lambda each: each[1].fndesc.uid)
+            if is_from_the_disk(library := first.library):
+                return False
+        now = _code_of(_compile_again(kernel, library, cycle))
+        return _code_of(library) != now and now == _code_of(_compile_again(kernel, library, cycle))
     return False
 
 
-def _compile_again(kernel: Any, library: Any) -> Any:
+def _compile_again(kernel: Any, library: Any, cycle: list[Any]) -> Any:
     """It gives `library` itself if the version's options cannot be had."""
     if type(kernel).__name__ == "CFunc":
         return _new_other_numba_kernel("CFunc", *_other_numba_parts("CFunc", kernel))._library
     old, version = next(each for each in _versions_of(kernel) if each[1].library is library)
     if version.objectmode:
         return library
-    function, held = old.py_func, dict(old.py_func.__globals__)
-    function = types.FunctionType(function.__code__, held, None, function.__defaults__, function.__closure__)
+    function = _with_own_globals(old.py_func)
     if type(old).__name__ == "CPUDispatcher":
         # A kernel takes some options from the one that first calls it. The tags show whether all are the same.
         context = version.target_context
@@ -126,13 +132,23 @@ def _compile_again(kernel: Any, library: Any) -> Any:
         if context.error_model and not context.error_model.raise_on_fp_zero_division:
             inherited["error_model"] = "numpy"
         new = sys.modules["numba"].jit(locals=old.locals, **inherited | old.targetoptions)(function)
-        held |= {name: new for name, value in held.items() if value is old}  # It may call itself.
+        copies = {id(old): new}  # A copy that called an old one would differ.
+        for each in (each for each in cycle if each is not old):
+            jit = sys.modules["numba"].jit(locals=each.locals, **each.targetoptions)
+            copies[id(each)] = jit(_with_own_globals(each.py_func))
+        for held in (each.py_func.__globals__ for each in copies.values()):
+            held |= {name: copies[id(value)] for name, value in held.items() if id(value) in copies}
         with sys.modules["numba.core.typeinfer"].register_dispatcher(new):
             new.compile(version.signature)
     else:
         (new := type(old)(function, old.locals, old.targetoptions)).compile(version.signature)
     (again,) = new.overloads.values()
     return again.library if again.fndesc.abi_tags == version.fndesc.abi_tags else library
+
+
+def _with_own_globals(function: Any) -> types.FunctionType:
+    held = dict(function.__globals__)
+    return types.FunctionType(function.__code__, held, None, function.__defaults__, function.__closure__)
 
 
 def _code_of(library: Any) -> list[str]:

@@ -228,6 +228,7 @@ TABLE = {
     "absl": Library(reducers={"FlagValues": reduce_flags}),
     "absl.flags": Library(get_flags, set_flags),
     "linecache": Library(forget=_forget_lines),
+    "filecmp": Library(forget=lambda filecmp: filecmp.clear_cache()),
     "numexpr": Library(on_import=adapt_numexpr),
     "decimal": Library(lazy={"Context": decimal_settings}),
     "zipfile": Library(lazy={"ZipFile": archive_on_disk}),

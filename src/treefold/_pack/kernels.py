@@ -35,7 +35,7 @@ def why_stale(kernel: Any) -> str:
         now = {name: (value, _digest(value)) for name, value in _constants(function) if value is not kernel}
         if version not in _first_seen:
             unrecorded = [name for name, (value, _) in now.items() if _is_unrecorded(name, value, version)]
-            if unrecorded and not _is_called_back(kernel) and compiles_otherwise_now(kernel, version):
+            if unrecorded and compiles_otherwise_now(kernel, version, _cycle_of(kernel)):
                 return _stale(function, "` or `".join(unrecorded[:5]))
         first = _first_seen.setdefault(version, now)
         for name, (value, digest) in now.items():
@@ -53,8 +53,8 @@ def _stale(function: types.FunctionType, name: str) -> str:
     )
 
 
-def _is_called_back(kernel: Any) -> bool:
-    """By another kernel or through a closure. A new compilation would call the old one, and so differ."""
+def _cycle_of(kernel: Any) -> list[Any]:
+    """The kernels that it calls and that call it back. It does not count itself, unless through a closure."""
 
     def named_by(each: Any) -> list[Any]:
         if not hasattr(each, "py_func"):
@@ -62,7 +62,10 @@ def _is_called_back(kernel: Any) -> bool:
         cells = each.py_func.__code__.co_freevars
         return [value for name, value in _constants(each.py_func) if value is not each or name in cells]
 
-    return any(each is kernel for each in walk(named_by(kernel), named_by))
+    called = [*walk(named_by(kernel), named_by)]
+    if not any(each is kernel for each in called):
+        return []
+    return [each for each in called if any(back is kernel for back in walk(named_by(each), named_by))]
 
 
 def _is_unrecorded(name: str, value: Any, version: Any) -> bool:

@@ -14,7 +14,8 @@ import numpy as np
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, top_of
 from treefold._pack.reach import Reach
-from treefold._python.mentions import mentions
+from treefold._python.frames import running_code
+from treefold._python.mentions import attributes_set_in, mentions
 from treefold._python.objects import HEAP_TYPE
 
 USERS = "your "
@@ -127,16 +128,26 @@ def _modules_by_package(count: int) -> dict[str, list[str]]:
     return found
 
 
+def _aliases_in(modules: list[str], running: list[tuple[frozenset[str], frozenset[str]]]) -> Iterator[Patch]:
+    """A library's function under another name. Libraries make those too, so the running program must assign it."""
+    for stored, names in (each for each in running if each[0]):
+        for module in (each for each in modules if each.rpartition(".")[2] in names and each in sys.modules):
+            for name in sorted(stored & (held := globals_of(sys.modules[module])).keys()):
+                if type(held[name]) in _ROUTINES and (description := describe(held[name])) != name:
+                    yield Patch(module, "", name, description)
+
+
 def patches_in_reach(reach: Reach, dependencies: Iterable[str]) -> list[Patch]:
     """The user's code in the job's libraries, and what its code names there that may have been assigned."""
     found: dict[tuple[str, str, str], Patch] = {}
     loaded = _modules_by_package(len(sys.modules))
+    running = [attributes_set_in(code) for module, code in running_code() if _is_users(module)]
     for top in sorted({*map(top_of, reach.modules), *dependencies} - _ONLY_REPORT):
         if top in loaded and is_library_module(top):
             package = _packages.setdefault(top, _Package())
             package.modules = loaded[top]
             with contextlib.suppress(RuntimeError):  # Another thread is importing a part of it.
-                found |= {each[:3]: each for each in package.patches()}
+                found |= {each[:3]: each for each in (*_aliases_in(package.modules, running), *package.patches())}
     assigned = {name for _, code in reach.visited for name in mentions(code).assigned}  # A worker repeats that.
     for space in reach.as_objects:
         if isinstance(space, str) and is_library_module(space) and top_of(space) not in _ONLY_REPORT:

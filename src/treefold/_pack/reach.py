@@ -53,6 +53,7 @@ class Reach:
         self.with_reducers: set[type] = set()
         """The classes whose entries in `copyreg` have been looked at."""
         self._ordered: set[type] = set()
+        self._handed_over: set[type] = set()
         self.sent: dict[tuple[Owner, str], None] = {}
         self.originals: dict[int, Any] = {}
         self.pending: list[Setting] = []
@@ -189,10 +190,22 @@ class Reach:
             if name not in self.loaded_modules and name != SCRIPT and name in sys.modules:
                 self.add_module(name)
                 yield None, "", sys.modules[name]
+        if "__subclasses__" in self.names:
+            yield from ((None, "", each) for each in self._subclasses_of_libraries())
         for kind in list(self.classes) if "__subclasses__" in self.names else ():
             if kind not in self._ordered and not issubclass(kind, type):
                 self._ordered.add(kind)
                 yield None, "", Call(order_subclasses, kind, type.__subclasses__(kind))
+
+    def _subclasses_of_libraries(self) -> Iterator[type]:
+        """Those in the job's modules that have a library's base which its code names."""
+        for module in filter(is_user_module, sorted(self.loaded_modules)):
+            for kind in list(globals_of(sys.modules[module]).values()):
+                if issubclass(type(kind), type) and kind.__module__ == module and kind not in self._handed_over:
+                    bases = (each for each in kind.__mro__ if each.__module__ != "builtins")
+                    if any(each.__name__ in self.names and is_library_module(each.__module__) for each in bases):
+                        self._handed_over.add(kind)
+                        yield kind
 
     def variables(self) -> Variables:
         """The current values of the globals and class attributes in reach."""

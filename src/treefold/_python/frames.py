@@ -5,6 +5,7 @@ import functools
 import os
 import sys
 import traceback
+import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -36,6 +37,11 @@ def callers_globals() -> dict[str, Any]:
 def running_globals() -> list[dict[str, Any]]:
     """Of each function that this thread is in."""
     return [frame.f_globals for frame, _ in traceback.walk_stack(sys._getframe(1))]
+
+
+def running_code() -> list[tuple[object, types.CodeType]]:
+    """Of each function that this thread is in, with its module's name."""
+    return [(frame.f_globals.get("__name__"), frame.f_code) for frame, _ in traceback.walk_stack(sys._getframe(1))]
 
 
 def add_to_recursion_limit(frames: int) -> None:

@@ -83,6 +83,33 @@ def effects_of(function: Any) -> tuple[bool, list[Any]]:
     return True, [each.argval for each in returned if "CONST" in each.opname or each.opname == "LOAD_SMALL_INT"]
 
 
+@functools.lru_cache(maxsize=1024)
+def counted_in(code: types.CodeType) -> frozenset[str]:
+    """The attributes that it counts up or down, as in `x.n += 1` or `x.n = getattr(x, "n", 0) + 1`."""
+    found = set[str]().union(*map(counted_in, nested_code(code)))
+    steps = [*dis.get_instructions(code)] if mentions(code, False).filled else []
+    for _, group in itertools.groupby(steps, lambda each: each.positions and each.positions.lineno):
+        line = [*group]
+        read = [each.argval for each in line if each.opname in ("LOAD_ATTR", "LOAD_CONST")]
+        for total, _, store in zip(line, line[1:], line[2:], strict=False):
+            is_a_sum = total.opname == "BINARY_OP" and total.argrepr in ("+", "+=", "-", "-=")
+            if is_a_sum and store.opname == "STORE_ATTR" and store.argval in read:
+                found.add(store.argval)
+    return frozenset(found)
+
+
+@functools.lru_cache(maxsize=64)
+def attributes_set_in(code: types.CodeType) -> tuple[frozenset[str], frozenset[str]]:
+    """Those that it assigns, and all its names. It is for a whole script, for which `dis` is too slow."""
+    stored, names = set[str](), set[str]()
+    for each in all_code(code):
+        steps, store = each.co_code, dis.opmap["STORE_ATTR"]
+        for at in (at for at in range(2, len(steps), 2) if steps[at] == store):
+            stored.add(each.co_names[steps[at + 1] + 256 * steps[at - 1] * (steps[at - 2] == dis.EXTENDED_ARG)])
+        names.update(name.rpartition(".")[2] for name in each.co_names)
+    return frozenset(stored), frozenset(names)
+
+
 def names_in(code: types.CodeType) -> set[str]:
     """`Mentions.names` and about its `strings`, for much code at little cost."""
     strings = (each for each in code.co_consts if type(each) is str and each.isidentifier())

@@ -1,18 +1,26 @@
 """Notices changes to what cached functions and cached properties hold. Each value is marked as it is made."""
 
 import functools
+import operator
+import sys
 import types
+import weakref
 from collections.abc import Callable
 from typing import Any, ClassVar, NamedTuple
 
+from treefold._libraries.cachetools import is_a_cached_function
 from treefold._pack import caches
 from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.packages import is_library_module
 from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
+from treefold._python.frames import add_to_recursion_limit
 from treefold._python.objects import ATOMS
 from treefold._worker import generators, import_guard, leftovers
 from treefold._worker.namespaces import Namespaces
+
+_FRAMES_OF_A_FILL = 1 if sys.version_info >= (3, 12) else 2
+"""Python 3.11 also counts the call of an object."""
 
 
 class _Entry(NamedTuple):
@@ -39,6 +47,8 @@ class CachedValues:
             for cache in new:
                 self._of_functions[id(cache)] = {}
                 self._add_all(cache)
+                if is_a_cached_function(cache):  # Its own mark does not look at its fields.
+                    _listen_to_a_librarys(cache)
 
     def function_filled(self, cache: Any, value: Any) -> None:
         if id(cache) in self._of_functions:
@@ -67,7 +77,7 @@ class CachedValues:
         for entries in [self._of_properties.values(), *map(dict.values, list(self._of_functions.values()))]:
             for entry in list(entries):
                 self._check(entry)
-        for cache in list(self._lazy.caches.values()):  # A library's, or one that `setup` has made, tells nobody.
+        for cache in list(self._lazy.caches.values()):  # A library's, or one that `setup` has made, may not tell.
             if id(cache) in self._of_functions and not caches.is_listened_to(cache):
                 self._forget_dropped(cache)
                 self._add_all(cache)
@@ -92,6 +102,32 @@ class CachedValues:
     def _check(self, entry: _Entry | None) -> None:
         if entry and entry.name not in self._changed and self._mark(entry.value, False) != entry.mark:
             self._changed.add(entry.name)
+
+
+class _Filling:
+    """It takes the place of the function that a library's decorator calls for a new entry."""
+
+    def __init__(self, cache: Any) -> None:
+        self._cache, self._function = weakref.ref(cache), cache.__wrapped__
+
+    def __call__(self, /, *arguments: Any, **keywords: Any) -> Any:
+        add_to_recursion_limit(_FRAMES_OF_A_FILL)
+        try:
+            value = self._function(*arguments, **keywords)
+        finally:
+            add_to_recursion_limit(-_FRAMES_OF_A_FILL)
+        if CachedValues.current:
+            CachedValues.current.function_filled(self._cache(), value)
+        return value
+
+    def __reduce__(self) -> Any:
+        return operator.getitem, ([self._function], 0)
+
+
+def _listen_to_a_librarys(cache: Any) -> None:
+    held = vars(cache)
+    for name in [name for name, each in held.items() if each is cache.__wrapped__ and name != "__wrapped__"]:
+        held[name] = _Filling(cache)
 
 
 def _is_plain(value: Any) -> bool:

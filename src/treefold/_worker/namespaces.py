@@ -23,12 +23,14 @@ from treefold._pack.members import is_users_member
 from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_library_module, is_user_module
 from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, label
 from treefold._pack.variables import Variables
+from treefold._python.containers import attributes
 from treefold._python.frames import callers, callers_globals, running_globals
-from treefold._python.mentions import mentions, nested_code
-from treefold._python.objects import ATOMS
+from treefold._python.mentions import counted_in, mentions, nested_code, parts_read
+from treefold._python.objects import ATOMS, walk
 from treefold._values.sameness import are_same
 
 ABSENT: Any = object()
+_MOST_LOOKED_AT = 64
 _WANT_NO_VALUES = (
     "dataclasses.",
     "inspect.findsource",
@@ -202,6 +204,9 @@ class Namespaces:
         """The globals that have the import's value until the job's own has loaded."""
         self.read_early: dict[tuple[Space, str], Any] = {}
         """The import's values that code has looked up by a computed name while the job was loading."""
+        self._libraries: dict[str, types.ModuleType] = {}
+        self._counted: set[str] = set()
+        """Of the libraries' globals, only the numbers that the job's code counts in are watched."""
 
     def enter(self) -> None:
         if Namespaces.current is not self:
@@ -248,7 +253,10 @@ class Namespaces:
 
     def module(self, space: Space) -> types.ModuleType:
         if isinstance(space, str):
-            return sys.modules.get(space) or __import__(space, fromlist=["__name__"])
+            module = sys.modules.get(space) or __import__(space, fromlist=["__name__"])
+            if self.is_loading and is_library_module(space):
+                self._libraries[space] = module
+            return module
         if space not in self._unnamed:
             self._unnamed[space] = _Module("<unnamed>")
             globals_of(self._unnamed[space])["__builtins__"] = vars(builtins)
@@ -268,6 +276,8 @@ class Namespaces:
             for name in (as_imported.keys() & mentions(code).globals) - held.keys():
                 held[name] = as_imported[name]
                 self._provisional.add((space, name))
+        if self.is_loading and mentions(code).filled:
+            self._counted |= counted_in(code)
         modules = self.modules()
         if mentions(code).reads_globals_by_name and (home := next((m for m in modules if globals_of(m) is held), None)):
             held["__builtins__"] = _Builtins(home)
@@ -291,7 +301,13 @@ class Namespaces:
                 self._members.setdefault(id(owner), (owner, dict(vars(owner))))
                 _set_member(owner, name, value)
             elif owner is not None:
-                globals_of(self.module(owner))[name] = value
+                held = globals_of(self.module(owner))
+                if (owner, name) in self._provisional and _has_read_the_imports(name, value, held):
+                    raise NotSerializable(
+                        f"a `__setstate__` reads `{label(owner, name)}`, which holds its object, so it gets the "
+                        "import's value and not yours. Keep what it reads in the object's state."
+                    )
+                held[name] = value
                 self._provisional.discard((owner, name))
 
     def put_module(self, name: str, replacement: Any) -> None:
@@ -313,12 +329,27 @@ class Namespaces:
             each for each in (_workers_own | self._own_modules).values() if type(each) is types.ModuleType
         )
         yield from class_variables(owner for owner, _ in self._members.values() if isinstance(owner, type))
+        for (space, module), name in itertools.product(self._libraries.items(), self._counted):
+            if type(count := globals_of(module).get(name)) in (int, float):
+                yield label(space, name), count
 
     def _swap_members(self) -> None:
         for kind, wanted in self._members.values():
             self._members[id(kind)] = kind, (now := dict(vars(kind)))
             for name in now.keys() | wanted.keys():
                 _set_member(kind, name, wanted.get(name, ABSENT))
+
+
+def _has_read_the_imports(name: str, value: Any, held: dict[str, Any]) -> bool:
+    """Whether an object in a global's new value has read, as it loaded, a part in which the old one differs."""
+
+    def part_of(whole: Any, part: str) -> Any:
+        return (whole if type(whole) is dict else attributes(whole)).get(part[1:], ABSENT)
+
+    hooks = {getattr(type(each), "__setstate__", None) for each in walk([value], most=_MOST_LOOKED_AT)}
+    codes = (each.__code__ for each in hooks if type(each) is types.FunctionType and each.__globals__ is held)
+    parts = {part for code in codes for part in parts_read(code, name) or ()}
+    return not all(are_same(part_of(held.get(name), part), part_of(value, part)) for part in parts)
 
 
 def _variables_of(space: Space, module: types.ModuleType) -> Variables:

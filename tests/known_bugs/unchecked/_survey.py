@@ -10,7 +10,7 @@ class Grid:
         self.spacing, self.ratio = spacing, 1
 
     def __setstate__(self, state):
-        vars(self).update(state, ratio=state["spacing"] / BASE.spacing)
+        vars(self).update(state, ratio=state["spacing"] / vars(BASE)["spacing"])
 
 
 class Encoder(json.JSONEncoder):
@@ -20,4 +20,5 @@ class Encoder(json.JSONEncoder):
         return str(value * self.gain)
 
 
+json.registry = [Encoder]  # as a library's base class may note its subclasses
 BASE, SPEEDS = Grid(1), np.ones(1)

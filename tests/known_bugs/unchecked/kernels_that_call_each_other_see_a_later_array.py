@@ -1,4 +1,4 @@
-"""Two numba kernels that call each other were compiled before an array changed. `--control` leaves the array alone."""
+"""Kernels that call each other were compiled for two types before an array changed. `--control` leaves it alone."""
 
 import numba
 import numpy as np
@@ -17,6 +17,6 @@ def up(level):
     return weights[1] if level < 1 else down(level - 1)
 
 
-down(2)
+down(2), down(2.0)
 weights[:] = 1 if CONTROL else 5
 compare(down)

@@ -1,24 +1,26 @@
-"""`filecmp` keeps its verdicts in a warm worker, after the caller has cleared its own. `--control` runs one job."""
+"""`zoneinfo` keeps a zone in a warm worker, after the caller has cleared its own. `--control` runs one job."""
 
-import filecmp
 import os
 import pathlib
+import struct
 import sys
 import tempfile
 
-import treefold
-
 folder = tempfile.TemporaryDirectory()
-first, second = (pathlib.Path(folder.name, name) for name in "ab")
+os.environ["PYTHONTZPATH"] = folder.name
+
+import zoneinfo  # noqa: E402
+
+import treefold  # noqa: E402
 
 
-def are_equal(cluster, text):
-    first.write_text("1"), second.write_text(text)
-    os.utime(first, (0, 0)), os.utime(second, (0, 0))
-    filecmp.clear_cache()
-    return cluster.map_reduce(lambda _: filecmp.cmp(first, second, shallow=False), max, [0])
+def offset(cluster, seconds):
+    zone = struct.pack(">4s16x6llbb4s", b"TZif", 0, 0, 0, 0, 1, 4, seconds, 0, 0, b"SEA")
+    pathlib.Path(folder.name, "Ship").write_bytes(zone)
+    zoneinfo.ZoneInfo.clear_cache()
+    return cluster.map_reduce(lambda _: zoneinfo.ZoneInfo("Ship").utcoffset(None).seconds, max, [0])
 
 
 with treefold.Cluster.local(workers=1) as cluster:
-    assert "--control" in sys.argv or are_equal(cluster, "1")
-    sys.exit(int(are_equal(cluster, "2")))
+    assert "--control" in sys.argv or offset(cluster, 60) == 60
+    sys.exit(int(offset(cluster, 120) != 120))

@@ -1,4 +1,4 @@
-"""A `__setstate__` reads the global that holds its object, and gets the import's. `--control` leaves that alone."""
+"""A `__setstate__` passes on the global that holds its object, which is the import's. `--control` leaves it alone."""
 
 import _survey
 from _compare import CONTROL, compare

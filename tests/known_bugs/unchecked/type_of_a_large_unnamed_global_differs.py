@@ -5,4 +5,4 @@ import numpy as np
 from _compare import CONTROL, compare
 
 _survey.SPEEDS = np.ones(1 if CONTROL else 10**7)
-compare(lambda shot: sum(type(each) is np.ndarray for each in vars(_survey).values()))
+compare(lambda shot: sum(type(each).__module__ == "numpy" for each in vars(_survey).values()))

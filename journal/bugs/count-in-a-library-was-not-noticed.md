@@ -1,0 +1,8 @@
+# `fn` could count in a library's global
+
+- **Found by:** the project's own review. The manual listed it as not checked.
+- **How it showed:** Each worker counted for itself, with no error.
+- **Cause:** A library's globals are not watched.
+- **Fix:** A number is watched if the job's code adds to that attribute or subtracts from it. Other assignments stay allowed, since shims make them.
+- **Cost:** None measured. A module that only `fn`'s body imports is not covered.
+- **Test:** `tests/answers/test_state_of_libraries.py::test_a_count_in_a_library_is_refused`
