@@ -11,7 +11,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `output_that_is_read_back_goes_astray` | Writing a file and reading it back is just what work space is for. | None. See [the attempts](bugs/cached-unique-name-meant-otherwise.md). |
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
-| `unwatched_facts_resume_stale` | A folder's state has no time, the tracer does not stop at `getxattr`, a read of the script is taken for a traceback's, and `.dist-info` is covered by versions. | A folder's mtime moves with every output, so count it only if `getmtime` is given that folder. Not tried. |
+| `unwatched_facts_resume_stale` | `.dist-info` is covered by versions. A library's use of [three other facts](bugs/folders-time-or-scripts-text-resumed-stale.md) cannot be told from `shutil`'s or a traceback's. | Any new package adds entry points, so count only the groups that are asked for. Not tried. |
 | `caller_reads_a_later_rounds_files` | Only Python's own opens are seen in the caller, and a call without a checkpoint is not watched. | To map every item again whose outputs have changed would keep a requeued inversion from finishing. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. A renamed file counts as made. | The tracer cannot ask the caller, so it would have to keep the file's digest from before the call. |

@@ -37,6 +37,8 @@ DENIED = "denied"
 """A call has failed for want of rights, which are the state. They can change while the file stays as it is."""
 TIMED = "timed"
 """The user's code has taken a `stat` apart without naming a field."""
+FOLDERS_TIME, ATTRIBUTES = "folder's time", "attributes"
+"""The user's code has taken a folder's mtime, or asked for extended attributes."""
 IN_MEMORY = "in memory"
 """Said of a file that was read, if a write through a map need not move its times."""
 PACKAGE = "package"
@@ -51,7 +53,8 @@ _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
 class Use(NamedTuple):
     how: str
     """One of `LISTINGS`, `BLANK`, `MADE`, `REWRITTEN`, `LEFT`, `DENIED`, `TIMED`, `IN_MEMORY`, "read", "looked",
-    "dated" (another process looked), "link", "variable", "library", and "unwatched", whose name says why.
+    "dated" (another process looked), `FOLDERS_TIME`, `ATTRIBUTES`, "link", "variable", "library", and "unwatched",
+    whose name says why.
 
     With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
@@ -210,6 +213,10 @@ def state_of(how: str, name: str) -> str:
             return os.path.realpath(name)
         if how == DENIED:
             return f"rights {_rights_to(name)}"
+        if how == FOLDERS_TIME:
+            return f"time {os.stat(name).st_mtime_ns}"
+        if how == ATTRIBUTES:
+            return _digest(repr([(each, os.getxattr(name, each)) for each in sorted(os.listxattr(name))]).encode())
         if how == MADE:
             return _state_as_made(name)
         if how == BLANK:

@@ -14,6 +14,7 @@ import time
 import zlib
 
 import numpy as np
+import psutil
 import pytest
 
 SCRIPT = """
@@ -140,6 +141,14 @@ INPUTS = {
             with multiprocessing.get_context("fork").Pool(1) as pool:
                 return int(pool.apply(np.loadtxt, [f"gain{i * 0}"]))
         """,
+    ),
+    "a folder's mtime": (
+        lambda folder, gain: (folder / "line0").mkdir(exist_ok=True) or os.utime(folder / "line0", (gain, gain)),
+        "fn = lambda i: int(pathlib.Path(f'line{i * 0}').stat().st_mtime)",
+    ),
+    "the script's text": (
+        lambda folder, gain: gain > 1 and (job := folder / "job.py").write_text(job.read_text() + "#" * 6),
+        "fn = lambda i: 1 + len(pathlib.Path(__file__).read_text().split('\\n')[-1])",
     ),
     "a flag": (late("mute0"), "fn = lambda i: 7 if os.path.exists(f'mute{i * 0}') else 1"),
     "a size": (lambda folder, gain: GAIN(folder, "x" * gain), "fn = lambda i: os.path.getsize(f'gain{i * 0}')"),
@@ -368,6 +377,18 @@ def test_a_changed_input_is_noticed_and_an_unchanged_one_resumes(run, tmp_path, 
     assert run(body) == (7 * items, 0)
 
 
+def test_extended_attributes_are_inputs(run, tmp_path):
+    body = "fn = lambda i: int(os.getxattr(f'gain{i * 0}', 'user.gain'))"
+    GAIN(tmp_path, 0)
+    try:
+        os.setxattr(tmp_path / "gain0", "user.gain", b"1")
+    except OSError:
+        pytest.skip("this file system has none")
+    assert [run(body), run(body)] == [(9, 0), (9, 9)]
+    os.setxattr(tmp_path / "gain0", "user.gain", b"7")
+    assert run(body) == (63, 0)
+
+
 LOADS = "fn = lambda i: int(np.loadtxt(f'gain{i * 0}'))"
 ASKS_ITS_SIZE = "fn = lambda i: os.path.getsize(f'gain{i * 0}')"
 RUNS_IT = "fn = lambda i: 1 + 6 * os.access(f'gain{i * 0}', os.X_OK)"
@@ -535,7 +556,7 @@ def test_a_script_never_reads_a_later_rounds_files(run, start_script):
 
 
 KILLED = """
-import functools, glob, h5py, shutil
+import functools, glob, shutil
 resumed = 0
 def call(fn, is_last=True, **options):
     global resumed
@@ -551,11 +572,11 @@ def call(fn, is_last=True, **options):
     resumed += treefold.last_report().items_resumed > 0
 def write(k, i):
     pathlib.Path(f"out/{i}").write_text(str(k))
-def write_hdf5(k, i):
-    with h5py.File(f"out/{i}", "w") as file:
-        file.attrs["k"] = k
-def log(i):
-    with open("out/log", "a") as file:
+def look_and_write(k, i):
+    os.path.exists(f"out/{i}") and os.remove(f"out/{i}")
+    write(k, i)
+def log(i, path=None):
+    with open(path or f"out/log{os.getpid()}", "a") as file:
         print(i, file=file)
 def rounds(write, before=lambda: None, after=lambda: None):
     for k in (1, 2, 3):
@@ -573,7 +594,7 @@ sys.exit()
 """
 RESTARTS = {
     "rounds that look before they write": (
-        "rounds(write_hdf5); result = sum(h5py.File(f'out/{i}').attrs['k'] for i in range(32))",
+        "rounds(look_and_write); result = total()",
         (96, 3),
     ),
     "rounds that the script reads": (
@@ -590,11 +611,15 @@ RESTARTS = {
         "call(functools.partial(write, os.getpid()), False); call(functools.partial(write, 2)); result = total()",
         (64, 0),
     ),
-    "a log": ("call(log); result = len({*open('out/log')})", (32, 1)),
+    "a log": (
+        "logs = lambda: glob.glob('out/log*'); [log(0, each) for each in logs()]; call(log)\n"
+        "result = len({line for each in logs() for line in open(each)})",
+        (32, 1),
+    ),
     "a listing after the script has cleared up": (
         "call(functools.partial(write, 1), False); [*map(os.remove, glob.glob('out/1*'))]\n"
-        "call(lambda i: os.listdir('out')); result = len(os.listdir('out'))",
-        (21, 2),
+        "call(lambda i, run=os.getpid(): os.listdir('out')); result = len(os.listdir('out'))",
+        (21, 1),
     ),
     "an item that the script tries first": (
         "write(1, 0); call(functools.partial(write, 1)); result = total()",
@@ -609,19 +634,22 @@ def test_a_killed_script_ends_with_the_files_of_an_uninterrupted_run(run, start_
     """The numbers are its result, and how many calls have resumed."""
     steps, expected = RESTARTS[how]
     (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", KILLED.replace("STEPS", steps)))
-    (first := start_script(DIES="1")).communicate()
+    (first := start_script(DIES="1", **OWN_NODE)).communicate()
     assert first.returncode == -signal.SIGKILL
-    assert run("") == expected, run.said
+    while any(each.info["cwd"] == str(tmp_path) for each in psutil.process_iter(["cwd"])):  # Its workers may write on.
+        time.sleep(0.05)
+    assert run("", **OWN_NODE) == expected, run.said
 
 
 def test_outputs_that_a_later_call_has_used_are_written_again_if_they_are_gone(run, tmp_path):
     body = f"""
         treefold.map_reduce(lambda i: {FOUND} or {WRITE}, op, items, checkpoint="saved")
-        fn = lambda i: {READ} if {FOUND} else 0
+        gain = int(os.environ["GAIN"])
+        fn = lambda i: gain * {READ} if {FOUND} else 0
     """
-    assert run(body) == (9, 0)
+    assert run(body, GAIN="1") == (9, 0)
     (tmp_path / "pick3").unlink()
-    assert run(body)[0] == 9
+    assert run(body, GAIN="7") == (63, 0)
 
 
 def test_a_file_that_the_script_updates_through_a_map(run, tmp_path):

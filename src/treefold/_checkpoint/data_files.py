@@ -14,6 +14,7 @@ from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._evidence import (
+    ATTRIBUTES,
     BLANK,
     BYTES,
     CONTENT_OF,
@@ -21,6 +22,7 @@ from treefold._evidence import (
     DENIED,
     FILLED,
     FOLDER,
+    FOLDERS_TIME,
     IN_MEMORY,
     LEFT,
     MADE,
@@ -47,6 +49,8 @@ _LEAST_SEALED = 10_000  # A job may have a file for each of a million items, so 
 _WORDS = {
     **dict.fromkeys((*CONTENT_OF, BLANK), "the file {}"),
     DENIED: "the rights to {}",
+    FOLDERS_TIME: "the mtime of {}",
+    ATTRIBUTES: "the extended attributes of {}",
     "link": "the link {}",
     "listed": "the names in {}",
     "searched": "the modules in {}",

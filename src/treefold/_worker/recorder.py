@@ -15,9 +15,12 @@ from importlib.machinery import ModuleSpec
 from pathlib import PurePath
 
 from treefold._evidence import (
+    ATTRIBUTES,
     BLANK,
     DENIED,
     FILLED,
+    FOLDER,
+    FOLDERS_TIME,
     IN_MEMORY,
     LISTINGS,
     MISSING,
@@ -43,6 +46,8 @@ from treefold._worker.system_calls import flags_of_an_open, path_in, path_of, wi
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""
 TASK_ENDED, IMPORT_LISTS, VARIABLE = "task ended", "import lists", "variable "
+TEXT_OF, ATTRIBUTES_OF, TIME_OF = "text of ", "attributes of ", "time of "
+"""Before a path, or for the last, the number of a folder's inode."""
 
 _HOWS = {
     "looked": "stat lstat access readlink chdir newfstatat statx faccessat faccessat2 readlinkat",
@@ -91,6 +96,8 @@ class Recorder:
         """By real path, the files that this task has opened for updating, and may only be reading."""
         self._not_found: set[str] = set()
         """The real paths that this task has looked for in vain."""
+        self._folders: dict[int, set[str]] = {}
+        """Those that this task has looked at, by their inodes."""
         self._devices: dict[int, bool] = {}
         self._inotify: int | None = None
         self._updating: dict[int, Event] = {}
@@ -212,6 +219,13 @@ class Recorder:
             self._importing[thread] = 2
         elif sign == TIMED:
             self._write(Event(TIMED, "", SPECIAL))
+        elif sign.startswith(TEXT_OF):
+            self._note("read", sign.removeprefix(TEXT_OF))
+        elif sign.startswith(ATTRIBUTES_OF):
+            self._note_a_fact(ATTRIBUTES, sign.removeprefix(ATTRIBUTES_OF))
+        elif sign.startswith(TIME_OF):
+            for path in self._folders.get(int(sign.removeprefix(TIME_OF)), ()):
+                self._note_a_fact(FOLDERS_TIME, path)
         elif sign.startswith(VARIABLE):
             self._write(Event("variable", name := sign.removeprefix(VARIABLE), state_of("variable", name)))
         else:
@@ -220,6 +234,7 @@ class Recorder:
             self._note_pythons_listings()
             self._seen.clear()
             self._not_found.clear()
+            self._folders.clear()
             descriptors = os.listdir(f"/proc/{thread}/fd") if self._blank or self._unwritten else ()
             still_open = {path_of(thread, int(each)) for each in descriptors}  # A later task may fill those.
             blank = [real for real in self._blank if not self._tell_if_filled(real)]
@@ -251,6 +266,9 @@ class Recorder:
             if is_a_link and how not in ("emptied", "wrote") and not self._is_covered(how, plain):
                 self._write(Event("link", path, state_of("link", path), path))
             return
+        if how == "looked" and state.startswith(FOLDER):
+            with contextlib.suppress(OSError):
+                self._folders.setdefault(os.stat(real).st_ino, set()).add(path)
         self._made.named(how, path, real, state, takes_what_is_there=takes_what_is_there)
         may_find_nothing = takes_what_is_there or (how == "updating" and state != MISSING)  # inotify skips that read.
         if is_blank(state) and ((may_find_nothing and real not in self._own.of_the_task) or real in self._blank):
@@ -288,6 +306,10 @@ class Recorder:
             else:
                 self._unwritten.setdefault(real, event)
         self._write(event._replace(how="read") if how == "updating" and not self._awaits_a_read(event) else event)
+
+    def _note_a_fact(self, how: str, path: str) -> None:
+        if not f"{(real := os.path.realpath(path))}/".startswith(self._passing) and not self._is_covered(how, real):
+            self._write(Event(how, path, state_of(how, path), real))
 
     def _changed(self, event: Event, key: tuple[object, ...], is_sure: bool) -> None:
         self._seen.add(key)

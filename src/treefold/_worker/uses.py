@@ -37,10 +37,21 @@ from treefold._worker.builds import builds_of
 from treefold._worker.environ import reads
 from treefold._worker.importer import finder
 from treefold._worker.loaded import Ask
-from treefold._worker.recorder import IMPORT_LISTS, SIGNS, TASK_ENDED, VARIABLE, Recorder
+from treefold._worker.recorder import (
+    ATTRIBUTES_OF,
+    IMPORT_LISTS,
+    SIGNS,
+    TASK_ENDED,
+    TEXT_OF,
+    TIME_OF,
+    VARIABLE,
+    Recorder,
+)
 from treefold._worker.tracing import watch_from_birth
 
 _IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_frozen_importlib_external", "treefold"}
+_PASS_ON = re.compile(r"genericpath|pathlib(\..*)?|codecs|treefold\._worker\.files")
+_SIGN_OF = {"open": TEXT_OF, "os.getxattr": ATTRIBUTES_OF, "os.listxattr": ATTRIBUTES_OF}
 _LIST_FOR_OTHERS = re.compile(r"(glob|os|pathlib|importlib\.resources)(\..*)?")
 _OF_A_SESSION = re.compile(r"(SLURM|PBS|LSB|SGE|SSH|XDG|PYTEST|TERM|COLOR).*|JOB_ID|COLUMNS|LINES|DISPLAY|PWD|_")
 """Libraries read these to describe where they run. The user's own code may compute with them."""
@@ -70,10 +81,13 @@ class Uses:
             self._refusal = error.strerror or str(error)
         else:
             sys.addaudithook(_tell_of_imports_listings)
+            sys.addaudithook(_tell_of_the_users_reads)
             sys.meta_path.append(_FailedImports())
             reads.note = _tell_of_variable
             for name in ("__getitem__", "__iter__"):
                 setattr(os.stat_result, name, _telling_of_times(getattr(tuple, name)))
+            for name in ("st_mtime", "st_mtime_ns"):
+                setattr(os.stat_result, name, _telling_of_folders(getattr(os.stat_result, name)))
 
     @around_users_code
     def during_a_task(self, ask: Ask, position: memoryview) -> Iterator[None]:
@@ -160,6 +174,34 @@ def _telling_of_times(method: Callable[..., Any]) -> Callable[..., Any]:
         return method(status, *index)
 
     return telling
+
+
+def _telling_of_folders(field: Any) -> property:
+    """Every output moves its folder's mtime, so that counts only if the user's code takes it."""
+
+    def telling(status: os.stat_result) -> Any:
+        if stat.S_ISDIR(status.st_mode) and _is_for_the_user(callers()):
+            _sign(f"{TIME_OF}{status.st_ino}")
+        return field.__get__(status)
+
+    return property(telling)
+
+
+def _tell_of_the_users_reads(event: str, arguments: tuple[Any, ...]) -> None:
+    """The tracer takes a read of a Python file for a traceback's, and `shutil` asks for attributes to copy them."""
+    if event not in _SIGN_OF or not isinstance(path := arguments[0], int | str | bytes | os.PathLike):
+        return
+    path = f"/proc/self/fd/{path}" if isinstance(path, int) else os.fsdecode(path)
+    if event == "open" and (not path.endswith(".py") or arguments[2] & os.O_ACCMODE != os.O_RDONLY):
+        return
+    if _is_for_the_user(callers()):
+        with contextlib.suppress(OSError, ValueError):
+            _sign(_SIGN_OF[event] + os.path.realpath(path))
+
+
+def _is_for_the_user(frames: Iterator[tuple[str, str]]) -> bool:
+    module = next((module for module, _ in frames if not _PASS_ON.fullmatch(module)), "os")
+    return top_of(module) not in _IMPORT_SYSTEM and _is_the_users(module)
 
 
 def _is_the_users(module: str) -> bool:
