@@ -4,5 +4,5 @@
 - **How it showed:** The result followed the schedule, with no error.
 - **Cause:** `os.environ` was no part of the state that a worker watches.
 - **Fix:** A variable that the user's code leaves changed is a write, and is put back. Imports, cached functions, libraries and a node's own variables, such as `CUDA_VISIBLE_DEVICES`, are spared. The first version compared with the worker's old value, which an earlier job could have left. It now fetches the caller's.
-- **Cost:** An `fn` that sets a variable at its start needs `scratch=[os.environ]`, as `test_a_retry_has_a_new_worker` now does.
+- **Cost:** It refused an `fn` that sets a variable at its start, and was [narrowed](constant-variable-was-refused.md).
 - **Test:** `tests/answers/test_writes_are_refused.py::test_a_write_is_refused_with_its_remedy` ("environment variable")

@@ -136,6 +136,17 @@ ITSELF = {
             total = run(Stack, op, range(COUNT), check_op=False)
             return total.first(), total.last(), total.note(1), total.log
     """,
+    "in a closure that op changes": """
+        def fn(i):
+            seen, total = [i], i
+            def collect(more=(), also=[i]):
+                nonlocal total
+                seen.extend(more), also.extend(more)
+                total += sum(more)
+                return seen, also, total
+            return collect
+        program = lambda run: run(fn, lambda a, b: [a(b()[0]), a][1], range(COUNT))()
+    """,
     "not with a changed cached property": """
         class Shot:
             samples = functools.cached_property(lambda self: 1)
@@ -327,3 +338,26 @@ TALLIES = """
 @table({"items that hold only numbers": TALLIES})
 def test_op_may_add_into_an_item_that_fn_returns(check, program):
     check.same(program)
+
+
+class Grid:
+    def __init__(self):
+        self.dx, self.x = 10.0, np.arange(3.0)
+
+
+def test_an_op_that_compares_only_numbers_gets_no_copies():
+    def add(a, b):
+        merges.append(a.grid.dx == b.grid.dx)
+        return a
+
+    grid, merges = Grid(), []
+    treefold.serial_map_reduce(lambda i: types.SimpleNamespace(grid=grid), add, range(8), check_op=False)
+    assert merges == [True] * 7
+
+
+def test_an_op_that_compares_a_field_with_an_object_in_it_gets_the_object():
+    def add(a, b):
+        return types.SimpleNamespace(grid=a.grid, count=a.count + b.count * (a.grid == b.grid))
+
+    grid = Grid()
+    assert treefold.serial_map_reduce(lambda i: types.SimpleNamespace(grid=grid, count=1), add, range(8)).count == 8

@@ -131,6 +131,18 @@ PROGRAMS = {
             del math.depth
             return found
     """,
+    "shims that the caller has run": """
+        import fractions
+        def fn(i):
+            if not hasattr(np, "twice"):
+                np.twice = lambda x: 2 * x
+            if not hasattr(np, "thrice"):
+                setattr(np, "thrice", lambda x: 3 * x)
+            if not hasattr(fractions.Fraction, "top"):
+                fractions.Fraction.top = lambda self: self.numerator
+            return np.twice(i) + np.thrice(i) + fractions.Fraction(i).top()
+        fn(0)
+    """,
     "linecache": """
         import linecache
         def program(run):

@@ -3,6 +3,7 @@
 import operator
 import os
 import textwrap
+from unittest import mock
 
 import pytest
 from program_tables import LAYOUTS, Check, Program, table
@@ -170,7 +171,7 @@ WRITES = {
     ),
     "environment variable": (
         "def fn(i):\n    os.environ['LAST_SHOT'], last = str(i), os.getenv('LAST_SHOT', '0')\n    return int(last)",
-        "`LAST_SHOT` changed in os.environ.*put the old value back",
+        "`LAST_SHOT` as an earlier item left it.*put the old value back",
         True,
     ),
     "op": ("log = []\nfn, op = int, lambda a, b: log.append(a) or a + b", "log`", None),
@@ -236,8 +237,45 @@ def test_a_variable_that_an_earlier_job_has_left_is_not_the_old_value(clusters):
     cluster, names = clusters(LAYOUTS[0]), ["LEFT BEHIND"]
     assert cluster.map_reduce(lambda name: fn(name, keep=True), max, names, scratch=[os.environ]) == "1"
     assert cluster.map_reduce(lambda name: fn(name, keep=False), max, names) == "1"
-    with pytest.raises(treefold.ImpureFunction, match="LEFT BEHIND"):
-        cluster.map_reduce(lambda name: fn(name, keep=True), max, names)
+    assert cluster.map_reduce(lambda name: fn(name, keep=True), max, names) == "1"
+    assert cluster.map_reduce(lambda name: os.environ.copy().get(name, "absent"), max, names) == "absent"
+
+
+UNSTEADY = {
+    "count": "os.environ['SHOT'] = os.getenv('SHOT', '') + 'x'",
+    "default": "os.environ.setdefault('SHOT', str(i))",
+    "guard": "if 'SHOT' not in os.environ: os.environ['SHOT'] = str(i)",
+    "one item": "if i == 0: os.environ['SHOT'] = '1'\n    os.getenv('SHOT')",
+    "program": "os.system('true'); os.environ['SHOT'] = str(i)",
+    "copy": "os.environ.copy(); os.environ['SHOT'] = str(i)",
+    "pop": "last = os.environ.pop('SHOT', ''); os.environ['SHOT'] = str(i)",
+}
+
+
+@table({key: f"def fn(i):\n    {text}\n    return i" for key, text in UNSTEADY.items()})
+def test_a_variable_that_follows_the_schedule_is_refused(clusters, program):
+    exec(program.text, space := {"os": os, "__name__": "__main__"})
+    with pytest.raises(treefold.ImpureFunction, match="`SHOT` as an earlier item left it"):
+        clusters(LAYOUTS[0]).map_reduce(space["fn"], operator.add, range(12))
+
+
+STEADY = {
+    "constant": "os.environ['SHOT'] = '7'",
+    "default": "os.environ.setdefault('SHOT', '7')",
+    "computed default": "os.environ.setdefault('SHOT', str(3 + 4))",
+    "guard": "if '7' not in os.getenv('SHOT', ''): os.environ['SHOT'] = os.getenv('SHOT', '') + '7'",
+    "set first": "os.environ['SHOT'] = str(i)",
+    "set or removed": "os.environ.pop('SHOT', None)\n    if i % 2: os.environ['SHOT'] = '7'",
+}
+
+
+@table(STEADY)
+def test_a_variable_that_every_item_sets_needs_no_option(clusters, program):
+    use = "return [os.getenv('SHOT', ''), os.popen('printf %s $SHOT').read()]"
+    exec(f"def fn(i):\n    {program.text}\n    {use}", space := {"os": os, "__name__": "__main__"})
+    got = clusters(LAYOUTS[0]).map_reduce(space["fn"], operator.add, range(12))
+    with mock.patch.dict(os.environ):
+        assert got == [each for i in range(12) for each in space["fn"](i)]
 
 
 def test_a_write_to_a_value_of_a_cache_that_a_worker_made(once):

@@ -292,6 +292,25 @@ def test_a_jax_function_that_the_caller_traced_with_other_values_is_refused(one_
     assert job() == 18
 
 
+def test_a_stale_trace_for_another_default_device_counts_only_under_that(one_worker):
+    jax = pytest.importorskip("jax")
+    gain = [1.0]
+    scaled = jax.jit(lambda x: x * gain[0])
+
+    def on_the_cpu(call, *arguments):
+        with jax.default_device(jax.devices("cpu")[0]):
+            return call(*arguments)
+
+    on_the_cpu(scaled, 1.0)
+    gain[0] = 2.0
+    job = functools.partial(one_worker.map_reduce, lambda x: float(scaled(x)), max, [1.0])
+    assert job() == 2
+    with pytest.raises(treefold.NotSerializable, match="was traced when"):
+        on_the_cpu(job)
+    with pytest.raises(treefold.NotSerializable, match="was traced when"):
+        one_worker.map_reduce(lambda x: float(on_the_cpu(scaled, x)), max, [1.0])
+
+
 @pytest.mark.parametrize("is_held", [True, False], ids=["held", "jitted_in_fn"])
 @pytest.mark.parametrize("is_in_place", [True, False], ids=["in_place", "rebound"])
 def test_only_a_stale_trace_that_an_item_would_use_is_refused(one_worker, is_held, is_in_place):

@@ -62,6 +62,8 @@ class Traced(NamedTuple):
     context: tuple[Any, ...]
     arguments: tuple[Any, ...]
     keywords: dict[str, Any]
+    may_be_the_default: bool = False
+    """Whether the call may be under this context's default device, which does not travel."""
 
     def trace(self, function: Any) -> Any:
         with _under(self.context):
@@ -72,7 +74,8 @@ class Traced(NamedTuple):
         given, settings = self.arguments[0], _by_name(self.context)
         arrays = [(getattr(each, "shape", None), str(getattr(each, "dtype", ""))) for each in given.vals]
         precisions = [settings.get(name) for name in ("jax_enable_x64", "jax_default_matmul_precision")]
-        return repr((arrays, precisions, re.findall(r"Static\(val=([-\w.']+)\)\]", str(given.tree))))
+        device = None if self.may_be_the_default else _default_platform(self.context)
+        return repr((arrays, precisions, device, re.findall(r"Static\(val=([-\w.']+)\)\]", str(given.tree))))
 
     def static_arguments(self) -> list[Any]:
         found, nodes = [], [self.arguments[0].tree]
@@ -83,12 +86,20 @@ class Traced(NamedTuple):
         return found
 
 
-def kept_traces() -> dict[int, list[Traced]]:
+def _default_platform(context: tuple[Any, ...]) -> Any:
+    return getattr(device := _by_name(context).get("jax_default_device"), "platform", device)
+
+
+def kept_traces(*, in_callers_thread: bool) -> dict[int, list[Traced]]:
     """By their function's id. None for a release with another cache."""
     found: dict[int, list[Traced]] = {}
     with contextlib.suppress(AttributeError, LookupError, TypeError, ValueError):
         for key in sys.modules[_TRACING].trace_to_jaxpr.cache_keys():
-            found.setdefault(id(key[0]()), []).append(Traced(*key[1:4]))
+            traces = found.setdefault(id(key[0]()), [])
+            traces.append(traced := Traced(*key[1:4]))
+            platform = _default_platform(traced.context)
+            if platform and (not in_callers_thread or platform == _default_platform(_context())):
+                traces.append(traced._replace(may_be_the_default=True))
     return found
 
 

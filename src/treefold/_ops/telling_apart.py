@@ -4,6 +4,7 @@ It is first run on other copies, to see which of them it changes. Those stay cop
 An `op` that may write files must run only once, so all of its stay copies.
 """
 
+import contextlib
 from collections.abc import Callable
 from typing import Any
 
@@ -13,7 +14,7 @@ from treefold._ops.file_writes import reach_of
 from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
 from treefold._ops.trial import runs_without_writes
-from treefold._python.comparisons import may_compare_objects
+from treefold._python.comparisons import hold_only_data, may_compare_objects
 from treefold._python.objects import reachable
 from treefold._values.ownership import Ownership, Token
 from treefold._values.sameness import are_same
@@ -25,13 +26,13 @@ _UNGUARDED_EFFECTS = SAVERS | {"mkdir", "makedirs", "mkdtemp", "execute", "execu
 class TellingApart:
     def __init__(self, op: Callable[[Any, Any], Any], plan: OpPlan) -> None:
         self._op, self._plan = op, plan
-        self._verdicts: dict[frozenset[type], bool] = {}
+        self._verdicts: dict[frozenset[type], tuple[bool, bool, set[str]]] = {}
 
     def put_back(self, stack: list[Any], ownership: Ownership) -> bool:
         """Replace copies in the last two values by what they stand for, where that could matter. False if none was."""
         if not ownership.origins or only_gathers(self._plan.gathering, stack[-1]):
             return False
-        if not self._can_tell(ownership.origins.kinds | {*map(type, stack[-2:])}):
+        if not self._can_tell(ownership.origins.kinds | {*map(type, stack[-2:])}, stack[-2:]):
             return False
         firsts: dict[Token, Any] = {}
         originals = [_originals_in(each, ownership, firsts) for each in stack[-2:]]
@@ -44,21 +45,25 @@ class TellingApart:
                 stack[place] = ownership.copy(stack[place], found)
         return True
 
-    def _can_tell(self, kinds: frozenset[type]) -> bool:
+    def _can_tell(self, kinds: frozenset[type], operands: list[Any]) -> bool:
         if kinds not in self._verdicts:
-            may_compare = may_compare_objects([self._op, *kinds])
-            self._verdicts[kinds] = may_compare and _UNGUARDED_EFFECTS.isdisjoint(
+            may_compare = may_compare_objects([self._op, *kinds], fields := set[str]())
+            may_be_tried = bool(may_compare or fields) and _UNGUARDED_EFFECTS.isdisjoint(
                 reach_of(self._op, *kinds, with_unnamed=True)[0]
             )
-        return self._verdicts[kinds]
+            self._verdicts[kinds] = may_be_tried, may_compare, fields
+        may_be_tried, may_compare, fields = self._verdicts[kinds]
+        return may_be_tried and (may_compare or not hold_only_data(operands, fields))
 
     def _changed_by_op(self, operands: list[Any]) -> set[int] | None:
-        """The ids of those of their objects. None if it may write files."""
-        trial = Ownership(self._op, keeps_keys=False)
-        try:
-            copies = [*map(trial.copy, operands)]
-        except NotSerializable:  # Only a key can be at fault, since the rest has been copied before.
-            copies = [*map((trial := Ownership(self._op)).copy, operands)]
+        """The ids of those of their objects. None if it may write files, or cannot be given copies."""
+        for keeps_keys in (False, True):
+            trial = Ownership(self._op, keeps_keys=keeps_keys, copies_closures=True)
+            with contextlib.suppress(NotSerializable):  # Only a key or a closure has not been copied before.
+                copies = [*map(trial.copy, operands)]
+                break
+        else:
+            return None
         pairs = trial.origins.pairs()
         has_run = runs_without_writes(self._op, copies)
         changed = {id(each) for copy, each in pairs if not are_same(copy, each)} if has_run else None

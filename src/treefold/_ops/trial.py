@@ -83,7 +83,7 @@ class Trial:
 
     def __init__(self, op: Callable[[Any, Any], Any], initial: Any, *, may_cancel: bool = True) -> None:
         """If the values `may_cancel`, a difference that is small beside any of them may be rounding."""
-        self._op, self._ownership, self._may_cancel = op, Ownership(op), may_cancel
+        self._op, self._ownership, self._may_cancel = op, Ownership(op, copies_closures=True), may_cancel
         self._initial = [] if initial is NO_INITIAL else [self.operand(initial)]
         self._nudging: np.random.Generator | None = None
 

@@ -32,6 +32,7 @@ from treefold._pack.kernels import is_a_parallel_ufunc, refuse_to_trace, stale_s
 from treefold._pack.left_behind import Culprit, culprits, global_holding, refusal, reopener_for, stand_in
 from treefold._pack.members import base_of, has_a_reloaded_base
 from treefold._pack.modules import catalogue
+from treefold._pack.moment import is_callers_thread
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, requirements
 from treefold._pack.pickling import (
     NEXT_BUFFER,
@@ -87,7 +88,8 @@ class InputPickler(Pickler):
         self.reductions = 0
         """How many objects have been pickled by their own methods, which is what takes time."""
         self._buffer_owners = shipment.buffer_owners if shipment else ()
-        self._traces = kept_traces() if shipment and not shipment.is_stamp else {}
+        is_checked = shipment and not shipment.is_stamp
+        self._traces = kept_traces(in_callers_thread=is_callers_thread()) if is_checked else {}
         if shipment:
             self.tables, self.reduced = TableFinder(_dump_table, with_data=not shipment.is_stamp), set[int]()
             bundles = None if self._buffer_owners else Bundles(self.arrays)

@@ -44,6 +44,10 @@ def _live_environment() -> dict[bytes, bytes]:
     return os.environ._data  # type: ignore[attr-defined, no-any-return]  # os.environ decodes every entry.
 
 
+def is_callers_thread() -> bool:
+    return not (moment := _current.get()) or moment._thread == threading.get_ident()
+
+
 def held_by(local: threading.local) -> dict[str, Any]:
     """What the calling thread has in it, which no other can read."""
     moment = _current.get()

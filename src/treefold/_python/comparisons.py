@@ -2,15 +2,18 @@
 
 import dis
 import functools
+import inspect
 import itertools
 import re
 import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+import numpy as np
+
 from treefold._python.finalizers import is_users_function
 from treefold._python.mentions import all_code, mentions
-from treefold._python.objects import compares_by_identity, referents, walk
+from treefold._python.objects import compares_by_identity, is_immutable, reachable, referents, walk
 
 _LOOK_UPS = frozenset(
     {"id", "hash", "set", "frozenset", "dict", "fromkeys", "Counter", "defaultdict", "unique", "groupby", "countOf"}
@@ -18,11 +21,16 @@ _LOOK_UPS = frozenset(
     | {"eq", "ne", "is_", "is_not", "contains", "__contains__", "__getitem__"}
 )
 _KEYING_STEPS = frozenset({"BUILD_SET", "BUILD_MAP", "SET_ADD", "MAP_ADD", "SET_UPDATE"})
+_ONE_VARIABLE = frozenset({"LOAD_FAST", "LOAD_FAST_BORROW", "LOAD_FAST_CHECK", "LOAD_DEREF", "LOAD_GLOBAL"})
+_ABSENT = object()
 _OPERATOR = re.compile(r"__([ri]?(add|mul|matmul|or|and|xor)|lt|le|gt|ge|call|contains)__")
 
 
-def may_compare_objects(roots: list[Any]) -> bool:
-    """Whether the user's code that these reach has a step that goes by an object's identity."""
+def may_compare_objects(roots: list[Any], fields: set[str]) -> bool:
+    """Whether the user's code that these reach has a step that goes by an object's identity.
+
+    A step like `a.grid.dx == b.grid.dx` does not count. `fields` gets its `dx`, for `hold_only_data`.
+    """
     names, members = set[str](), list[tuple[str, Any]]()
 
     def parts_of(part: Any) -> Iterable[Any]:
@@ -41,7 +49,7 @@ def may_compare_objects(roots: list[Any]) -> bool:
 
     seen: dict[int, Any] = {}
     while new := {id(each): each for each in walk(roots, parts_of, ends=()) if id(each) not in seen}:
-        if any(map(_goes_by_identity, new.values())):
+        if any(_goes_by_identity(each, fields) for each in new.values()):
             return True
         seen |= new
         roots = [each for name, each in members if id(each) not in seen and _may_be_used(name, each, names)]
@@ -57,18 +65,48 @@ def _may_be_used(name: str, member: Any, names: set[str]) -> bool:
     return is_special or (name in names and type(member) is not types.BuiltinFunctionType)
 
 
-def _goes_by_identity(part: Any) -> bool:
+def _goes_by_identity(part: Any, fields: set[str]) -> bool:
     if issubclass(type(part), dict):
         return any(map(compares_by_identity, walk([*itertools.islice(dict.keys(part), 1)])))
     if type(part) in (types.BuiltinFunctionType, types.MethodWrapperType):
         return part.__name__ in _LOOK_UPS - {"add"}
-    return _is_the_users(part) and any(map(_compares, all_code(part.__code__)))
+    return _is_the_users(part) and any(_compares(each, fields) for each in all_code(part.__code__))
 
 
-def _compares(code: types.CodeType) -> bool:
+def hold_only_data(values: list[Any], fields: set[str]) -> bool:
+    """Whether each of those attributes occurs in the values, and never has an object in it."""
+    found = set[str]()
+    for part in reachable(values) if fields else ():
+        for name in fields:
+            held = inspect.getattr_static(part, name, _ABSENT)
+            if type(held) is types.MemberDescriptorType or (type(part) is np.ndarray and name in ("shape", "dtype")):
+                held = getattr(part, name, None)
+            if held is not _ABSENT:
+                if not (is_immutable(held) or (type(held) is np.ndarray and not held.dtype.hasobject)):
+                    return False
+                found.add(name)
+    return found == fields
+
+
+def _field_on_both_sides(code: types.CodeType, comparison: dis.Instruction) -> str | None:
+    steps = [each for each in dis.get_instructions(code) if each.offset <= comparison.offset]
+    start = len(steps) - 2
+    while steps[start].opname == "LOAD_ATTR":
+        start -= 1
+    left, right = steps[start - 1], steps[-2]
+    is_simple = steps[start].opname in _ONE_VARIABLE and not any(each.is_jump_target for each in steps[start:])
+    is_the_same = left.opname == right.opname == "LOAD_ATTR" and left.argval == right.argval
+    return right.argval if is_simple and is_the_same else None
+
+
+def _compares(code: types.CodeType, fields: set[str]) -> bool:
     for step in _steps_on_variables(code):
-        if step.opname in ("IS_OP", "CONTAINS_OP") or (step.opname == "COMPARE_OP" and step.argval in ("==", "!=")):
+        if step.opname in ("IS_OP", "CONTAINS_OP"):
             return True
+        if step.opname == "COMPARE_OP" and step.argval in ("==", "!="):
+            if not (field := _field_on_both_sides(code, step)):
+                return True
+            fields.add(field)
     return not (
         _LOOK_UPS.isdisjoint(code.co_names)
         and _KEYING_STEPS.isdisjoint(each.opname for each in dis.get_instructions(code))

@@ -13,11 +13,14 @@ import numpy as np
 
 from treefold._libraries.cupy import is_cupy_array
 from treefold._libraries.torch import is_tensor
-from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, is_immutable, referents
+from treefold._python.finalizers import is_users_function
+from treefold._python.mentions import mentions
+from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, is_immutable, is_larger, referents, walk
 from treefold._python.reductions import fill, reduction_of
 from treefold._values.views import Views
 
 _NEVER_COPIED = (*CONSTANTS, types.BuiltinFunctionType, types.CodeType, property, weakref.ref)
+_LARGEST_CLOSURE_BYTES = 1 << 20
 
 
 class Memo(dict[int, Any]):
@@ -25,6 +28,8 @@ class Memo(dict[int, Any]):
 
     separate: type = np.ndarray
     views: Views | None = None
+    copies_closures = False
+    """For copies that `op` is tried on, since it may change what a function holds by calling it."""
 
     def __init__(self) -> None:
         self.whole: list[Any] = []
@@ -32,6 +37,13 @@ class Memo(dict[int, Any]):
         self.parts: set[int] = set()
         """The ids of the value's objects. A function that has one of them in its closure is copied too."""
         self.kept_keys: dict[int, Any] = {}
+
+    def must_copy(self, function: types.FunctionType) -> bool:
+        if self.copies_closures and _has_state(function):
+            if is_larger(_held_by(function), _LARGEST_CLOSURE_BYTES):
+                raise ValueError("a function holds too much to be copied for a trial")
+            return True
+        return any(map(self.holds_a_copied_part, function.__closure__ or ()))
 
     def holds_a_copied_part(self, cell: types.CellType) -> bool:
         held = (each for each in referents(cell) if id(each) in self.parts and not is_immutable(each))
@@ -66,7 +78,7 @@ def deep_copy(value: Any, memo: Memo) -> Any:
         return memo[key]
     if kind is np.ndarray and not value.dtype.hasobject:
         return value.copy(order="K") if (view := memo.views and memo.views.copy_of(value)) is None else view
-    if kind is types.FunctionType and any(map(memo.holds_a_copied_part, value.__closure__ or ())):
+    if kind is types.FunctionType and memo.must_copy(value):
         return _copy_function(value, memo)
     if kind is types.BuiltinMethodType and id(value.__self__) in memo.parts:
         return getattr(deep_copy(value.__self__, memo), value.__name__)
@@ -119,19 +131,37 @@ def _copy_tensor(tensor: Any, memo: Memo) -> Any:
 
 
 def _copy_function(function: types.FunctionType, memo: Memo) -> Any:
-    """It shares the cells that hold no part of the value."""
+    """It shares the cells that hold no part of the value, unless it is for a trial."""
     memo.keep_alive(function)
     cells = function.__closure__ or ()
-    new = [cell for cell in cells if id(cell) not in memo and memo.holds_a_copied_part(cell)]
+    new = [cell for cell in cells if id(cell) not in memo and (memo.copies_closures or memo.holds_a_copied_part(cell))]
     memo.update((id(cell), types.CellType()) for cell in new)
     closure = tuple(memo.get(id(cell), cell) for cell in cells)
     duplicate = types.FunctionType(function.__code__, function.__globals__, None, function.__defaults__, closure)
     for name in (*functools.WRAPPER_ASSIGNMENTS, "__kwdefaults__", "__dict__"):
         setattr(duplicate, name, getattr(function, name))
     memo.update({id(function): duplicate})
-    for cell in new:
+    for cell in filter(referents, new):
         memo[id(cell)].cell_contents = deep_copy(cell.cell_contents, memo)
+    if memo.copies_closures:
+        for name in ("__defaults__", "__kwdefaults__", "__dict__"):
+            setattr(duplicate, name, deep_copy(getattr(function, name), memo))
     return duplicate
+
+
+def _held_by(function: Any) -> list[Any]:
+    if not (is_users_function(function) and "<locals>" in function.__code__.co_qualname):
+        return []
+    named = {**(function.__kwdefaults__ or {}), **vars(function)}
+    return [*referents(*function.__closure__ or ()), *(function.__defaults__ or ()), *named.values()]
+
+
+def _has_state(function: types.FunctionType) -> bool:
+    def assigns_a_cell(each: Any) -> bool:
+        return is_users_function(each) and not mentions(each.__code__).assigned.isdisjoint(each.__code__.co_freevars)
+
+    parts = walk([function], lambda each: each if type(each) is tuple else _held_by(each), ends=())
+    return any(assigns_a_cell(each) or not is_immutable(each) for each in parts)
 
 
 def _copy_objects(array: Any, memo: Memo) -> Any:

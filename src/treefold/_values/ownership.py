@@ -88,8 +88,8 @@ class Origins:
 
 
 class Ownership:
-    def __init__(self, op: Any = None, *, keeps_keys: bool = True) -> None:
-        self._keeps_keys = keeps_keys
+    def __init__(self, op: Any = None, *, keeps_keys: bool = True, copies_closures: bool = False) -> None:
+        self._keeps_keys, self._copies_closures = keeps_keys, copies_closures
         self._memo = TreeMemo if op is add or type(op) is elementwise else Memo
         # These write to no view, or to each on its own.
         self._keeps_views = self._memo is Memo and op is not operator.add and type(op) is not np.ufunc
@@ -190,6 +190,7 @@ class Ownership:
             return referents(part) if shows_all_its_state(part) and not is_wide else []
 
         memo = self._memo()
+        memo.copies_closures = self._copies_closures
         if self._keeps_views:
             parts = walk([value], parts_of)
             arrays = (

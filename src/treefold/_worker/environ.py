@@ -35,6 +35,9 @@ class _Reads:
 
         With each: whether it was the job's. Any other is the node's, or an earlier job has left it.
         """
+        self.on_read: Callable[[str, bool], None] | None = None
+        """It is told the name, and whether a listing gave that."""
+        self.on_write: Callable[[str, object], None] | None = None
         self.set_by_imports: set[str] = set()
         self.thread_counts: dict[str, str] = {}
         """Those that imports have set. The user's code and its programs see them, and libraries see the pinned ones."""
@@ -57,6 +60,8 @@ def install() -> None:
         name = os.fsdecode(key) if isinstance(key, str | bytes) else ""
         if name in reads.thread_counts and _is_for_the_user(callers()):
             return reads.thread_counts[name] if type(key) is str else os.fsencode(reads.thread_counts[name])
+        if reads.on_read:
+            reads.on_read(name, reads.listed.get(key) is key)
         is_new = name and name not in reads.settled and reads.listed.get(key) is not key
         if is_new and not is_the_nodes_own(name):
             asker = next((each for each in callers() if not _passes_it_on(*each)), ("os",))[0]
@@ -73,8 +78,10 @@ def install() -> None:
     def noting(write: Callable[..., None]) -> Callable[..., None]:
         def write_and_note(environ: Any, key: Any, *value: Any) -> None:
             writer = next((module for module, _ in callers() if module not in _WRITE_FOR_US), "")
-            if not (is_library_module(writer) or is_the_nodes_own(name := os.fsdecode(key)) or _is_a_set_up()):
-                reads.replaced.setdefault(name, (_value_of(name), name in reads.settled))
+            if not (is_library_module(writer) or is_the_nodes_own(name := os.fsdecode(key)) or is_a_set_up()):
+                reads.replaced.setdefault(name, (value_of(name), name in reads.settled))
+                if reads.on_write:
+                    reads.on_write(name, value[0] if value else None)
             write(environ, key, *value)
             if not writer.startswith("treefold."):
                 reads.settled.add(os.fsdecode(key))
@@ -86,26 +93,25 @@ def install() -> None:
     kind.__setitem__, kind.__delitem__ = noting(kind.__setitem__), noting(kind.__delitem__)
 
 
-def _is_a_set_up() -> bool:
+def is_a_set_up() -> bool:
     in_the_task = itertools.takewhile(lambda each: each[0] != "treefold._worker.purity", callers())
     return any(function == "<module>" or module == caches.__name__ for module, function in in_the_task)
 
 
-def _value_of(name: str) -> str | None:
+def value_of(name: str) -> str | None:
     """Without a fetch."""
     value = environment().get(os.fsencode(name))
     return None if value is None else os.fsdecode(value)
 
 
-def undo_leftovers() -> list[str]:
-    """Gives the variables that the task has left changed."""
-    left = {name: _value_of(name) for name in reads.replaced}
-    for name, (value, was_the_jobs) in list(reads.replaced.items()):
+def undo_writes(left: dict[str, str | None]) -> None:
+    """Give the caller's values to these variables of `reads.replaced`."""
+    for name in left:
+        value, was_the_jobs = reads.replaced.pop(name)
         swap_variables({name: value})
         if not was_the_jobs and (value, left[name]) != (None, None):  # One that it set and removed is no change.
             reads.settled.discard(name)
             reads.fetch(name)
-    return sorted(name for name, value in left.items() if _value_of(name) != value)
 
 
 def give_to_programs(thread_counts: dict[str, str]) -> None:

@@ -10,6 +10,7 @@ from typing import Any
 from treefold._pack.identity import globals_of
 from treefold._pack.packages import is_library_module
 from treefold._pack.patches import USERS, Patch, describe
+from treefold._python.asker import asker_outside
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._worker import generators
@@ -21,12 +22,15 @@ _ABSENT: Any = object()
 class _StandIn:
     """It leaves the library's own function to treefold, to imports, and to a later patch that wraps it."""
 
-    def __init__(self, owner: Any, name: str, own: Any, refuse: Callable[[], object]) -> None:
-        self._place, self._own, self._refuse = (owner, name), own, refuse
+    def __init__(self, owner: Any, name: str, own: Any, refuse: Callable[[], object], callers_own: str) -> None:
+        self._place, self._own, self._refuse, self._callers_own = (owner, name), own, refuse, callers_own
 
     def _use(self) -> Any:
         owner, name = self._place
-        if _held_by(owner).get(name) is self and _is_for_the_user():
+        is_in_place = _held_by(owner).get(name, self if self._own is _ABSENT else None) is self
+        # A shim looks for the name only to add it, as it has in the caller.
+        is_a_shim = self._own is _ABSENT and asker_outside([__name__]).may_assign(name, self._callers_own)
+        if is_in_place and not is_a_shim and _is_for_the_user():
             self._refuse()
         if self._own is _ABSENT:
             raise AttributeError(name)
@@ -56,6 +60,19 @@ def _is_for_the_user() -> bool:
         if module.startswith("treefold.") and module != __name__:
             return False
     return True  # The thread is a library's, which the user's code has started.
+
+
+def _asking(stand_in: _StandIn, missing: str, otherwise: Any) -> Callable[[str], Any]:
+    """A module's `__getattr__`. A stand-in among its globals would make `hasattr` true."""
+
+    def get(name: str) -> Any:
+        if name == missing:
+            return stand_in._use()
+        if otherwise is _ABSENT:
+            raise AttributeError(f"module {stand_in._place[0].__name__!r} has no attribute {name!r}")
+        return otherwise(name)
+
+    return get
 
 
 def _held_by(owner: Any) -> Any:
@@ -88,7 +105,10 @@ def _stand_in_for(patch: Patch, job: LoadedJob, stack: contextlib.ExitStack) -> 
     )
     kind = type(own)
     if own is _ABSENT or kind is types.BuiltinFunctionType or (hasattr(kind, "__get__") and not _stores(own)):
-        before, stand_in = _held_by(owner).get(name, _ABSENT), _StandIn(owner, name, own, refuse)
+        stand_in: Any = _StandIn(owner, name, own, refuse, patch.description.removeprefix(USERS))
+        if own is _ABSENT and not patch.kind:
+            name, stand_in = "__getattr__", _asking(stand_in, name, _held_by(owner).get("__getattr__", _ABSENT))
+        before = _held_by(owner).get(name, _ABSENT)
         _put(owner, name, stand_in)
         stack.callback(lambda: _put(owner, name, before) if _held_by(owner).get(name) is stand_in else None)
     elif patch.is_named:  # Nothing can stand in for a number, a class or a ufunc.

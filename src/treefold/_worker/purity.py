@@ -20,7 +20,8 @@ from treefold._partials.plain_data import PlainData
 from treefold._values.compare import digest
 from treefold._worker import generators
 from treefold._worker.cached_values import CachedValues
-from treefold._worker.environ import reads, undo_leftovers
+from treefold._worker.environ import reads
+from treefold._worker.left_variables import LeftVariables
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 from treefold._worker.patches import refusing_patches
 from treefold._worker.precision import check_precision
@@ -45,8 +46,10 @@ class Guard:
     def _begin(self) -> None:
         self.job = job = self._load()
         self._watch, self._mapped = Watch(job), list[Span]()
+        is_listed = any(each is os.environ for each in job.roots["scratch"])
+        self._variables = LeftVariables(is_checked=job.manifest.check_fn and not is_listed)
         if job.manifest.check_fn:
-            job.folder.fn = generators.watching(job.folder.fn)
+            job.folder.fn = self._variables.watching(generators.watching(job.folder.fn))
 
     def _enter(self, span: Span | None = None) -> None:
         """Make the job's state the process's. An item is never mapped twice on one copy of it."""
@@ -65,7 +68,7 @@ class Guard:
             self._watch.before_first_item()
             generators.begin_task()
             digits = precisions(settings := self.job.manifest.settings)
-            with refusing_patches(self.job):
+            with refusing_patches(self.job), self._variables.in_force():
                 values: dict[Span, Any] = self.job.folder.fold_until_stopped(items, span[0], observers, hold)
             if self.job.manifest.check_fn:
                 check_precision(digits, precisions(settings), [*values.values()], self.job.roots["op"])
@@ -88,7 +91,7 @@ class Guard:
     def merge(self, merge: Callable[[LoadedJob], Any]) -> Any:
         self._enter()
         try:
-            with refusing_patches(self.job):
+            with refusing_patches(self.job), self._variables.in_force():
                 value = merge(self.job)
             is_plain_sum = self.job.folder.plan.listed and PlainData(value).is_plain
             if not is_plain_sum and (writes := self._look([])):
@@ -103,13 +106,13 @@ class Guard:
         return times
 
     def _look(self, draws: list[str]) -> list[tuple[str, Write]]:
-        began, job = time.perf_counter(), self.job
-        is_listed = not job.manifest.check_fn or any(each is os.environ for each in job.roots["scratch"])
-        if reads.replaced and not is_listed and (left := undo_leftovers()):
+        began = time.perf_counter()
+        if unsteady := self._variables.unsteady:
             raise ImpureFunction(
-                f"fn or op leaves {quoted(left)} changed in os.environ, which only the later items of that worker "
-                "would see. Set it before the job, give it to a program as env=, or put the old value back. "
-                "Only if no item reads what another wrote, list os.environ in scratch=."
+                f"fn or op reads, or starts a program with, {quoted(sorted(unsteady))} as an earlier item left it in "
+                "os.environ, and not every item leaves the same value. Set it before the job or at the start of each "
+                "item, give it to a program as env=, or put the old value back. "
+                "Only if no item needs what another wrote, list os.environ in scratch=."
             )
         writes = [*self._watch.look().items(), *((name, Write.DRAW) for name in draws if self.job.manifest.check_fn)]
         self._check_s += time.perf_counter() - began
