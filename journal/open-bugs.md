@@ -31,7 +31,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `setstate_reads_the_global_that_holds_it` | The global is assigned only when its object has loaded. Only the [fields and entries that the method names](bugs/setstate-read-its-own-global.md) are compared. | None. To compare all of it would refuse an object that enters itself in a registry. |
 | `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members, and a library's own registry [shows nothing](bugs/subclass-of-a-librarys-class-was-the-imports.md). | To send every class with a library's base would send, or refuse, models that the job never uses. |
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. It [travels](bugs/type-passed-over-a-large-global.md) only if that function names its class, and not after `submit`. | To send it for any `type` would slow a job that lists its numeric settings. |
-| `library_keeps_a_modules_file` | Workers append, and the caller's descriptor keeps its position. Only [known loggers](bugs/modules-loguru-file-lost-lines.md) are covered. | `O_APPEND` on any such file would spoil one in which the caller seeks. Refuse a task's write to a file that the import's guard has connected. |
 | `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
 | `cache_fill_draws_in_a_kernel` | numba's generators are watched by compiled code, which [knows nothing of fills](bugs/cache-fill-moved-a-seeded-items-draws.md). | Give a fill its own item number, and put the item's back if nothing was drawn. |
 | `variable_differs_only_between_workers` | Each worker [compares its own items](bugs/constant-variable-was-refused.md). | Send the first value and whether it was read with the task's result, and compare them in the caller. |

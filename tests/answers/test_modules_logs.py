@@ -29,6 +29,11 @@ import structlog
 structlog.configure(logger_factory=structlog.WriteLoggerFactory(open("shots.log", "w")))
 logger = structlog.get_logger()
 """
+OTHER = """
+import types, warnings
+warnings.shots_log = open("shots.log", "w", buffering={})  # as a library's set-up would keep it
+logger = types.SimpleNamespace(warning=lambda text: print(text, file=warnings.shots_log))
+"""
 QUEUE = """
 import logging.handlers, queue
 logger, records = logging.getLogger("survey"), queue.Queue()
@@ -45,6 +50,8 @@ SINKS = {
 }
 PROGRAMS = {f"loguru {name}": PROGRAM.format(set_up=LOGURU.format(sink), finish="") for name, sink in SINKS.items()} | {
     "structlog": PROGRAM.format(set_up=STRUCTLOG, finish=""),
+    "another library": PROGRAM.format(set_up=OTHER.format(1), finish=""),
+    "another library, buffered": PROGRAM.format(set_up=OTHER.format(-1), finish="survey.warnings.shots_log.flush()"),
     "queue": PROGRAM.format(set_up=QUEUE.format(True) + "listener.start()", finish="survey.records.join()"),
     "queue that the script serves": PROGRAM.format(set_up=QUEUE.format(False), finish="survey.records.join()")
     + "survey.listener.start()",

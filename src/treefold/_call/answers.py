@@ -6,6 +6,7 @@ import threading
 import time
 from typing import Any, NamedTuple
 
+from treefold import _appending
 from treefold._call.builds import CallsBuilds
 from treefold._call.globals_at_submit import LARGEST_UNNAMED_BYTES, GlobalsAtSubmit, left_out, own_spaces
 from treefold._call.late_files import LateFiles
@@ -76,6 +77,9 @@ class Answers:
     def age(self, token: str) -> float:
         """The seconds since the call."""
         return time.monotonic() - self._called_at
+
+    def appended(self, path: str) -> None:
+        _appending.append_to(path)
 
     def builds(self, workers: Builds, imported: list[str], has_failed: bool, is_shared: bool) -> str:
         # Replacing a worker for what it may not use would cost its other job the build that it began with.

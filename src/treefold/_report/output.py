@@ -1,7 +1,6 @@
 """Workers' prints and log records, brought to the caller, tagged by node, with repeats folded."""
 
 import contextlib
-import fcntl
 import functools
 import json
 import logging
@@ -13,6 +12,7 @@ from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
+from treefold._appending import append_with
 from treefold._report import loguru_files
 from treefold._report.progress import bars_hidden
 
@@ -194,7 +194,7 @@ def _make_room_for_workers_lines() -> None:
     with contextlib.suppress(AttributeError, KeyError, OSError, ValueError):
         file = sys.modules["structlog"].get_config()["logger_factory"]._file
         if file.fileno() > 2:
-            fcntl.fcntl(file, fcntl.F_SETFL, fcntl.fcntl(file, fcntl.F_GETFL) | os.O_APPEND)
+            append_with(file.fileno())
 
 
 def logging_levels() -> dict[str, int]:

@@ -18,6 +18,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from treefold import _appending
 from treefold._errors import JobError
 from treefold._file_stamps import times_at
 from treefold._libc import memfd_create
@@ -150,7 +151,7 @@ class Guard:
             else:
                 return _os_open(real, flags & ~os.O_TRUNC | os.O_APPEND)
         if flags & os.O_APPEND or not self.is_callers:
-            self._when_done(fd, functools.partial(_connect, fd, real, flags))
+            self._when_done(fd, functools.partial(_connect, fd, real, flags, is_callers=self.is_callers))
         return fd
 
     def watch_appending(self, raw: Any) -> None:
@@ -173,10 +174,12 @@ class Guard:
         self.afterwards.callback(if_still_open)
 
 
-def _connect(fd: int, path: str, flags: int) -> None:
+def _connect(fd: int, path: str, flags: int, *, is_callers: bool) -> None:
     os.lseek(real := _os_open(path, flags), os.lseek(fd, 0, os.SEEK_CUR), os.SEEK_SET)
     os.dup2(real, fd, inheritable=False)
     os.close(real)
+    if is_callers:
+        _appending.note(fd, path)
 
 
 def _overwrites(flags: int) -> bool:

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from treefold import _appending
 from treefold._core import ranges
 from treefold._core.form import Form
 from treefold._core.messages import Stage
@@ -129,6 +130,8 @@ class Runner:
         guard = self.load()
         leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
         values = guard.fold(span, page, observers, leaves.hold)
+        for path in _appending.newly_written():
+            self._ask("appended", path)
         if MadeUpNames.current:
             MadeUpNames.current.check_labels(span, self._ask)
         return _ending_task(leaves.encode(values, span[1]), guard.job)
