@@ -1,8 +1,10 @@
 """A write to captured state ends the job with advice that fits it. A read never does, whatever it fills."""
 
+import contextlib
 import operator
 import os
 import textwrap
+import time
 from unittest import mock
 
 import pytest
@@ -257,6 +259,19 @@ def test_a_variable_that_follows_the_schedule_is_refused(clusters, program):
     exec(program.text, space := {"os": os, "__name__": "__main__"})
     with pytest.raises(treefold.ImpureFunction, match="`SHOT` as an earlier item left it"):
         clusters(LAYOUTS[0]).map_reduce(space["fn"], operator.add, range(12))
+
+
+@pytest.mark.parametrize("default", [str, lambda _: str(3 + 4), lambda _: f"work-{os.getpid()}"])
+def test_the_defaults_of_workers_that_map_one_item_each_are_compared(tmp_path, default):
+    def fn(i):
+        (tmp_path / str(i)).touch()
+        while len(os.listdir(tmp_path)) < 2:
+            time.sleep(0.01)
+        return bool(os.environ.setdefault("SHOT", default(i)))
+
+    refused = pytest.raises(treefold.ImpureFunction, match="`SHOT`") if default is str else contextlib.nullcontext()
+    with treefold.Cluster.local(nodes=1, workers=2) as cluster, refused:
+        assert cluster.map_reduce(fn, operator.add, range(2)) == 2
 
 
 STEADY = {

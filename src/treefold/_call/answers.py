@@ -62,6 +62,7 @@ class Answers:
         self.calls_builds = CallsBuilds()
         self._called_at = time.monotonic()
         self._work_files: dict[str, tuple[Span, str]] = {}
+        self._left_variables: dict[str, str] = {}
         self.lock = threading.RLock()
 
     def answer(self, question: bytes) -> list[memoryview]:
@@ -98,6 +99,10 @@ class Answers:
     def variable(self, name: str) -> tuple[str | None]:
         self._shipment.reach.strings.add(name)  # A checkpoint then depends on it.
         return (capture_variables([name]).get(name),)
+
+    def left_variable(self, name: str, value: str) -> bool:
+        """Whether another worker's item has left another value."""
+        return self._left_variables.setdefault(name, value) != value
 
     def other_variables(self, theirs: tuple[tuple[str, bytes], ...]) -> set[str]:
         return differing_variables(dict(theirs))

@@ -3,6 +3,7 @@
 import functools
 import os
 import sys
+import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
@@ -37,6 +38,7 @@ class LeftVariables:
         """These two are the running step's. With each write: whether its value is spelled out in the code."""
         self._computed: set[str] = set()
         """Those whose first value was not."""
+        self._compared: set[str] = set()
         self._is_in_an_item = False
 
     def watching(self, fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
@@ -67,6 +69,14 @@ class LeftVariables:
             self._end_step()
             self._left = {name: value_of(name) for name in self._before}
             swap_variables(self._before)
+
+    def compare_with_others(self, differs: Callable[[str, str], bool]) -> None:
+        """A worker that maps one item cannot see that items leave different values. A name of its own is no fault."""
+        for name in sorted(self._inherited & self._computed - self._compared):
+            self._compared.add(name)
+            if self._before.get(name, "") is None and (value := self._first[name]) is not None:
+                is_own = str(os.getpid()) in value or value.startswith(tempfile.gettempdir())
+                self.unsteady.update([name] if not is_own and differs(name, value) else ())
 
     def _note_read(self, name: str, is_listed: bool) -> None:
         if name in self._written or name in self._read or not (user := _user()):

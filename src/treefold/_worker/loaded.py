@@ -144,6 +144,9 @@ class LoadedJob(Originals):
             note_place(error, "setup")
             raise
 
+    def differs_from_others(self, variable: str, value: str) -> bool:
+        return bool(self._ask("left_variable", variable, value)[0])
+
     @property
     def is_starting(self) -> bool:
         """Later parts may load in any of `fn`'s threads."""

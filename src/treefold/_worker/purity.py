@@ -81,6 +81,7 @@ class Guard:
             before, self._mapped = self._mapped, ranges.union(self._mapped, [span])
             values: dict[Span, Any] = self.job.with_items(span, page, fold)
             self._mapped = ranges.union(before, values)
+            self._variables.compare_with_others(self.job.differs_from_others)
             if writes := self._look(generators.unseeded_draws()):
                 may_be_listed = any(_can_be_listed(*each) for each in writes)
                 raise _refusal(writes, may_be_listed and self._repeats(values, page))
