@@ -171,6 +171,25 @@ WRITES = {
         "`<lambda>` has cached",
         None,
     ),
+    "archive that workers share": (
+        "import tarfile\nout = functools.cache(lambda: tarfile.open('out.tar', 'w'))\n"
+        "fn = lambda i: out().addfile(tarfile.TarInfo(str(i))) or i",
+        "`<lambda>` has cached",
+        None,
+    ),
+    "position in an archive": (
+        "import tarfile\nwith tarfile.open('shots.tar', 'w') as made:\n"
+        "    for i in range(999):\n        made.addfile(tarfile.TarInfo(str(i)))\n"
+        "shots = functools.cache(lambda: tarfile.open('shots.tar'))\nfn = lambda i: int(shots().next().name)",
+        "`<lambda>` has cached",
+        None,
+    ),
+    "image that loads later": (
+        "# needs: astropy\nfrom astropy.io import fits\nfits.writeto('flat.fits', np.ones(4), overwrite=True)\n"
+        "flat = functools.cache(lambda: fits.open('flat.fits'))\nfn = lambda i: flat()[0].data.fill(2) or i",
+        "`<lambda>` has cached",
+        None,
+    ),
     "environment variable": (
         "def fn(i):\n    os.environ['LAST_SHOT'], last = str(i), os.getenv('LAST_SHOT', '0')\n    return int(last)",
         "`LAST_SHOT` as an earlier item left it.*put the old value back",

@@ -1,6 +1,10 @@
 """Libraries' objects that a read changes in ways that the names of their fields do not show. See `Library.lazy`."""
 
 import functools
+import io
+import os
+import re
+import zlib
 from typing import Any
 
 import numpy as np
@@ -14,13 +18,19 @@ def never_written(_: Any) -> WhatCounts:
 
 def archive_on_disk(archive: Any) -> WhatCounts | None:
     """A zip, tar or wave file keeps an index of what it has read or written. One in memory is the program's state."""
-    if type(archive).__module__ not in ("zipfile", "tarfile", "wave"):
+    if (library := type(archive).__module__) not in ("zipfile", "tarfile", "wave"):
         return None
     file = next(filter(None, (getattr(archive, name, None) for name in ("fp", "fileobj", "_file"))), archive)
     try:
-        file.fileno()
-    except (OSError, ValueError):
+        path = os.readlink(f"/proc/self/fd/{file.fileno()}")
+    except (AttributeError, OSError, ValueError):
         return None
+    if getattr(archive, "mode", "w") != "r":  # Workers that share a path would overwrite each other's members.
+        is_own = re.search(rf"(?<!\d){os.getpid()}(?!\d)", path)
+        return never_written(archive) if is_own else None
+    if library == "tarfile":  # `next` goes on from where it was. A look-up by name reads the whole index.
+        start = archive.offset, archive.firstmember
+        return lambda: archive._loaded or (archive.offset, archive.firstmember) == start
     return never_written(archive)
 
 
@@ -28,8 +38,32 @@ def units_of_a_fits_file(units: Any) -> WhatCounts | None:
     """An open one reads its units, parses their headers and loads their data as they are asked for."""
     if not units._file or units._file.closed:
         return None
-    loaded = [each for each in units if each._data_loaded]
-    return lambda: ([repr([*each.header.items()]) for each in units], [each.data for each in loaded])
+    loaded = {index: each for index, each in enumerate(units) if each._data_loaded}
+
+    @functools.cache
+    def stored(index: int) -> int:
+        try:
+            source = io.BytesIO(file.getvalue()) if isinstance(file := units._file._file, io.BytesIO) else None
+            with type(units).fromfile(source or units._file.name, "readonly", **units._open_kwargs) as fresh:
+                return _checksum(fresh[index].data)
+        except (OSError, LookupError, TypeError, ValueError):  # It cannot be opened again, so only later changes show.
+            return _checksum(units[index].data)
+
+    def what_counts() -> object:
+        later = [index for index, each in enumerate(units) if each._data_loaded and index not in loaded]
+        changed = [index for index in later if _checksum(units[index].data) != stored(index)]
+        return [repr([*each.header.items()]) for each in units], [each.data for each in loaded.values()], changed
+
+    return what_counts
+
+
+def _checksum(data: Any) -> int:
+    """A FITS table keeps its converted columns apart from its bytes, so each is asked for."""
+    if (values := np.asarray(() if data is None else data)).dtype.names:
+        return hash(tuple(_checksum(data.field(index)) for index in range(len(values.dtype.names))))
+    if values.dtype.hasobject:
+        return hash(tuple(map(_checksum, values.flat)))
+    return zlib.crc32(values.ravel().view(np.uint8).data)
 
 
 def decimal_settings(context: Any) -> WhatCounts:
