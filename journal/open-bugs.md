@@ -33,6 +33,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. It [travels](bugs/type-passed-over-a-large-global.md) only if that function names its class, and not after `submit`. | To send it for any `type` would slow a job that lists its numeric settings. |
 | `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
 | `cache_fill_draws_in_a_kernel` | numba's generators are watched by compiled code, which [knows nothing of fills](bugs/cache-fill-moved-a-seeded-items-draws.md). | Give a fill its own item number, and put the item's back if nothing was drawn. |
+| `entry_that_no_item_shares_is_refused` | A worker sees fills and not hits, so it cannot tell `f"shot{i}"` from `i % 3`, nor know that a list has no item twice. | Weighed, not built: the caller could compare workers' keys, and a worker count its hits. [To allow them all](bugs/seeded-items-cache-was-refused.md) gives wrong answers. |
+| `unused_or_constant_variable_is_refused` | Nothing shows which variables a program reads. A worker may merge without having mapped, and `op` would then lack the variable. | None for programs. For `op`, send what items leave to the other workers. |
+| `cache_fills_are_slow` | Each fill reads a seeded generator's whole state twice. Each mutable value of cachetools is marked. | Not tried: count the draws of `random`, and mark only values that outlive their item. |
 | `patch_is_refused_for_a_shared_name` | Nothing can stand in for a ufunc, so its name in the job's code counts as a use. | Leave out a name whose every mention follows another module's. Not tried. |
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
 | `drained_tar_is_read_again` | `next()` up to the end leaves the state that [a look-up by name](bugs/cached-archive-lost-members.md) leaves. | Wrap the object's `next`, and count the calls from outside `tarfile`. Not tried. |

@@ -1,6 +1,6 @@
 """Each worker's first item fills a cache, so a fill that draws must reach neither the value nor that item's draws."""
 
-from program_tables import table
+from program_tables import Program, table
 
 import treefold
 
@@ -21,6 +21,10 @@ NET = "weights = np.random.rand(3); weights[:] = 1; return weights"
 OWN_SEED = "np.random.seed(7); return np.random.rand(3)"
 SEEDED = "np.random.seed(i); "
 DRAWS_AFTER = "return [holder.made().sum() + np.random.rand()]"
+READS = "return [*holder.made]"
+INNER = "@functools.cache\ndef inner(key): return np.random.rand(3)\n"
+SEEDS_INNER = "np.random.seed(7); return [*inner(-1), *inner(-2)]"
+OWN_ENTRY = "return [holder.made(i) + np.random.rand()]"
 REFUSED = {
     "keeps a number": program("return np.random.rand()", SEEDED + "return [holder.made()]"),
     "keeps an array": program("return np.random.rand(3)", SEEDED + "return [*holder.made()]"),
@@ -33,6 +37,11 @@ REFUSED = {
     "moves the item's draws": program(NET, SEEDED + DRAWS_AFTER),
     "seeds over the item's seed": program(OWN_SEED, SEEDED + DRAWS_AFTER),
     "property": program(NET, SEEDED + DRAWS_AFTER.replace("made()", "made"), "cached_property"),
+    "property that keeps an array": program("return np.random.rand(3)", SEEDED + READS, "cached_property"),
+    "keeps what another cache drew": program("return [*inner(-1)]", SEEDED + "return holder.made()[:]") + INNER,
+    "property that keeps what a cache drew": program("return [*inner(-1)]", SEEDED + READS, "cached_property") + INNER,
+    "entries that seed share another": program("return np.random.rand(3)", "return [*outer(i % 2 + 99)]")
+    + "@functools.cache\ndef outer(key): np.random.seed(key); return holder.made()",
 }
 RIGHT = {
     "draws nothing": program("return np.ones(3)", SEEDED + DRAWS_AFTER),
@@ -44,6 +53,12 @@ RIGHT = {
     ),
     "another generator": program("random.seed(7); return np.full(3, random.random())", SEEDED + DRAWS_AFTER),
     "an entry for each item": program("return np.random.rand()", SEEDED + "return [holder.made(i)]"),
+    "a draw after the item's entry": program("return np.random.rand()", SEEDED + OWN_ENTRY),
+    "the item's entry seeds": program("np.random.seed(key); return np.random.rand()", OWN_ENTRY),
+    "property that keeps nothing": program(NET, SEEDED + READS, "cached_property"),
+    "calls a cache that keeps nothing": program("return [*inner()]", SEEDED + "return holder.made()[:]")
+    + f"@functools.cache\ndef inner(): {NET}",
+    "seeds and calls another": INNER + f"@functools.cache\ndef outer(): {SEEDS_INNER}\nfn = lambda i: outer()[:]",
     "filled before the job": program(NET, SEEDED + DRAWS_AFTER) + "holder.made()",
 }
 NETWORK = """
@@ -60,6 +75,17 @@ def fn(i):
     noise = torch.randn(2)
     return [net()(noise).item()]
 """
+RECURRENT = """
+# needs: torch
+import torch
+@functools.cache
+def net():
+    return torch.nn.GRU(2, 1).requires_grad_(False).apply(lambda made: [each.fill_(1) for each in made.parameters()])
+def fn(i):
+    torch.manual_seed(i)
+    noise = torch.randn(1, 2)
+    return [net()(noise)[0].item()]
+"""
 
 
 @table(REFUSED)
@@ -72,6 +98,11 @@ def test_any_other_gives_the_loops_answer(check, program):
     check.same(program)
 
 
-@table({"network": NETWORK})
+def test_a_draw_after_the_entry_of_an_item_that_comes_twice_is_refused(check):
+    text = RIGHT["a draw after the item's entry"] + "items = [0, 1, 2] * 4"
+    check.refused(Program(text), treefold.ImpureFunction, "Filling the cache of `made`")
+
+
+@table({"network": NETWORK, "recurrent": RECURRENT})
 def test_a_network_whose_weights_are_loaded_keeps_no_draw(script, program):
     script(program)

@@ -269,6 +269,10 @@ UNSTEADY = {
     "one item": "if i == 0: os.environ['SHOT'] = '1'\n    os.getenv('SHOT')",
     "program": "os.system('true'); os.environ['SHOT'] = str(i)",
     "copy": "os.environ.copy(); os.environ['SHOT'] = str(i)",
+    "look that does more": "if os.getenv('SHOT') != str(i): os.environ['SHOT'] = str(i); i += 1",
+    "look at another value": "if os.getenv('SHOT') != str(i - 1): os.environ['SHOT'] = str(i)",
+    "beside a guard": "os.environ.setdefault('DONE', '1')\n    if i == 0: os.environ['SHOT'] = '1'\n"
+    "    os.getenv('SHOT')",
     "pop": "last = os.environ.pop('SHOT', ''); os.environ['SHOT'] = str(i)",
 }
 
@@ -293,11 +297,41 @@ def test_the_defaults_of_workers_that_map_one_item_each_are_compared(tmp_path, d
         assert cluster.map_reduce(fn, operator.add, range(2)) == 2
 
 
+@pytest.mark.parametrize("name", ["DONE", "SHOT", "PATH"])
+def test_what_a_guarded_block_takes_from_its_item_is_compared(tmp_path, name):
+    def fn(i):
+        (tmp_path / str(i)).touch()
+        while len(os.listdir(tmp_path)) < 2:
+            time.sleep(0.01)
+        if "DONE" not in os.environ:
+            os.environ.update({"DONE": "yes", name: f"{os.environ['PATH']}:{i}"})
+        return i
+
+    with treefold.Cluster.local(nodes=1, workers=2) as cluster, pytest.raises(treefold.ImpureFunction, match=name):
+        cluster.map_reduce(fn, operator.add, range(2))
+
+
+def test_a_guarded_block_runs_once_in_a_worker(clusters, tmp_path):
+    def fn(i):
+        if "PICKS" not in os.environ:
+            (tmp_path / "picks").write_text("")
+            os.environ["PICKS"] = str(tmp_path / "picks")
+        with open(os.environ["PICKS"], "a") as file:
+            return file.write(str(i))
+
+    assert clusters(LAYOUTS[0]).map_reduce(fn, operator.add, range(8)) == 8
+    assert (tmp_path / "picks").read_text() == "01234567"
+
+
 STEADY = {
     "constant": "os.environ['SHOT'] = '7'",
     "default": "os.environ.setdefault('SHOT', '7')",
     "computed default": "os.environ.setdefault('SHOT', str(3 + 4))",
     "guard": "if '7' not in os.getenv('SHOT', ''): os.environ['SHOT'] = os.getenv('SHOT', '') + '7'",
+    "two under one guard": "if 'DONE' not in os.environ: os.environ.update(DONE='1', SHOT='7')",
+    "computed under a guard": "if 'DONE' not in os.environ: os.environ.update(DONE='1', SHOT=str(3 + 4))",
+    "set or deleted": "if i % 2: os.environ['SHOT'] = '7'\n    elif 'SHOT' in os.environ: del os.environ['SHOT']",
+    "set if it differs": "if os.environ.get('SHOT') != str(i // 3): os.environ['SHOT'] = str(i // 3)",
     "set first": "os.environ['SHOT'] = str(i)",
     "set or removed": "os.environ.pop('SHOT', None)\n    if i % 2: os.environ['SHOT'] = '7'",
 }

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import secrets
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from treefold._libraries.row import Recipe
@@ -24,7 +24,7 @@ _listened_to: weakref.WeakSet[Any] = weakref.WeakSet()
 _tokens: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
 
-def filling(cache: str, arguments: Iterable[Any] = ()) -> Any:
+def filling(cache: str, arguments: Sequence[Any]) -> Any:
     """A worker replaces it. See `_worker/generators`."""
     return contextlib.nullcontext(lambda *_: None)
 

@@ -60,8 +60,9 @@ class CachedValues:
         if not (names := self._lazy.unfilled(owner)):
             return get()
         before = dict(attributes(owner))
-        with generators.filling(f"{type(owner).__name__}.{min(names)}"):
+        with generators.filling(f"{type(owner).__name__}.{min(names)}", [owner]) as examine:
             result = get()
+            examine(result, functools.partial(_computed_again, owner, before, get))
         now = attributes(owner)
         for name in names:
             value, key = now.get(name, self), (id(owner), name)
@@ -102,6 +103,19 @@ class CachedValues:
     def _check(self, entry: _Entry | None) -> None:
         if entry and entry.name not in self._changed and self._mark(entry.value, False) != entry.mark:
             self._changed.add(entry.name)
+
+
+def _computed_again(owner: Any, before: dict[str, Any], get: Callable[[], Any]) -> Any:
+    """A property's value, as if it had not been read. The object keeps its first one. It raises if it cannot."""
+    held, current = vars(owner), CachedValues.current
+    if not (added := {name: held.pop(name) for name in [*held] if name not in before}):
+        raise LookupError("The property keeps its value elsewhere.")
+    CachedValues.current = None
+    try:
+        return get()
+    finally:
+        CachedValues.current = current
+        held.update(added)
 
 
 class _Filling:

@@ -8,7 +8,7 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -124,8 +124,10 @@ def is_counting() -> bool:
     return getattr(_counting, "is_on", False)
 
 
-def begin_task() -> None:
-    _counting.is_on, _counting.item = True, None
+def begin_task(*, are_distinct: bool = False) -> None:
+    """`are_distinct` says that no two of the job's items are equal."""
+    _counting.is_on, _counting.item, _counting.are_distinct = True, None, are_distinct
+    _counting.excusable, _counting.is_in_a_sole_entry = [], False
     moving_fills.clear()
     _seeded.clear()
     for each in _generators.values():
@@ -161,30 +163,38 @@ def not_counted() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def filling(cache: str, arguments: Iterable[Any] = ()) -> Iterator[Callable[[Any, Callable[[], Any]], None]]:
+def filling(cache: str, arguments: Sequence[Any]) -> Iterator[Callable[[Any, Callable[[], Any]], None]]:
     """The schedule decides which item fills a cache. So no seed serves across a fill that draws, in either direction.
 
     An entry for the item itself may use the item's seed. So may one that keeps nothing of its draws, as a network
     whose weights are then loaded: to show that, give the function that is yielded the value and what computes it.
+    Seeds do serve across an entry that no other item can ask for, and one that a cache with no arguments has seeded.
     """
-    if not is_counting():
-        yield lambda *_: None
+    is_the_items = is_counting() and _counting.item in map(id, arguments)
+    if not is_counting() or (is_the_items and _counting.are_distinct) or (_counting.is_in_a_sole_entry and _seeded):
+        with _inside_another_fill() as report:
+            yield report
         return
     before = {each: (each.state, each.read()) for each in _seeded}
     innocent = [each for each in before if not each.was_used]
-    if before and _counting.item not in map(id, arguments):
+    if before and not is_the_items:
         _seeded.clear()
         for each, (_, at_entry) in before.items():
             each.state = at_entry
 
     def examine(value: Any, compute: Callable[[], Any]) -> None:
-        if (drawn := [each for each in innocent if each.look()]) and _is_the_same_for_any_seed(value, compute, drawn):
+        report(value, compute)
+        if (drawn := [each for each in excusable if each.look()]) and _is_the_same_for_any_seed(value, compute, drawn):
             for each in drawn:
                 each.was_used, each.state = False, each.read()
 
+    outer, excusable = (_counting.excusable, _counting.is_in_a_sole_entry), innocent.copy()
     try:
-        yield examine
+        with _inside_another_fill() as report:
+            _counting.excusable, _counting.is_in_a_sole_entry = outer[0] or excusable, not arguments
+            yield examine
     finally:
+        _counting.excusable, _counting.is_in_a_sole_entry = outer
         for each in {*before, *_seeded}:
             now = each.read()
             if each in before and now == before[each][1]:
@@ -198,11 +208,30 @@ def filling(cache: str, arguments: Iterable[Any] = ()) -> Iterator[Callable[[Any
                 moving_fills.add(cache)
 
 
+@contextlib.contextmanager
+def _inside_another_fill() -> Iterator[Callable[[Any, Callable[[], Any]], None]]:
+    """A trial of the outer fill would find this entry made. So if this keeps a draw, no such trial excuses it."""
+    excusable = _counting.excusable if is_counting() else []
+    at_entry = {each: each.read() for each in excusable if each not in _seeded}
+
+    def report(value: Any, compute: Callable[[], Any]) -> None:
+        drawn = [each for each, state in at_entry.items() if each.read() != state and each not in _seeded]
+        if drawn and not _is_the_same_for_any_seed(value, compute, drawn):
+            excusable[:] = [each for each in excusable if each not in drawn]
+
+    yield report
+
+
+def _digest_of(value: Any) -> bytes:
+    """Equal strings count as one. The first network of a kind shares its weights' names with Python's own table."""
+    return Snapshot(value, leave_out=lambda each: hash(each) if type(each) is str else None).digest()
+
+
 def _is_the_same_for_any_seed(value: Any, compute: Callable[[], Any], drawn: list[_Generator]) -> bool:
     """A number or a name may come again by chance, so it is not tried."""
     if is_immutable(value):
         return False
-    digest, deadline = Snapshot(value).digest(), time.monotonic() + _TRIALS_S
+    digest, deadline = _digest_of(value), time.monotonic() + _TRIALS_S
     for count in range(1, _MOST_TRIALS + 1):
         with contextlib.ExitStack() as stack:
             stack.enter_context(not_counted())
@@ -210,7 +239,7 @@ def _is_the_same_for_any_seed(value: Any, compute: Callable[[], Any], drawn: lis
                 stack.enter_context(each.kept())
                 each.seed(secrets.randbits(32))
             try:
-                if Snapshot(compute()).digest() != digest:
+                if _digest_of(compute()) != digest:
                     return False
             except Exception:
                 return False

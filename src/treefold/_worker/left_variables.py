@@ -14,7 +14,7 @@ from treefold._worker.environ import is_a_set_up, reads, undo_writes, value_of
 
 _STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "os.fork", "os.forkpty"})
 _GUARD_IS_TRIED_AFTER = 2
-"""So many items have then shown whether one builds on another's value."""
+"""So many items have then shown whether one builds on another's value. Only a guard with no other effect is tried."""
 
 
 class LeftVariables:
@@ -31,8 +31,13 @@ class LeftVariables:
         self._varying: set[str] = set()
         self._inherited: set[str] = set()
         """Some step has read them before it set them."""
-        self._guarded: dict[str, int] = {}
-        """Those that were first set after a look at them, with the number of steps that have used them."""
+        self._guarded: set[str] = set()
+        """Those that were first set after a look at them, or in a block that a look at one of them decided on."""
+        self._to_try: dict[str, int] = {}
+        """With the number of steps that have used them."""
+        self._looks: dict[str, Asker] = {}
+        self._blocks: dict[str, set[str]] = {}
+        """The running step's first looks, and what it has written under each."""
         self._read: set[str] = set()
         self._written: dict[str, bool] = {}
         """These two are the running step's. With each write: whether its value is spelled out in the code."""
@@ -74,7 +79,9 @@ class LeftVariables:
         """A worker that maps one item cannot see that items leave different values. A name of its own is no fault."""
         for name in sorted(self._inherited & self._computed - self._compared):
             self._compared.add(name)
-            if self._before.get(name, "") is None and (value := self._first[name]) is not None:
+            value, before = self._first[name], self._before.get(name) or ""
+            if name in self._before and value is not None and before in value:
+                value = value.replace(before, "")
                 is_own = str(os.getpid()) in value or value.startswith(tempfile.gettempdir())
                 self.unsteady.update([name] if not is_own and differs(name, value) else ())
 
@@ -84,10 +91,12 @@ class LeftVariables:
         if is_listed:
             self._note_start([name])
         elif not is_a_set_up():
-            if user.called == "pop" and user.drops_the_result():
+            if (user.called == "pop" and user.drops_the_result()) or user.only_decides_to_set(name):
                 self._written[name] = True
             else:
                 self._read.add(name)
+                if name not in self._before:
+                    self._looks[name] = user
 
     def _note_start(self, names: Iterable[str] | None = None) -> None:
         """A program, or a copy of the environment, may use any variable."""
@@ -97,16 +106,24 @@ class LeftVariables:
 
     def _note_write(self, name: str, value: object) -> None:
         self._written[name] = bool((user := _user()) and user.spells_out(value))
+        for guard, look in self._looks.items() if name not in self._before else ():
+            if look.is_in_its_block():
+                self._blocks.setdefault(guard, set()).add(name)
 
     def _end_step(self) -> None:
         (read, self._read), (written, self._written) = (self._read, set()), (self._written, {})
+        (looks, self._looks), (blocks, self._blocks) = (self._looks, {}), (self._blocks, {})
         now = {name: value_of(name) for name in {*read, *written}}
         if new := {name: now[name] for name in written if name in reads.replaced and name not in self._before}:
             undo_writes(new)
             self._before |= {name: value_of(name) for name in new if value_of(name) != new[name]}
             swap_variables(new)
-            self._guarded |= {name: 0 for name in new if name in read and name in self._before}
             self._computed |= {name for name in new if not written[name]}
+            guards = new.keys() & read & self._before.keys()
+            read |= {name for guard in guards for name in blocks.get(guard, ())}
+            self._guarded |= new.keys() & read & self._before.keys()
+            tried = guards & self._computed & looks.keys()
+            self._to_try |= {name: 0 for name in tried if looks[name].guards_only_a_write()}
             _watch_starts()
         self._inherited |= read
         self._varying |= {name for name, value in now.items() if self._first.setdefault(name, value) != value}
@@ -114,9 +131,9 @@ class LeftVariables:
             is_anothers = name not in written and name not in self._guarded and now[name] != self._before[name]
             if is_anothers or (name in self._varying and name in self._inherited):
                 self.unsteady.add(name)
-            if name in self._guarded and name in self._computed:
-                self._guarded[name] += 1
-                if self._guarded[name] == _GUARD_IS_TRIED_AFTER:  # The next item shows what it would have set.
+            if name in self._to_try:
+                self._to_try[name] += 1
+                if self._to_try[name] == _GUARD_IS_TRIED_AFTER:  # The next item shows what it would have set.
                     swap_variables({name: self._before[name]})
 
 

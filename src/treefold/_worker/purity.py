@@ -66,7 +66,7 @@ class Guard:
 
         def fold(items: Sequence[Any]) -> dict[Span, Any]:
             self._watch.before_first_item()
-            generators.begin_task()
+            generators.begin_task(are_distinct=type(items) is range)
             digits = precisions(settings := self.job.manifest.settings)
             with refusing_patches(self.job), self._variables.in_force():
                 values: dict[Span, Any] = self.job.folder.fold_until_stopped(items, span[0], observers, hold)
@@ -111,8 +111,8 @@ class Guard:
         if unsteady := self._variables.unsteady:
             raise ImpureFunction(
                 f"fn or op reads, or starts a program with, {quoted(sorted(unsteady))} as an earlier item left it in "
-                "os.environ, and not every item leaves the same value. Set it before the job or at the start of each "
-                "item, give it to a program as env=, or put the old value back. "
+                "os.environ, so what it finds depends on the items that its worker has run. Set it before the job or, "
+                "for fn, at the start of each item, give it to a program as env=, or put the old value back. "
                 "Only if no item needs what another wrote, list os.environ in scratch=."
             )
         writes = [*self._watch.look().items(), *((name, Write.DRAW) for name in draws if self.job.manifest.check_fn)]
@@ -146,9 +146,9 @@ def _refusal(writes: list[tuple[str, Write]], offers_scratch: bool) -> ImpureFun
     sentences += [remedy for how, remedy in _REMEDIES.items() if any(how is each for _, each in writes)]
     if generators.moving_fills and any(name.startswith(generators.GLOBAL) for name in drawn):
         sentences.append(
-            f"Filling the cache of {quoted(sorted(generators.moving_fills))} draws or seeds too, and only the first "
-            "item of each worker does that. Fill it before the job. Or let it seed for itself, and seed from the item "
-            "after you have called it."
+            f"Filling the cache of {quoted(sorted(generators.moving_fills))} draws or seeds too, and an item that "
+            "finds the entry made does not. Fill it before the job. Or give it a generator of its own, as "
+            "`np.random.default_rng(seed)`."
         )
     if offers_scratch:
         sentences.append(
