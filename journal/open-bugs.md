@@ -39,5 +39,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `patch_is_refused_for_a_shared_name` | Nothing can stand in for a ufunc, so its name in the job's code counts as a use. | Leave out a name whose every mention follows another module's. Not tried. |
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
 | `drained_tar_is_read_again` | `next()` up to the end leaves the state that [a look-up by name](bugs/cached-archive-lost-members.md) leaves. | Wrap the object's `next`, and count the calls from outside `tarfile`. Not tried. |
+| `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |

@@ -94,6 +94,22 @@ MEMBERS = {
         """,
         "fn = lambda i: [physics.Run(name='a').gain, physics.Shot('x').axis]\nfn(0)",
     ),
+    "limits that differ by order or time": program(
+        """
+        # needs: pydantic attrs
+        import attrs, datetime, pydantic, random
+        KINDS, AXES = "|".join(random.Random().sample("abcdefghijkl", 12)), ["x"]
+        class Run(pydantic.BaseModel):
+            kind: str = pydantic.Field(pattern=f"^(?:{KINDS})$")
+            fired: datetime.datetime = pydantic.Field(le=datetime.datetime.now())
+        @attrs.define
+        class Shot:
+            kind: str = attrs.field(validator=attrs.validators.matches_re(KINDS))
+            axis: str = attrs.field(validator=attrs.validators.in_(AXES))
+        """,
+        "physics.AXES.append('z')\n"
+        "fn = lambda i: [physics.Run(kind='a', fired='2020-01-01T00:00').kind, physics.Shot('b', 'x').kind]",
+    ),
     "default of a pydantic model": program(
         """
         # needs: pydantic
@@ -220,6 +236,7 @@ SHAPES = {
     ),
     "limit": (f"{MODEL}    order: int = pydantic.Field(le=config.ORDER)", "limits"),
     "nested limit": (f"{MODEL}    orders: list[pydantic.conint(le=config.ORDER)] | None", "limits"),
+    "pattern": (f"{MODEL}    axis: str = pydantic.Field(pattern='x|%d' % config.ORDER)", "limits"),
     "choice": (f"{MODEL}    axis: typing.Literal[config.AXES[0]]", "limits"),
     "limit of attrs": (
         "# needs: attrs\nimport attrs\n@attrs.define\n"
