@@ -1,5 +1,11 @@
 """Each worker's first item fills a cache, so a fill that draws must reach neither the value nor that item's draws."""
 
+import functools
+import operator
+import os
+
+import numpy as np
+import pytest
 from program_tables import Program, table
 
 import treefold
@@ -106,3 +112,13 @@ def test_a_draw_after_the_entry_of_an_item_that_comes_twice_is_refused(check):
 @table({"network": NETWORK, "recurrent": RECURRENT})
 def test_a_network_whose_weights_are_loaded_keeps_no_draw(script, program):
     script(program)
+
+
+def test_a_fill_that_keeps_its_draws_in_a_file_is_refused(tmp_path):
+    @functools.cache
+    def made():
+        np.save(path := tmp_path / f"{os.getpid()}.npy", np.random.rand(3))
+        return [path]
+
+    with treefold.Cluster.local(workers=2) as cluster, pytest.raises(treefold.ImpureFunction, match="cache of `made`"):
+        cluster.map_reduce(lambda i: np.random.seed(i) or np.load(made()[0]), operator.add, range(6))

@@ -264,8 +264,6 @@ def test_a_variable_that_an_earlier_job_has_left_is_not_the_old_value(clusters):
 
 UNSTEADY = {
     "count": "os.environ['SHOT'] = os.getenv('SHOT', '') + 'x'",
-    "default": "os.environ.setdefault('SHOT', str(i))",
-    "guard": "if 'SHOT' not in os.environ: os.environ['SHOT'] = str(i)",
     "one item": "if i == 0: os.environ['SHOT'] = '1'\n    os.getenv('SHOT')",
     "program": "os.system('true'); os.environ['SHOT'] = str(i)",
     "copy": "os.environ.copy(); os.environ['SHOT'] = str(i)",
@@ -332,6 +330,7 @@ STEADY = {
     "computed under a guard": "if 'DONE' not in os.environ: os.environ.update(DONE='1', SHOT=str(3 + 4))",
     "set or deleted": "if i % 2: os.environ['SHOT'] = '7'\n    elif 'SHOT' in os.environ: del os.environ['SHOT']",
     "set if it differs": "if os.environ.get('SHOT') != str(i // 3): os.environ['SHOT'] = str(i // 3)",
+    "work folder": "import tempfile; os.environ.setdefault('WORK', tempfile.mkdtemp())",
     "set first": "os.environ['SHOT'] = str(i)",
     "set or removed": "os.environ.pop('SHOT', None)\n    if i % 2: os.environ['SHOT'] = '7'",
 }

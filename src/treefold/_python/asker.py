@@ -41,13 +41,6 @@ class Asker(NamedTuple):
         is_the_variable = rest in (["os", "environ", name], ["environ", name])
         return is_the_variable and body[: len(value)] == value and body[-1][0] == write
 
-    def guards_only_a_write(self) -> bool:
-        """It is at `setdefault`, or at the test of an `if` that assigns one entry and calls nothing but `str`."""
-        body = _if_at(self.code, self.step).body
-        calls = sum(step.startswith("CALL") for step, _ in body) - body.count(("LOAD_GLOBAL", "str"))
-        stores = [step for step, _ in body if step.startswith(("STORE", "DELETE"))]
-        return self.called == "setdefault" or (not calls and stores == ["STORE_SUBSCR"])
-
     def is_in_its_block(self) -> bool:
         """Whether this thread now runs the block of the `if` whose test it was at."""
         offsets = _if_at(self.code, self.step).offsets

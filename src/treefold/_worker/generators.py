@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.row import CompiledGenerators, GlobalGenerator
+from treefold._ops.file_writes import refusing_writes
 from treefold._pack.snapshot import Snapshot
 from treefold._python.objects import is_immutable
 
@@ -239,7 +240,9 @@ def _is_the_same_for_any_seed(value: Any, compute: Callable[[], Any], drawn: lis
                 stack.enter_context(each.kept())
                 each.seed(secrets.randbits(32))
             try:
-                if _digest_of(compute()) != digest:
+                with refusing_writes(None, None):  # A file may keep the draws, and must not be written again.
+                    again = compute()
+                if _digest_of(again) != digest:
                     return False
             except Exception:
                 return False

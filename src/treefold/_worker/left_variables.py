@@ -13,8 +13,6 @@ from treefold._python.contexts import around_users_code
 from treefold._worker.environ import is_a_set_up, reads, undo_writes, value_of
 
 _STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "os.fork", "os.forkpty"})
-_GUARD_IS_TRIED_AFTER = 2
-"""So many items have then shown whether one builds on another's value. Only a guard with no other effect is tried."""
 
 
 class LeftVariables:
@@ -33,8 +31,6 @@ class LeftVariables:
         """Some step has read them before it set them."""
         self._guarded: set[str] = set()
         """Those that were first set after a look at them, or in a block that a look at one of them decided on."""
-        self._to_try: dict[str, int] = {}
-        """With the number of steps that have used them."""
         self._looks: dict[str, Asker] = {}
         self._blocks: dict[str, set[str]] = {}
         """The running step's first looks, and what it has written under each."""
@@ -112,7 +108,7 @@ class LeftVariables:
 
     def _end_step(self) -> None:
         (read, self._read), (written, self._written) = (self._read, set()), (self._written, {})
-        (looks, self._looks), (blocks, self._blocks) = (self._looks, {}), (self._blocks, {})
+        blocks, self._blocks, self._looks = self._blocks, {}, {}
         now = {name: value_of(name) for name in {*read, *written}}
         if new := {name: now[name] for name in written if name in reads.replaced and name not in self._before}:
             undo_writes(new)
@@ -122,8 +118,6 @@ class LeftVariables:
             guards = new.keys() & read & self._before.keys()
             read |= {name for guard in guards for name in blocks.get(guard, ())}
             self._guarded |= new.keys() & read & self._before.keys()
-            tried = guards & self._computed & looks.keys()
-            self._to_try |= {name: 0 for name in tried if looks[name].guards_only_a_write()}
             _watch_starts()
         self._inherited |= read
         self._varying |= {name for name, value in now.items() if self._first.setdefault(name, value) != value}
@@ -131,10 +125,6 @@ class LeftVariables:
             is_anothers = name not in written and name not in self._guarded and now[name] != self._before[name]
             if is_anothers or (name in self._varying and name in self._inherited):
                 self.unsteady.add(name)
-            if name in self._to_try:
-                self._to_try[name] += 1
-                if self._to_try[name] == _GUARD_IS_TRIED_AFTER:  # The next item shows what it would have set.
-                    swap_variables({name: self._before[name]})
 
 
 class _Starts:
