@@ -1,13 +1,17 @@
 """What `fn` leaves open is closed before the call returns, as a loop's would be before its script ends."""
 
+import asyncio
 import atexit
+import concurrent.futures
 import contextlib
 import ctypes
 import functools
 import gzip
 import importlib
+import inspect
 import io
 import logging.handlers
+import multiprocessing
 import operator
 import os
 import secrets
@@ -16,6 +20,7 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import tarfile
 import tempfile
 import time
 import zipfile
@@ -461,6 +466,9 @@ def own_plain(folder, kind):
     if kind == "log":
         handler = logging.FileHandler(path, "w")
         return lambda text: handler.emit(logging.makeLogRecord({"msg": text.decode()}))
+    if kind == "FortranFile":  # Each record is on the disk at once.
+        records = importlib.import_module("scipy.io").FortranFile(f"{folder}/../records {os.getpid()}", "w")
+        return lambda text: (records.write_record(np.int32([1])), own_plain(folder, "open")(text))
     if kind == "dup":
         with open(path, "ab") as file:
             return functools.partial(os.write, os.dup(file.fileno()))
@@ -495,7 +503,20 @@ def killed_once_in_the_last(write, folder):
 
 @pytest.mark.parametrize(
     "kind",
-    ["open", "bare", "dup", "wrapper", "log", "C", "unused C", "unbuffered C", "unused gzip", "server", "database"],
+    [
+        "open",
+        "bare",
+        "dup",
+        "wrapper",
+        "log",
+        "C",
+        "unused C",
+        "unbuffered C",
+        "unused gzip",
+        "server",
+        "database",
+        "FortranFile",
+    ],
 )
 def test_a_kill_costs_only_time_if_nothing_is_held_back(one_worker, folder, kind):
     fn = killed_once_in_the_last(lambda folder, item: own_plain(folder, kind)(b"%d " % item), folder)
@@ -522,7 +543,13 @@ def own_library_file(folder, library):
     return importlib.import_module("netCDF4").Dataset(path, "w", format=library).setncattr
 
 
+@functools.cache
+def own_tar(folder):
+    return tarfile.open(f"{folder}/{os.getpid()}", "w|gz")
+
+
 BUFFERED = {
+    "streamed tar": lambda folder, item: own_tar(folder).addfile(tarfile.TarInfo(str(item))),
     "wrapped later": wrap_later,
     "h5py": lambda folder, item: own_library_file(folder, "h5py")(f"shot{item}", item),
     "netCDF4": lambda folder, item: own_library_file(folder, "NETCDF4")(f"shot{item}", item),
@@ -538,7 +565,7 @@ def test_a_job_fails_if_a_finished_items_output_went_with_its_worker(one_worker,
     if kind in ("h5py", "netCDF4"):
         pytest.importorskip(kind)
     call = killed_once_in_the_last(BUFFERED[kind], folder), operator.add, range(6)
-    scratch = [own_archive, own_gzip, own_pipe, own_plain, own_wrapper, own_library_file]
+    scratch = [own_archive, own_gzip, own_pipe, own_plain, own_wrapper, own_library_file, own_tar]
     with pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item"):
         one_worker.submit(*call, scratch=scratch).result() if is_submitted else one_worker.map_reduce(
             *call, scratch=scratch
@@ -599,6 +626,77 @@ def test_the_loser_of_a_speculation_closes_its_files(tmp_path, folder, kind):
         assert {*written(folder)} == {*range(40)}
 
 
+class Batches:
+    def __init__(self, folder):
+        self.file, self.rows = open(f"{folder}/{os.getpid()}", "w"), []  # noqa: SIM115
+
+    def flush(self, wait=int):
+        rows, self.rows = self.rows, []
+        wait()
+        self.file.write("".join(rows))
+
+    def __del__(self):
+        self.flush()
+        self.file.close()
+
+
+own_batches = functools.cache(Batches)
+
+
+def until_given_up():
+    """The worker has been told to end, and has put that off, once it handles its timer's signal."""
+    wait_until(lambda: inspect.ismethod(signal.getsignal(signal.SIGALRM)))
+
+
+def in_mid_flush(folder, item, is_slow):
+    own_batches(folder).rows.append(f"{item}\n")
+    if is_slow:
+        own_batches(folder).flush(until_given_up)
+
+
+def in_a_thread(folder, item, is_slow):
+    def write():
+        own_gzip(folder).write(f"{item}\n")
+        if is_slow:
+            until_given_up()
+            own_gzip(folder).write("40\n")
+
+    with concurrent.futures.ThreadPoolExecutor(1) as threads:
+        threads.submit(write).result()
+
+
+def in_a_pool(folder, item, is_slow):
+    own_pipe(folder).write(f"{item}\n")
+    if is_slow:
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            pool.apply(time.sleep, (600,))
+
+
+def in_a_read(folder, item, is_slow):
+    own_gzip(folder).write(f"{item}\n")
+    if is_slow:
+        with open(os.pipe()[0], "rb") as pipe:
+            gzip.GzipFile(fileobj=pipe).read()
+
+
+@pytest.mark.parametrize("write", [in_mid_flush, in_a_thread, in_a_pool, in_a_read])
+def test_it_loses_nothing_wherever_it_has_stalled(tmp_path, folder, write):
+    done = functools.cache(lambda: [])
+
+    def fn(item):
+        is_slow = False
+        with contextlib.suppress(FileExistsError):
+            is_slow = len(done()) == 2 and not (tmp_path / "slow").touch(exist_ok=False)
+        time.sleep(0.1)
+        write(str(folder), item, is_slow)
+        done().append(item)
+        return item
+
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        assert cluster.map_reduce(fn, operator.add, range(40), scratch=True, speculate=True, timeout=120) == 780
+        assert {*written(folder)} == {*range(41 if write is in_a_thread else 40)}
+
+
 def test_a_node_that_is_paused_over_the_jobs_end_has_lost_nothing(tmp_path, folder):
     def write(item):
         node = psutil.Process().parent().ppid()
@@ -621,3 +719,37 @@ def test_a_node_that_is_paused_over_the_jobs_end_has_lost_nothing(tmp_path, fold
             os.kill(node, signal.SIGCONT)
         wait_until(lambda: not cluster._session.links.unfinished_output(job.id))
     assert {*written(folder)} == {*range(8)}
+
+
+def test_a_node_that_refuses_a_dial_at_the_jobs_end_has_lost_nothing(tmp_path, folder, monkeypatch):
+    """As a firewall's resets have it."""
+
+    def write(item):
+        node = psutil.Process().parent().ppid()
+        if len([*tmp_path.glob(f"done * {node}")]) == 2:
+            (tmp_path / f"third {node}").touch()
+            wait_until((tmp_path / "go").exists)
+        own_gzip(str(folder)).write(f"{item}\n")
+        (tmp_path / f"done {item} {node}").touch()
+        return item
+
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        job = cluster.submit(write, operator.add, range(8), scratch=[own_gzip])
+        wait_until(lambda: len([*tmp_path.glob("third *")]) == 2)
+        links = cluster._session.links
+        wait_until(lambda: sum(bool(each.unfinished) for each in [*links._outputs.values()]) == 2)
+        link, dial, wait, has_ended = links.connected()[-1], links._dial, links.wait_for_open_files, []
+
+        async def refuse(address):
+            if not has_ended or links._outputs[links.connected()[0].facts.node].calls:
+                raise ConnectionRefusedError
+            await asyncio.sleep(0.5)
+            return await dial(address)
+
+        monkeypatch.setattr(links, "_dial", refuse)
+        monkeypatch.setattr(links, "wait_for_open_files", lambda *given: (has_ended.append(True), wait(*given)))
+        links._loop.call_soon_threadsafe(link.wants_redial.set)
+        wait_until(lambda: link.facts.node not in links.by_node)
+        (tmp_path / "go").touch()
+        assert job.result() == 28
+        assert {*written(folder)} == {*range(8)}

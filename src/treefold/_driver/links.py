@@ -114,6 +114,8 @@ class Links:
         """What each node has last said, even if it has gone."""
         self._ended: set[NodeId] = set()
         """Those of them that are known to have gone for good."""
+        self._refused: dict[NodeId, Link] = {}
+        """Those of these that have only refused a dial, which may be a firewall's doing."""
         self._seeds, self._keys, self._listener = seeds, keys, listener
         self._owner = f"{_user()}@{socket.gethostname()}, pid {os.getpid()}".encode(errors="replace").decode()
         note_caller()
@@ -177,10 +179,11 @@ class Links:
             if (told := self._outputs.get(link.facts.node)) and call in told.unfinished:
                 return not self._is_closed and now < link.heard_at + CLOSING_S
             is_heard = not link.silent and bool(link.control or now < began + DIAL_S)
-            return call in link.open_files and is_heard and now < began + CLOSING_S
+            is_there = self.by_node.get(link.facts.node) is link
+            return call in link.open_files and is_there and is_heard and now < began + CLOSING_S
 
         while (now := time.monotonic()) < (math.inf if deadline is None else deadline) and (
-            awaited := [*filter(is_awaited, [*self.by_node.values()])]
+            awaited := [*filter(is_awaited, [*self.by_node.values(), *self._refused.values()])]
         ):
             if now > asked_at + 1:  # A node without a job says nothing unasked.
                 asked_at = now
@@ -306,6 +309,9 @@ class Links:
         self.errors[address] = error.with_traceback(None)
         self._tried.add(address)
         if isinstance(error, ConnectionRefusedError | ssl.SSLCertVerificationError | OtherVersion):
+            if isinstance(error, ConnectionRefusedError):
+                here = {node: link for node, link in self.by_node.items() if link.dialled == address}
+                self._refused |= {node: link for node, link in here.items() if self._has_unfinished_output(node)}
             self._forget_nodes_at(address, but=None)
         if is_first and self._is_out_of_reach(address):
             self._report([address])
@@ -323,6 +329,9 @@ class Links:
         self._listed_at.pop(address, None)
         self._tried.discard(address)
         return False
+
+    def _has_unfinished_output(self, node: NodeId) -> bool:
+        return node in self._outputs and bool(self._outputs[node].unfinished)
 
     def _is_out_of_reach(self, address: str) -> bool:
         """A refusal only means that the node has stopped, and its entry has yet to expire."""
@@ -361,6 +370,7 @@ class Links:
             elif isinstance(message, OpenFiles):
                 self._outputs[link.facts.node] = message
                 self._ended.discard(link.facts.node)
+                self._refused.pop(link.facts.node, None)
                 link.open_files, has_told = message.calls, True
             elif isinstance(message, Stopping):
                 self._forget_nodes_at(link.dialled, but=None)

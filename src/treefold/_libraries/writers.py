@@ -1,6 +1,9 @@
 """Which libraries write files where Python's audit events do not show it."""
 
+import contextlib
+import io
 import sys
+from typing import Any
 
 ONLY_BY_NAME = frozenset({"numpy", "scipy", "pandas", "polars", "xarray", "torch", "jax", "sklearn", "treefold"})
 """These do so only in the functions of `WRITERS`."""
@@ -21,7 +24,7 @@ SAVERS = (
     | {"write_text", "write_bytes", "to_csv", "to_json", "to_pickle"}
 )
 """Code that names one of these is taken to write output, through Python or not."""
-_BUFFERING = frozenset({"gzip", "bz2", "lzma", "compression", "zipfile", "tarfile", "lz4", "scipy.io"})
+_BUFFERING = frozenset({"gzip", "bz2", "lzma", "compression", "zipfile", "tarfile", "lz4", "scipy.io._netcdf"})
 """Their objects around one of Python's files complete it only as they are closed."""
 NATIVE_BUFFERING = frozenset({"h5py", "netCDF4", "tables", "pyarrow"})
 """So do these, with descriptors of their own."""
@@ -31,6 +34,20 @@ SIGNATURES = (b"\x89HDF", b"CDF\1", b"CDF\2", b"CDF\5")
 
 def is_buffering(module: str) -> bool:
     return any(f"{module}.".startswith(f"{each}.") for each in _BUFFERING)
+
+
+def is_a_reader(file: Any) -> bool:
+    """For an object of those libraries."""
+    with contextlib.suppress(AttributeError, OSError, ValueError):
+        return not file.writable() if isinstance(file, io.IOBase) else bool(file.mode == "r")
+    return False
+
+
+def descriptor_of_a_tar_stream(each: Any) -> int | None:
+    """With a mode such as "w|gz", `tarfile` uses none of Python's files."""
+    if type(each) is getattr(sys.modules.get("tarfile"), "_Stream", None) and not getattr(each, "closed", True):
+        return getattr(each.fileobj, "fd", None)
+    return None
 
 
 def parquet_writers_class() -> type | None:

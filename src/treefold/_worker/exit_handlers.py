@@ -41,7 +41,7 @@ def install() -> None:
         guard, name = import_guard.of_this_thread(), getattr(function, "__name__", "")
         if name == "close" and has_a_librarys_close(getattr(function, "__self__", sys)):
             closers.extend([] if arguments or options or guard else [function])
-        elif not (guard and guard.is_callers) and _is_the_users(next(callers())[0]):
+        elif not (guard and guard.is_callers) and is_the_users(next(callers())[0]):
             # Those of a module that the caller has imported are for the caller's own data.
             names, _ = reach_of(*(call := (function, *arguments, *options.values())))
             if _opens_a_file_to_write(names):
@@ -140,5 +140,5 @@ def has_a_librarys_close(obj: Any) -> bool:
     return bool(owner and is_library_module(owner.__module__))
 
 
-def _is_the_users(module: str) -> bool:
+def is_the_users(module: str) -> bool:
     return not (module.startswith("treefold.") or is_library_module(module))

@@ -3,10 +3,12 @@
 import contextlib
 import io
 import os
+import signal
+import stat
 import subprocess
 import time
 import weakref
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -60,12 +62,30 @@ class Pipeline:
                 os.dup2(nowhere.fileno(), fd)
         return not others
 
+    def end_forks(self) -> None:
+        """Those of a task that is given up. They would end with the worker, but the program waits for them."""
+        for each in self._forks():
+            with contextlib.suppress(OSError):
+                os.kill(each, signal.SIGKILL)
+
+    def _forks(self) -> list[int]:
+        """The worker's, as in a `Pool`, that keep the pipe open."""
+        own, found = Path("/proc/self/cmdline").read_bytes(), []
+        for each in _descendants(os.getpid()):
+            with contextlib.suppress(OSError):
+                if Path(f"/proc/{each}/cmdline").read_bytes() == own and any(
+                    _link(each, int(fd.name)) == f"pipe:[{self._pipe.st_ino}]" and fd.lstat().st_mode & stat.S_IWUSR
+                    for fd in Path(f"/proc/{each}/fd").iterdir()
+                ):
+                    found.append(each)
+        return found
+
     def is_cut_short(self, closed_at: float) -> bool:
         """It waits for them. An exit status tells nothing, and one that rests may only have ignored the pipe's end."""
         ends_at, worked_at = closed_at + CLOSING_S / 2, closed_at
         while self._is_running():
             if (now := time.monotonic()) > ends_at:
-                return self.is_fed() and now < worked_at + _UNFED_S
+                return self.is_fed() and (now < worked_at + _UNFED_S or bool(self._forks()))
             if any(_is_at_work(each.pid) for each in self._programs):
                 worked_at = now
             elif not self.is_fed() and now > worked_at + _UNFED_S:
@@ -97,12 +117,19 @@ def _link(process: int, fd: int) -> str:
     return ""
 
 
-def _is_at_work(process: int) -> bool:
-    """Whether it, or a program that it has started, computes or waits for a disk."""
+def _of_threads(process: int, name: str) -> Iterator[bytes]:
     with contextlib.suppress(OSError):
         for thread in Path(f"/proc/{process}/task").iterdir():
-            if (thread / "stat").read_bytes().rpartition(b")")[2].split()[0] in (b"R", b"D"):
-                return True
-            if any(map(_is_at_work, map(int, (thread / "children").read_bytes().split()))):
-                return True
-    return False
+            with contextlib.suppress(OSError):
+                yield (thread / name).read_bytes()
+
+
+def _descendants(process: int) -> list[int]:
+    children = [int(each) for text in _of_threads(process, "children") for each in text.split()]
+    return children + [each for child in children for each in _descendants(child)]
+
+
+def _is_at_work(process: int) -> bool:
+    """Whether it, or a program that it has started, computes or waits for a disk."""
+    states = (text for each in (process, *_descendants(process)) for text in _of_threads(each, "stat"))
+    return any(text.rpartition(b")")[2].split()[:1] in ([b"R"], [b"D"]) for text in states)

@@ -11,19 +11,27 @@ import stat
 import tempfile
 import time
 import weakref
+from collections.abc import Iterable
 from typing import Any, ClassVar, NamedTuple
 
 from treefold._libc import descriptors_of_c_streams
 from treefold._libraries.open_files import mappings
-from treefold._libraries.writers import NATIVE_BUFFERING, SIGNATURES, is_buffering, parquet_writers_class
+from treefold._libraries.writers import (
+    NATIVE_BUFFERING,
+    SIGNATURES,
+    descriptor_of_a_tar_stream,
+    is_a_reader,
+    is_buffering,
+    parquet_writers_class,
+)
 from treefold._ops.file_writes import reach_of
 from treefold._pack.left_behind import reopener_for
 from treefold._pack.packages import top_of
 from treefold._python import collector, finalizers
-from treefold._python.frames import callers
+from treefold._python.frames import Call, calls_of_all_threads
 from treefold._worker import exit_handlers, files
 from treefold._worker.descriptors import Descriptors, Handle, is_new, new_handles
-from treefold._worker.exit_handlers import has_a_librarys_close
+from treefold._worker.exit_handlers import has_a_librarys_close, is_the_users
 from treefold._worker.fed_programs import Pipeline, pipelines_fed_by
 
 _FLUSHED = (io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
@@ -36,6 +44,8 @@ class _Buffer(NamedTuple):
     path: str
     layers: list["weakref.ref[Any]"]
     """The objects that hold its output back, if they can tell whether they have any."""
+    names: frozenset[str] = frozenset()
+    """The attributes of the user's objects that write to it in their `__del__`."""
 
     def has_output(self) -> bool:
         layers = [each for layer in self.layers if (each := layer()) is not None]
@@ -83,17 +93,22 @@ class OpenFiles:
         if outputs := _outputs_among(new if count == self._holder_count else self._files):
             self._buffered |= _buffers_of(outputs)
 
+    def finalizers_names(self) -> set[str]:
+        return {name for each in self._buffered.values() for name in each.names}
+
     def finalize_writers(self) -> None:
         """Before the job is unloaded, since a `__del__` needs its globals."""
         if outputs := [each for each in self._buffered if each.is_open()]:
             for each in _writing_finalizers(outputs, _holders(outputs, with_libraries=False)):
                 finalizers.finalize(each)
 
-    def close(self) -> bool:
+    def close(self, *, ends_forks: bool = False) -> bool:
         """Once the job is unloaded. False if the worker has to end, since something else has kept one."""
         if self:
             collector.collect()
         released, closed_at = [self._close_files(), *map(Pipeline.close, self._pipelines)], time.monotonic()
+        for each in self._pipelines if ends_forks else ():
+            each.end_forks()
         for each in self._pipelines:
             if each.is_cut_short(closed_at):
                 OpenFiles.lost = each.output
@@ -126,9 +141,21 @@ class OpenFiles:
         return False
 
 
-def is_in_mid_write() -> bool:
-    """For a signal's handler: whether to close the files now might break one."""
-    return any(each == __name__ or is_buffering(each) or top_of(each) in NATIVE_BUFFERING for each, _ in callers())
+def is_in_mid_write(left: Iterable[OpenFiles]) -> bool:
+    """For a signal's handler: whether to close the files now might break one, or miss rows that are on their way."""
+    own, *others = threads = calls_of_all_threads()
+    if any(call.module == __name__ for call in own) or any(map(_is_in_a_writer, threads)):
+        return True
+    if any(is_the_users(call.module) for calls in others for call in calls):  # It would go on as they are closed.
+        return True
+    names = {name for each in left for name in each.finalizers_names()}
+    return any(is_the_users(call.module) and not names.isdisjoint(call.names) for call in own)
+
+
+def _is_in_a_writer(calls: list[Call]) -> bool:
+    outermost = next((call for call in calls if is_buffering(call.module)), None)
+    is_native = any(top_of(call.module) in NATIVE_BUFFERING for call in calls)
+    return is_native or bool(outermost and not is_a_reader(outermost.owner()))
 
 
 def _outputs_among(handles: list[Handle]) -> list[Handle]:
@@ -163,12 +190,13 @@ def _of_compiled_code(handles: list[Handle], holders: list[Any]) -> list[Handle]
 def _buffers_of(outputs: list[Handle]) -> dict[Handle, _Buffer]:
     holders = _holders(outputs, with_libraries=False)
     layers = [each for each in holders if _is_buffering(each)]
-    has_finalizer = bool(_writing_finalizers(outputs, holders))
-    if (layers or has_finalizer) and 1 < len(outputs) <= _MOST_TOLD_APART:
+    finalized = _writing_finalizers(outputs, holders)
+    if (layers or finalized) and 1 < len(outputs) <= _MOST_TOLD_APART:
         return {handle: buffer for each in outputs for handle, buffer in _buffers_of([each]).items()}
     outer = [each for each in holders if type(each) in _FLUSHED]
-    if has_finalizer:
-        return {each: _Buffer(_path_of(each), []) for each in outputs}
+    if finalized:
+        names = frozenset(name for each in finalized for name in object.__dir__(each) if not name.startswith("__"))
+        return {each: _Buffer(_path_of(each), [], names) for each in outputs}
     found = {each: _Buffer(_path_of(each), [*map(weakref.ref, outer + layers)]) for each in outputs if layers}
     if others := _of_compiled_code(outputs, holders):
         has_hdf5 = any("libhdf5" in path or "libnetcdf" in path for _, _, path in mappings())
@@ -203,6 +231,7 @@ def _holders(handles: list[Handle], *, with_libraries: bool = True) -> list[Any]
     return collector.closable(
         lambda each: (
             (type(each) is io.FileIO and not each.closed and each.fileno() in fds)
+            or descriptor_of_a_tar_stream(each) in fds
             or (with_libraries and reopener_for(type(each)))
         )
     )
