@@ -174,7 +174,7 @@ def plant_overspending(patch):
 
 
 def plant_a_leak(patch):
-    patch(Scheduler, "_vacate", lambda self, job: None)
+    patch(Scheduler, "_vacate", lambda *_: None)
 
 
 @pytest.mark.parametrize(
