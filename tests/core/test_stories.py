@@ -35,10 +35,11 @@ def test_large_items_cross_the_drivers_link_once():
     assert world.clock.now < 1.1 * 100 * 100 * MB / scenario.link_rate
 
 
-@pytest.mark.parametrize("period_s", [3, FLAP_S + 0.5])
-def test_resets_that_look_like_the_end_of_every_node_do_not_move_items_that_are_on_their_way(period_s):
+def fetch_through_resets(nodes, period_s):
+    """Four items, which take 16 s to send, on five nodes. The links to the first few are reset for 0.3 s at a time."""
+
     def reset():
-        for number, link in enumerate(driver.links.values()):
+        for number, link in enumerate(links):
             world.clock.after(0.01 * number, firewall, link, 0.3)
         world.clock.after(period_s, world.while_jobs_run, reset)
 
@@ -50,14 +51,30 @@ def test_resets_that_look_like_the_end_of_every_node_do_not_move_items_that_are_
         driver._forget(link)
         world.clock.after(refuses_s, world.while_jobs_run, reconnect)
 
+    def begin():
+        links.extend(list(driver.links.values())[:nodes])
+        reset()
+
     scenario = replace(healthy_job(5, 2, 4, 0.01, "even"), link_rate=2.5 * MB, heal_at=600)
     spec = replace(scenario.jobs[0], buffer_sizes=[1000], partial_bytes=8, page_items=1, page_bytes=10 * MB)
-    world = World(replace(scenario, jobs=[spec]))
+    world, links = World(replace(scenario, jobs=[spec])), []
     (driver,) = world.drivers.values()
-    world.clock.after(3, reset)
+    world.clock.after(3, begin)
     world.run_jobs()
-    assert not any(member.spares for member in world.ended["job0"].coordinator.members.values())
-    assert world.clock.now < 1.25 * 4 * 10 * MB / scenario.link_rate
+    return world.ended["job0"].coordinator.members, links, world.clock.now
+
+
+@pytest.mark.parametrize("period_s", [3, FLAP_S + 0.5])
+def test_resets_that_look_like_the_end_of_every_node_do_not_move_items_that_are_on_their_way(period_s):
+    members, _, took_s = fetch_through_resets(5, period_s)
+    assert not any(member.spares for member in members.values())
+    assert took_s < 1.25 * 16
+
+
+def test_a_node_whose_link_alone_keeps_being_reset_loses_the_items_that_it_awaits():
+    members, (link,), _ = fetch_through_resets(1, 0.6)
+    assert Cause.FLAPPING in members[link.node.id].past_causes
+    assert not members[link.node.id].work.items
 
 
 def test_a_long_item_that_was_raced_in_vain_splits_no_piece():

@@ -363,7 +363,7 @@ class Assignment:
     def _may_be_fetching(self, now: float) -> Ranges:
         """A firewall's reset looks like a node's end. If each one moved the items on their way, none might arrive."""
         lost = (m for m in self._roster.members.values() if not m.answers and now < m.quiet_since + PATIENCE_S)
-        return ranges.union(*(member.wanted for member in lost if member.awaits_items))
+        return ranges.union(*(member.wanted for member in lost if self._roster.should_keep_fetching(member)))
 
     def _is_coming(self, member: Member, items: Span) -> bool:
         """Whether they are on their way to a node that is waiting for them, however slow the link has proved."""

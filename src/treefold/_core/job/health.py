@@ -228,7 +228,7 @@ class Health:
         record.has_echoed = False
         # Each return undoes the others' repairs. But to end that loses its work, which may cost more.
         is_worth_it = member.is_flapping and now - record.flapping_since >= self._roster.redo_s(member)
-        is_worth_it &= not (cause is Cause.GONE and member.awaits_items)  # What has come of them would be lost too.
+        is_worth_it &= not (cause is Cause.GONE and self._roster.should_keep_fetching(member))
         if is_worth_it and self._roster.can_spare(member):
             self._roster.mark(member, Cause.FLAPPING, now)
         self._roster.mark(member, cause, now, detail)

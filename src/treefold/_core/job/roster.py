@@ -89,6 +89,14 @@ class Roster:
     def can_spare(self, member: Member) -> bool:
         return any(other is not member and not other.is_doubted for other in self.live)
 
+    def should_keep_fetching(self, member: Member) -> bool:
+        """Although it has been lost. To move its items wastes what has come of them, and helps only on a better link.
+
+        Nodes that are cut off together go a moment apart, so a lead of one lapse says nothing.
+        """
+        steadier = (other for other in self.live if not other.is_doubted and other.lapses + 1 < member.lapses)
+        return member.awaits_items and not any(steadier)
+
     def redo_s(self, member: Member) -> float:
         """How long the others would take to do its work again. A repair is worth it only against a longer wait."""
         slots = sum(other.slots for other in self.live if other is not member)
