@@ -14,7 +14,6 @@ import time
 import zlib
 
 import numpy as np
-import psutil
 import pytest
 
 SCRIPT = """
@@ -145,6 +144,10 @@ INPUTS = {
     "a folder's mtime": (
         lambda folder, gain: (folder / "line0").mkdir(exist_ok=True) or os.utime(folder / "line0", (gain, gain)),
         "fn = lambda i: int(pathlib.Path(f'line{i * 0}').stat().st_mtime)",
+    ),
+    "a folder's mtime, by index": (
+        lambda folder, gain: (folder / "line0").mkdir(exist_ok=True) or os.utime(folder / "line0", (gain, gain)),
+        "fn = lambda i: os.stat(f'line{i * 0}')[8]",
     ),
     "the script's text": (
         lambda folder, gain: gain > 1 and (job := folder / "job.py").write_text(job.read_text() + "#" * 6),
@@ -556,7 +559,7 @@ def test_a_script_never_reads_a_later_rounds_files(run, start_script):
 
 
 KILLED = """
-import functools, glob, shutil
+import functools, glob, h5py, shutil
 resumed = 0
 def call(fn, is_last=True, **options):
     global resumed
@@ -572,6 +575,9 @@ def call(fn, is_last=True, **options):
     resumed += treefold.last_report().items_resumed > 0
 def write(k, i):
     pathlib.Path(f"out/{i}").write_text(str(k))
+def write_hdf5(k, i):
+    with h5py.File(f"out/{i}", "w") as file:
+        file.attrs["k"] = k
 def look_and_write(k, i):
     os.path.exists(f"out/{i}") and os.remove(f"out/{i}")
     write(k, i)
@@ -593,6 +599,26 @@ print(result, resumed)
 sys.exit()
 """
 RESTARTS = {
+    "rounds of HDF5 files": (
+        "rounds(write_hdf5); result = sum(h5py.File(f'out/{i}').attrs['k'] for i in range(32))",
+        (96, 3),
+    ),
+    "a shared log": ("call(lambda i: log(i, 'out/log')); result = len({*open('out/log')})", (32, 1)),
+    "outputs that another program has removed": (
+        "os.system('rm -r out'); os.mkdir('out'); call(functools.partial(write, 1)); result = 0",
+        (0, 1),
+    ),
+    "a sticky folder that the script clears": (
+        "os.chmod('out', 0o1777); [*map(os.remove, glob.glob('out/*'))]; call(functools.partial(write, 1))\n"
+        "result = sum(int(open(each).read()) for each in glob.glob('out/*'))",
+        (32, 0),
+    ),
+    "rounds that append what the script reads": (
+        "seen, last = [], lambda i: int(open(f'out/{i}').read().split()[-1])\n"
+        "rounds(lambda k, i: log(k, f'out/{i}'), after=lambda: seen.append(sum(map(last, range(32)))))\n"
+        "result = sum(seen)",
+        (192, 0),
+    ),
     "rounds that look before they write": (
         "rounds(look_and_write); result = total()",
         (96, 3),
@@ -634,11 +660,30 @@ def test_a_killed_script_ends_with_the_files_of_an_uninterrupted_run(run, start_
     """The numbers are its result, and how many calls have resumed."""
     steps, expected = RESTARTS[how]
     (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", KILLED.replace("STEPS", steps)))
+    (first := start_script(DIES="1")).communicate()
+    assert first.returncode == -signal.SIGKILL
+    assert run("") == expected, run.said
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_a_shared_file_that_the_script_empties_drops_no_saves(run, start_script, tmp_path, mode):
+    body = f"""
+        import time
+        items, dies = range(256), lambda: os.environ.get("DIES")
+        open("status", "w").close()
+        def fn(i):
+            time.sleep(0.02)
+            with open("status", {mode!r}) as file:
+                print(i, file=file)
+            return 1
+        options["progress"] = lambda now: dies() and now.items_saved >= 32 and os.kill(os.getpid(), 9)
+        options["workers"] = 2
+    """
+    (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", textwrap.dedent(body)))
     (first := start_script(DIES="1", **OWN_NODE)).communicate()
     assert first.returncode == -signal.SIGKILL
-    while any(each.info["cwd"] == str(tmp_path) for each in psutil.process_iter(["cwd"])):  # Its workers may write on.
-        time.sleep(0.05)
-    assert run("", **OWN_NODE) == expected, run.said
+    value, resumed = run("", **OWN_NODE)
+    assert value == 256 and resumed >= 32, run.said
 
 
 def test_outputs_that_a_later_call_has_used_are_written_again_if_they_are_gone(run, tmp_path):

@@ -52,7 +52,7 @@ class Call:
     def files(self, done):
         return [{"read": [], "named": []}]
 
-    def first_changed(self, facts, files, entry):
+    def first_changed(self, facts, files, entry, is_finished):
         return ""
 
     def digest_of_items(self, span, like=""):

@@ -232,8 +232,8 @@ class CheckpointedJob(PackedJob):
             sources = {*self.identity.sources}
         return self._data_files.lists(self.bad_items(), sources, done)
 
-    def first_changed(self, facts: dict[str, str], files: list[FileList], entry: Path) -> str:
-        return self._data_files.first_changed(files, entry, reads_times=TIMES in facts)
+    def first_changed(self, facts: dict[str, str], files: list[FileList], entry: Path, is_finished: bool) -> str:
+        return self._data_files.first_changed(files, entry, reads_times=TIMES in facts, is_finished=is_finished)
 
     def note_delivery(self, entry: Path) -> None:
         self._data_files.skipped_writes.finish(entry)

@@ -115,7 +115,9 @@ class DataFiles:
         if not self._is_vouched_for:
             self._add(self.skipped_writes.adopt([*_uses_in(lists)], entry, is_finished=is_finished))
 
-    def first_changed(self, lists: list[FileList], entry: Path | None = None, *, reads_times: bool = False) -> str:
+    def first_changed(
+        self, lists: list[FileList], entry: Path | None = None, *, reads_times: bool = False, is_finished: bool = True
+    ) -> str:
         """The words for it. Each node may have a copy of its own of a file, and this machine none."""
         if self._is_vouched_for:
             return ""
@@ -157,7 +159,7 @@ class DataFiles:
         changed = changed or self._first_changed_here(doubts, states, present, contents)
         if changed:
             return _WORDS[changed[0]].format(changed[1])
-        needed = self.skipped_writes.first_needed([*_uses_in(lists)], entry) if entry else ""
+        needed = self.skipped_writes.first_needed([*_uses_in(lists)], entry, is_finished=is_finished) if entry else ""
         return needed and f"its output {needed}"
 
     def _first_changed_here(

@@ -14,8 +14,9 @@ from typing import Any, NamedTuple
 from treefold._checkpoint.folder import Entry
 from treefold._checkpoint.script import script
 from treefold._errors import InputChanged
-from treefold._evidence import LEFT, MISSING, entry_of, state_of
+from treefold._evidence import LEFT, MISSING, state_of
 from treefold._file_stamps import with_any_ctime
+from treefold._own_writes import entry_at
 from treefold._python.frames import callers
 
 READ, REPLACED, REMOVED = "read", "replaced", "removed"
@@ -67,6 +68,11 @@ class Outdated(NamedTuple):
     found: set[str]
     """Its states as the call resumed. Once it has others, this run has written it."""
     fates: Fates
+    is_cut: bool = False
+    """Items add to it, and it has lost what the saved ones added. No further write makes that good."""
+
+    def is_wrong_as(self, state: str) -> bool:
+        return self.is_cut or version(state) in self.found
 
     def is_rightly_gone(self, path: str) -> bool:
         return self.found == {MISSING} and self.fates.was_removed_by_now(path)
@@ -126,18 +132,14 @@ def _note_an_event(event: str, arguments: tuple[Any, ...]) -> None:
         return
     with contextlib.suppress(OSError, ValueError):  # The call itself will say what is wrong with a path.
         if event == "os.remove":
-            _note_a_removal(_path(*arguments))
+            _note_a_removal(entry_at(*arguments))
         elif event == "os.rename":
-            _note_a_read(_path(arguments[0], arguments[2]))
-            end([_path(arguments[1], arguments[3])], REPLACED)
+            _note_a_read(entry_at(arguments[0], arguments[2]))
+            end([entry_at(arguments[1], arguments[3])], REPLACED)
         elif arguments[2] & os.O_TRUNC:
             end([os.path.realpath(os.fsdecode(arguments[0]))], REPLACED)
         elif not arguments[2] & (os.O_WRONLY | os.O_EXCL | os.O_PATH):
             _note_a_read(os.path.realpath(os.fsdecode(arguments[0])))
-
-
-def _path(name: str | bytes, folder: int) -> str:
-    return entry_of(os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name)))
 
 
 def _note_a_removal(path: str) -> None:
@@ -152,6 +154,6 @@ def _note_a_read(path: str) -> None:
     if file and file.is_rightly_gone(path):
         return
     _add(READ, {path: script.outputs.get(path)})
-    if file and version(state_of(LEFT, path)) in file.found:
+    if file and file.is_wrong_as(state_of(LEFT, path)):
         skip_nothing_next_time()
         raise refusal("your script", path)

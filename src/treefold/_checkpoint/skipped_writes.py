@@ -4,19 +4,16 @@ So the script must not read them, and what they now hold must not come from an e
 later point replaces it. A later call is compared with what the item left, and is refused if it has to read them.
 """
 
-import contextlib
 import os
 import re
-import stat
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
-from pathlib import Path, PurePath
+from pathlib import Path
 
 from treefold._checkpoint import outputs
 from treefold._checkpoint.contents import StatesOnNodes
 from treefold._checkpoint.outputs import READ, REFUSED, REMOVED, REPLACED, USED, Fates, Outdated, Output, version
 from treefold._checkpoint.script import script
-from treefold._environment import STARTED_AT_NS
 from treefold._evidence import (
     APPENDED,
     LEFT,
@@ -25,16 +22,17 @@ from treefold._evidence import (
     OF_SHARED_FILES,
     REWRITTEN,
     SPECIAL,
+    UPDATED,
     Use,
     is_of_a_file,
     real_path_of,
     size_in,
     state_of,
 )
+from treefold._own_writes import has_changed
 
 _States = dict[str, set[str]]
 """By real path."""
-_RUN_BEGAN_NS = STARTED_AT_NS + 10**7  # That is rounded down to a tick.
 
 
 class SkippedWrites:
@@ -51,6 +49,7 @@ class SkippedWrites:
         self._misread = ""
         self._fates, self._left = Fates(), defaultdict[str, set[str]](set)
         self._outdated: dict[str, Outdated] = {}
+        self._cut: dict[str, Outdated] = {}
         self.verifies_since_ns: int | None = None
         """The caller maps some items itself, before the call resumes."""
 
@@ -62,10 +61,14 @@ class SkippedWrites:
         names = {_without_numbers(path) for fate, path in fates.known if fate == REPLACED}
         return (use for use in uses if not (use.how == MADE and _without_numbers(real_path_of(use)) in names))
 
-    def first_needed(self, uses: Collection[Use], entry: Path) -> str:
+    def first_needed(self, uses: Collection[Use], entry: Path, *, is_finished: bool) -> str:
         """Of a save's outputs, one that has to be written again."""
         (fates := Fates()).load(entry)
-        for path, now in self._changed(uses).items():
+        left = _left_by(uses)
+        # Further lines show if the script reads the log, or if they follow the last of an item's own.
+        logs = (path for path, then in left.items() if APPENDED in then)
+        exact = {it for it in logs if (READ, it) in fates.known or _is_an_earlier_calls_log(it, left[it])}
+        for path, now in self._changed(uses, exact).items():
             if self._is_verifys(path):
                 continue
             if fates.known.get((REFUSED, "")):
@@ -73,7 +76,8 @@ class SkippedWrites:
                 script.skips_no_writes = True
             is_final = (REPLACED, path) not in fates.known and (REMOVED, path) not in fates.known
             is_lost = now == {MISSING} and (USED, path) in fates.known
-            is_wrong = is_final and (is_lost or _is_from_earlier(path, now))
+            is_written_again = _is_shared(left[path]) and UPDATED not in left[path] and not is_finished
+            is_wrong = is_final and (is_lost or (_is_from_earlier(path, now) and not is_written_again))
             if script.skips_no_writes:  # Or a later run would prefer this save to the one that is now made.
                 fates.add(READ, [path], 0)
             if is_wrong or (READ, path) in fates.known:
@@ -88,6 +92,8 @@ class SkippedWrites:
         made = {real_path_of(use) for use in self.without_replaced(uses, entry) if use.how == MADE} - rewritten
         for path, now in self._changed(uses).items():
             is_shared = len(left[path]) > 1 and now != {MISSING}
+            if not is_finished and APPENDED in left[path] and _is_from_earlier(path, now):
+                self._cut[path] = Outdated(left[path], now, self._fates, is_cut=True)
             if self._is_verifys(path) or (is_shared and not is_finished):
                 own += (Use(LEFT, path, state) for state in now - {MISSING})
             elif path not in made or now == {MISSING}:  # Else it has been compared.
@@ -102,8 +108,11 @@ class SkippedWrites:
         still = {path for path in now if {*map(version, now[path])} <= self._files[path].found}
         return {use: version(use.state) in self._files[path].left for use, path in paths.items() if path in still}
 
-    def _changed(self, uses: Collection[Use]) -> _States:
+    def _changed(self, uses: Collection[Use], exact: Collection[str] = ()) -> _States:
+        """The logs in `exact` may not have grown."""
         left = _left_by(uses)
+        for path in exact:
+            left[path].discard(APPENDED)
         now = self._now([path for path, then in left.items() if not _is_as_left(then, {state_of(LEFT, path)})])
         changed = self._with_other_bytes(
             uses, {path: it for path, it in now.items() if not _is_as_left(left[path], it)}
@@ -112,7 +121,7 @@ class SkippedWrites:
 
     def _is_verifys(self, path: str) -> bool:
         since = self.verifies_since_ns
-        return since is not None and os.path.exists(path) and _changed_at_ns(path) >= since
+        return since is not None and os.path.exists(path) and os.stat(path).st_ctime_ns >= since
 
     def _now(self, paths: Collection[str]) -> _States:
         return dict(zip(paths, self._states_on_nodes([(LEFT, path) for path in paths]) if paths else (), strict=True))
@@ -123,7 +132,7 @@ class SkippedWrites:
         """What workers have just used."""
         for use in uses if self._files else ():
             file = self._files.get(path := real_path_of(use))
-            if use.how == "read" and file and version(use.state) in file.found and not file.is_rightly_gone(path):
+            if use.how == "read" and file and file.is_wrong_as(use.state) and not file.is_rightly_gone(path):
                 self._refuse(path)
             elif use.how == "listed" and (gone := self._folders.get(path)) and not os.path.lexists(gone):
                 self._refuse(gone)
@@ -154,9 +163,10 @@ class SkippedWrites:
         self._fates.entries.add(entry)
         for path, left in self._left.copy().items():
             script.outputs[path] = Output(left, self._fates)
-            script.outdated.pop(path, None)
+            if not ((file := script.outdated.get(path)) and file.is_cut and APPENDED in left):
+                script.outdated.pop(path, None)
             outputs.watch_the_script()
-        script.outdated |= self._outdated
+        script.outdated |= self._outdated | self._cut
 
 
 def _left_by(uses: Iterable[Use]) -> _States:
@@ -175,18 +185,22 @@ def _is_as_left(left: set[str], now: set[str]) -> bool:
     return not then or (APPENDED in left and max(since, default=0) > max(then))
 
 
+def _is_shared(left: set[str]) -> bool:
+    """Whether several tasks have written it, as with a status file."""
+    return sum(map(is_of_a_file, left - {*OF_SHARED_FILES})) > 1
+
+
 def _is_from_earlier(path: str, now: set[str]) -> bool:
-    """Whether an earlier call of the script has left it so, or anything in this run."""
-    earlier = script.outputs.get(path)
-    return bool(earlier and earlier.left & now) or _changed_at_ns(path) > _RUN_BEGAN_NS
+    """Whether an earlier call or the script has changed it. Times cannot tell, since a killed run's items write on."""
+    return _is_as_a_call_left_it(path, now) or has_changed(path)
 
 
-def _changed_at_ns(path: str) -> int:
-    """For one that is gone, its folder tells, unless every program uses that, like /tmp."""
-    for each in (PurePath(path), *PurePath(path).parents):
-        with contextlib.suppress(OSError):
-            return 0 if (status := os.stat(each)).st_mode & stat.S_ISVTX else status.st_ctime_ns
-    return 0
+def _is_as_a_call_left_it(path: str, now: set[str]) -> bool:
+    return bool((earlier := script.outputs.get(path)) and earlier.left & now)
+
+
+def _is_an_earlier_calls_log(path: str, left: set[str]) -> bool:
+    return not _is_shared(left) and _is_as_a_call_left_it(path, {version(state_of(LEFT, path))})
 
 
 def _without_numbers(path: str) -> str:

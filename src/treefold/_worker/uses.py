@@ -171,6 +171,8 @@ def _telling_of_times(method: Callable[..., Any]) -> Callable[..., Any]:
     def telling(status: os.stat_result, *index: Any) -> Any:
         if index != (stat.ST_SIZE,) and _is_the_users(next(callers(), ("os",))[0]):
             _sign(TIMED)
+            if stat.S_ISDIR(status.st_mode) and index in ((), (stat.ST_MTIME,), (-2,)):
+                _sign(f"{TIME_OF}{status.st_ino}")
         return method(status, *index)
 
     return telling

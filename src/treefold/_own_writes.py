@@ -1,0 +1,59 @@
+"""The files that this process's Python code has written, moved or removed. A checkpoint asks, before it resumes."""
+
+import contextlib
+import os
+import re
+import sys
+from typing import Any
+
+_MOST_PATHS = 1_000_000
+_paths: set[str] = set()
+_opened: dict[str, tuple[int, int]] = {}
+"""Those that it has only opened for writing, which changes nothing, with their marks at the time."""
+
+
+def has_changed(path: str) -> bool:
+    """For a real path. Its folder may have been moved."""
+    if path in _opened and _opened[path] != _mark(path):
+        return True
+    while path not in _paths and path != (folder := os.path.dirname(path)):
+        path = folder
+    return path in _paths
+
+
+def _mark(path: str) -> tuple[int, int]:
+    with contextlib.suppress(OSError):
+        return (status := os.stat(path)).st_size, status.st_mtime_ns
+    return 0, 0
+
+
+def _note(event: str, arguments: tuple[Any, ...]) -> None:
+    if event not in ("open", "os.remove", "os.rename") or isinstance(arguments[0], int):
+        return
+    with contextlib.suppress(OSError, ValueError, TypeError):  # The call itself will say what is wrong with a path.
+        is_a_read = event == "open" and not arguments[2] & (os.O_WRONLY | os.O_RDWR)
+        if is_a_read or _is_ours() or len(_paths) + len(_opened) > _MOST_PATHS:
+            return
+        if event == "open":
+            path = os.path.realpath(os.fsdecode(arguments[0]))
+            if arguments[2] & os.O_TRUNC:
+                _paths.add(path)
+            else:
+                _opened.setdefault(path, _mark(path))
+        elif os.path.lexists(path := entry_at(arguments[0], arguments[1 if event == "os.remove" else 2])):
+            _paths.update([path] if event == "os.remove" else [path, entry_at(arguments[1], arguments[3])])
+
+
+def _is_ours() -> bool:
+    return str(sys._getframe(2).f_globals.get("__name__")).startswith("treefold.")
+
+
+def entry_at(name: str | bytes, folder: int) -> str:
+    """Of a name and a `dir_fd`, as an audit event has them. It has no links, but for its last part."""
+    above, last = os.path.split(os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name)))
+    return os.path.normpath(os.path.join(os.path.realpath(above), last))
+
+
+# Nodes and workers resume nothing, and these looks would count as a job's.
+if sys.platform == "linux" and not re.search(r"\0-m\0treefold\b", "\0".join(sys.orig_argv[:4])):
+    sys.addaudithook(_note)
