@@ -14,6 +14,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `unwatched_facts_resume_stale` | `.dist-info` is covered by versions. A library's use of [three other facts](bugs/folders-time-or-scripts-text-resumed-stale.md) cannot be told from `shutil`'s or a traceback's. | Any new package adds entry points, so count only the groups that are asked for. Not tried. |
 | `caller_reads_a_later_rounds_files` | Only Python's own opens are seen in the caller, and a call without a checkpoint is not watched. | To map every item again whose outputs have changed would keep a requeued inversion from finishing. |
+| `script_lists_too_few_outputs` | The script's listings are not watched, and only its Python code's changes are seen. | Refuse a listing of a folder that lacks a skipped output, as for workers. [A folder's ctime](bugs/ctimes-dropped-saved-work.md) dropped saved work. |
+| `rounds_that_the_script_reads_are_redone` | A round's files have to be written again for the script, and that overwrites the next round's. | Keep a copy of what the script has read. Not tried. |
+| `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. A renamed file counts as made. | The tracer cannot ask the caller, so it would have to keep the file's digest from before the call. |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and a fork cannot ask the caller. | Three cures were weighed, and none built. Comparing all packages once `fn` starts a Python refuses nodes that differ in what nobody uses. Reading the child's command misses indirect imports, and its Python may be another. A `sitecustomize` hides the site's own, and `-I` skips it. |

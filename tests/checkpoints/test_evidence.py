@@ -637,6 +637,10 @@ RESTARTS = {
         "call(functools.partial(write, os.getpid()), False); call(functools.partial(write, 2)); result = total()",
         (64, 0),
     ),
+    "a first round that starts afresh, before two that need not": (
+        "call(functools.partial(write, os.getpid()), False); rounds(write); result = total()",
+        (96, 2),
+    ),
     "a log": (
         "logs = lambda: glob.glob('out/log*'); [log(0, each) for each in logs()]; call(log)\n"
         "result = len({line for each in logs() for line in open(each)})",

@@ -30,8 +30,9 @@ class _Script:
         """The entries that pruning can do no more to until a script ends."""
         self.outputs: dict[str, Any] = {}
         self.outdated: dict[str, Any] = {}
+        self.written: set[str] = set()
         self.calls, self.skips_no_writes = 0, False
-        """For these four, see `SkippedWrites`."""
+        """For these five, see `SkippedWrites`."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False

@@ -139,6 +139,7 @@ class SkippedWrites:
         for use in uses:
             if use.how == LEFT:
                 self._outdated.pop(use.name, None)
+                script.written.add(use.name)
         self._wrote(uses)
         outputs.note_uses(real_path_of(use) for use in uses if use.how == "read")
 
@@ -192,15 +193,15 @@ def _is_shared(left: set[str]) -> bool:
 
 def _is_from_earlier(path: str, now: set[str]) -> bool:
     """Whether an earlier call or the script has changed it. Times cannot tell, since a killed run's items write on."""
-    return _is_as_a_call_left_it(path, now) or has_changed(path)
+    return _is_from_a_call(path, now) or has_changed(path)
 
 
-def _is_as_a_call_left_it(path: str, now: set[str]) -> bool:
-    return bool((earlier := script.outputs.get(path)) and earlier.left & now)
+def _is_from_a_call(path: str, now: set[str]) -> bool:
+    return path in script.written or bool((earlier := script.outputs.get(path)) and earlier.left & now)
 
 
 def _is_an_earlier_calls_log(path: str, left: set[str]) -> bool:
-    return not _is_shared(left) and _is_as_a_call_left_it(path, {version(state_of(LEFT, path))})
+    return not _is_shared(left) and _is_from_a_call(path, {version(state_of(LEFT, path))})
 
 
 def _without_numbers(path: str) -> str:
