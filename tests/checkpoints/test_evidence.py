@@ -681,7 +681,7 @@ def test_a_shared_file_that_the_script_empties_drops_no_saves(run, start_script,
                 print(i, file=file)
             return 1
         options["progress"] = lambda now: dies() and now.items_saved >= 32 and os.kill(os.getpid(), 9)
-        options["workers"] = 2
+        treefold.map_reduce = treefold.Cluster.local(workers=2).map_reduce
     """
     (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", textwrap.dedent(body)))
     (first := start_script(DIES="1", **OWN_NODE)).communicate()
