@@ -638,8 +638,8 @@ RESTARTS = {
         (64, 0),
     ),
     "a first round that starts afresh, before two that need not": (
-        "call(functools.partial(write, os.getpid()), False); rounds(write); result = total()",
-        (96, 2),
+        "[call(functools.partial(write, k), False) for k in (os.getpid(), 1, 2)]; call(abs); result = total()",
+        (64, 2),
     ),
     "a log": (
         "logs = lambda: glob.glob('out/log*'); [log(0, each) for each in logs()]; call(log)\n"
