@@ -6,6 +6,8 @@ import re
 import sys
 from typing import Any
 
+from treefold._python.frames import callers
+
 _MOST_PATHS = 1_000_000
 _paths: set[str] = set()
 _opened: dict[str, tuple[int, int]] = {}
@@ -32,7 +34,9 @@ def _note(event: str, arguments: tuple[Any, ...]) -> None:
         return
     with contextlib.suppress(OSError, ValueError, TypeError):  # The call itself will say what is wrong with a path.
         is_a_read = event == "open" and not arguments[2] & (os.O_WRONLY | os.O_RDWR)
-        if is_a_read or _is_ours() or len(_paths) + len(_opened) > _MOST_PATHS:
+        if is_a_read or next(callers(), ("",))[0].startswith("treefold."):
+            return
+        if len(_paths) + len(_opened) > _MOST_PATHS:
             return
         if event == "open":
             path = os.path.realpath(os.fsdecode(arguments[0]))
@@ -42,10 +46,6 @@ def _note(event: str, arguments: tuple[Any, ...]) -> None:
                 _opened.setdefault(path, _mark(path))
         elif os.path.lexists(path := entry_at(arguments[0], arguments[1 if event == "os.remove" else 2])):
             _paths.update([path] if event == "os.remove" else [path, entry_at(arguments[1], arguments[3])])
-
-
-def _is_ours() -> bool:
-    return str(sys._getframe(2).f_globals.get("__name__")).startswith("treefold.")
 
 
 def entry_at(name: str | bytes, folder: int) -> str:

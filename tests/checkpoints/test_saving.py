@@ -392,7 +392,7 @@ def test_an_outage_of_the_folder_costs_only_its_saves(tmp_path, monkeypatch):
 def test_saves_that_are_made_while_the_next_run_compares_are_used(tmp_path, monkeypatch, first_ends):
     first, spans = Driver(tmp_path).finish((0, 8)), [(8, 16), (16, 32), (32, 64)]
 
-    def slow_comparison(call, facts, files, entry):
+    def slow_comparison(call, facts, files, entry, is_finished):
         if spans:
             first.finish(*spans)
             spans.clear()
