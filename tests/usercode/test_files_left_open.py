@@ -566,10 +566,9 @@ def test_a_job_fails_if_a_finished_items_output_went_with_its_worker(one_worker,
         pytest.importorskip(kind)
     call = killed_once_in_the_last(BUFFERED[kind], folder), operator.add, range(6)
     scratch = [own_archive, own_gzip, own_pipe, own_plain, own_wrapper, own_library_file, own_tar]
+    options = {"scratch": scratch, "costs": [1] * 6}  # By earlier calls' times, the last item might go first.
     with pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item"):
-        one_worker.submit(*call, scratch=scratch).result() if is_submitted else one_worker.map_reduce(
-            *call, scratch=scratch
-        )
+        one_worker.submit(*call, **options).result() if is_submitted else one_worker.map_reduce(*call, **options)
 
 
 def test_no_item_is_saved_before_its_output_is(one_worker, tmp_path, folder, caplog):
