@@ -70,6 +70,17 @@ def test_a_stage_is_not_given_up_for_one_long_item(cluster, tmp_path, quick_cloc
     assert (tmp_path / "tries").read_text() == "."
 
 
+@pytest.mark.parametrize("slots", [1, 4])
+def test_items_behind_one_long_item_are_left_to_idle_workers(slots):
+    task = SimpleNamespace(is_map=True, span=(0, 64), item=8, item_s=0.0)
+    member = SimpleNamespace(holds=True, slots=slots, running=[task], done=[])
+    stage = SimpleNamespace(members={0: member}, admit=SimpleNamespace(count=64))
+    overrun, verdicts = overruns.Overrun(1.0, 1.0), []
+    for task.item_s in range(30):
+        verdicts.append(overrun.is_too_late(stage, 1))
+    assert any(verdicts) == (slots == 1)
+
+
 def test_a_stage_of_quick_items_among_long_ones_does_not_make_the_next_one_long(monkeypatch):
     monkeypatch.setattr(pace, "running_maps", lambda job: [SimpleNamespace(item_s=29.0)] * 4)
     monkeypatch.setattr(overruns.Overrun, "is_too_late", lambda *_: False)

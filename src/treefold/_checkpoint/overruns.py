@@ -38,7 +38,9 @@ class Overrun:
         self._looks.append((age_s, new))
         while self._looks[0][0] <= age_s - OVERDUE_S:
             self._looks.popleft()
-        if age_s < self._due_s:
+        slots = sum(member.slots for member in stage.members.values() if member.holds)
+        is_one_long_item = len(tasks) == 1 and not new and slots > 1  # Other workers will take the items behind it.
+        if age_s < self._due_s or is_one_long_item:
             return False
         at_once, lately = max(at_once, 1), sum(items for _, items in self._looks) + len(tasks)
         self.item_s = max(at_once * OVERDUE_S / max(lately, 1), min((task.item_s for task in tasks), default=0.0))
