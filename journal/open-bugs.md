@@ -46,3 +46,5 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
+| `header_then_rows` | `first_needed` takes a file that several tasks append to for a log, which is no reason to drop saves. | Spare only files that tasks overwrite. A script that empties a real log then redoes its call. No fix has been tried. |
+| `default_on_one_worker` | First values are compared only between workers. Taking the variable back lost data. | Refuse a computed default unless item 0 set it. No fix has been tried. |

@@ -29,8 +29,9 @@ def _mark(path: str) -> tuple[int, int]:
     return 0, 0
 
 
-def _note(event: str, arguments: tuple[Any, ...]) -> None:
-    if event not in ("open", "os.remove", "os.rename") or isinstance(arguments[0], int):
+def _note(event: str, arguments: tuple[Any, ...], is_ending: Any = sys.is_finalizing) -> None:
+    """In the interpreter's last clean-up this module's globals have gone, and an error would fail the user's `open`."""
+    if event not in ("open", "os.remove", "os.rename") or is_ending() or isinstance(arguments[0], int):
         return
     with contextlib.suppress(OSError, ValueError, TypeError):  # The call itself will say what is wrong with a path.
         is_a_read = event == "open" and not arguments[2] & (os.O_WRONLY | os.O_RDWR)

@@ -79,6 +79,8 @@ def test_items_behind_one_long_item_are_left_to_idle_workers(slots):
     for task.item_s in range(30):
         verdicts.append(overrun.is_too_late(stage, 1))
     assert any(verdicts) == (slots == 1)
+    task.item_s = 45  # Nobody has taken them.
+    assert any(overrun.is_too_late(stage, 1) for _ in range(5))
 
 
 def test_a_stage_of_quick_items_among_long_ones_does_not_make_the_next_one_long(monkeypatch):

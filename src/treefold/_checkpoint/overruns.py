@@ -13,6 +13,7 @@ from treefold._core.messages import Running
 LOOK_S = 1.0
 OVERDUE_S = 10.0
 """A stage is judged once it is so late, by its pace over as long a time."""
+_HANDOVER = 4
 
 
 class Overrun:
@@ -39,7 +40,8 @@ class Overrun:
         while self._looks[0][0] <= age_s - OVERDUE_S:
             self._looks.popleft()
         slots = sum(member.slots for member in stage.members.values() if member.holds)
-        is_one_long_item = len(tasks) == 1 and not new and slots > 1  # Other workers will take the items behind it.
+        # Other workers will soon take the items behind it, unless memory lets only one run.
+        is_one_long_item = len(tasks) == 1 and not new and slots > 1 and tasks[0].item_s < _HANDOVER * OVERDUE_S
         if age_s < self._due_s or is_one_long_item:
             return False
         at_once, lately = max(at_once, 1), sum(items for _, items in self._looks) + len(tasks)

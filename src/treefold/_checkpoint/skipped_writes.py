@@ -76,7 +76,8 @@ class SkippedWrites:
                 script.skips_no_writes = True
             is_final = (REPLACED, path) not in fates.known and (REMOVED, path) not in fates.known
             is_lost = now == {MISSING} and (USED, path) in fates.known
-            is_written_again = _is_shared(left[path]) and UPDATED not in left[path] and not is_finished
+            is_kept_up = _is_shared(left[path]) and UPDATED not in left[path] and now != {MISSING}
+            is_written_again = is_kept_up and not is_finished
             is_wrong = is_final and (is_lost or (_is_from_earlier(path, now) and not is_written_again))
             if script.skips_no_writes:  # Or a later run would prefer this save to the one that is now made.
                 fates.add(READ, [path], 0)
