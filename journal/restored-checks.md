@@ -52,3 +52,6 @@ A deterministic `fn` could meet 1.2 if digests of the two attempts were compared
 
 **A check that was wrong.** `test_nothing_is_left_behind[timeout-whole_round]` failed about 1 run in 6 on a busy machine, at b040fc4 too. It showed that the last hop had not begun by the driver's bytes, which were to stay under 1 MB.
 In 12 s on links of 1 Mbit/s the driver suspects nodes, and got 0.2 to 1.2 MB with nothing relayed; by reading, those are the padded answers to its challenges. After a timeout the check now requires that no node has yet received one partial's worth of bytes, by the kernel. No root exists before that.
+
+**A check that raced the clock.** `test_the_timeout_is_the_whole_calls_and_keeps_what_was_saved` needed new workers to start and a stage to be saved within 2 s, which nothing promises, and failed once at a load of about 45.
+Its timeout and its items are now both five times as large. The assertions are the same, but it no longer shows that the first save comes within 2 s.

@@ -195,11 +195,12 @@ def test_progress_and_the_report_are_the_whole_calls(cluster, tmp_path):
 
 
 def test_the_timeout_is_the_whole_calls_and_keeps_what_was_saved(cluster, tmp_path):
-    call = functools.partial(cluster.map_reduce, lambda i: time.sleep(0.02) or i, operator.add, range(800))
-    with pytest.raises(treefold.JobTimeout, match=r"of 800 items mapped and \d+ saved"):
-        call(checkpoint=tmp_path, timeout=2)
+    """The items take twice the timeout, which has room for new workers to start on a busy machine."""
+    call = functools.partial(cluster.map_reduce, lambda i: time.sleep(0.02) or i, operator.add, range(4000))
+    with pytest.raises(treefold.JobTimeout, match=r"of 4000 items mapped and \d+ saved"):
+        call(checkpoint=tmp_path, timeout=10)
     saved = cluster.last_report.items_saved
-    assert call(checkpoint=tmp_path) == sum(range(800))
+    assert call(checkpoint=tmp_path) == sum(range(4000))
     assert cluster.last_report.items_resumed >= saved > 0
 
 
