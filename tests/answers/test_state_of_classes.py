@@ -1,5 +1,6 @@
 """Objects whose state or identity plain pickling would lose."""
 
+import pytest
 from program_tables import Program, table
 
 BORG = """
@@ -171,6 +172,21 @@ def test_an_object_is_what_it_was(check, program):
 @table(LIBRARIES)
 def test_so_is_a_librarys(script, program):
     script(program)
+
+
+@pytest.mark.parametrize("kind", ["int", "np.float32", "fractions.Fraction", "Trace"])
+def test_a_cache_of_a_class(script, kind):
+    text = f"""
+        import abc, fractions, functools
+        import numpy as np
+        class Trace(int, abc.ABC):
+            pass
+        make = functools.cache({kind})
+        make.gain = 3
+        def program(run):
+            return run(lambda i: int(make(i)) * make.gain, operator.add, range(10))
+    """
+    script(Program(text))
 
 
 def test_a_cache_works_under_the_highest_recursion_limit(script):

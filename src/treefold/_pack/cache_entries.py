@@ -12,7 +12,7 @@ from pathlib import Path, PurePath
 from typing import Any, NamedTuple
 
 from treefold._libraries import cffi
-from treefold._pack.packages import is_users_extension
+from treefold._pack.packages import is_library_module, is_users_extension
 from treefold._python.mentions import effects_of
 from treefold._python.objects import is_immutable, reachable, referents
 
@@ -35,7 +35,7 @@ _MOST_FILES = 1000
 _UNIQUE_NAME = re.compile("[0-9a-f]{8}")
 _LONGEST_PATH = 4096
 _MOST_LOOKED_AT = 64
-_SET_BY_FUNCTOOLS = {*functools.WRAPPER_ASSIGNMENTS, "__wrapped__", "cache_parameters"}
+_SET_BY_FUNCTOOLS = {*functools.WRAPPER_ASSIGNMENTS, "__wrapped__", "cache_parameters", "_abc_impl"}
 _given: dict[int, Any] = {}
 """By the id of a cache: the value of the entry that it is being given."""
 
@@ -47,8 +47,11 @@ class Entry(NamedTuple):
 
 
 def attributes_of(cache: Any) -> dict[str, Any]:
-    """Those that the program has set on it."""
-    return {name: value for name, value in vars(cache).items() if name not in _SET_BY_FUNCTOOLS}
+    """Those that the program has set on it. functools copies a class's too, and does so again in a worker."""
+    is_a_librarys = isinstance(kind := vars(cache).get("__wrapped__"), type) and is_library_module(kind.__module__)
+    copied = vars(kind) if is_a_librarys else {}
+    held = ((name, value) for name, value in vars(cache).items() if name not in _SET_BY_FUNCTOOLS)
+    return {name: value for name, value in held if name not in copied or copied[name] is not value}
 
 
 def pairs_in(cache: Any) -> list[tuple[Any, Any]]:
