@@ -20,6 +20,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. A renamed file counts as made. | The tracer cannot ask the caller, so it would have to keep the file's digest from before the call. |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and a fork cannot ask the caller. | Three cures were weighed, and none built. Comparing all packages once `fn` starts a Python refuses nodes that differ in what nobody uses. Reading the child's command misses indirect imports, and its Python may be another. A `sitecustomize` hides the site's own, and `-I` skips it. |
+| `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
 | `op_changes_what_it_compares` | An object that `op` changes has to be a copy. | Refuse if it is also a key of something that `op` reaches. |
 | `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Name it by a path of any length. |
 | `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Protect the pages of large arrays. |
@@ -47,4 +48,4 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
 | `header_then_rows` | `first_needed` takes a file that several tasks append to for a log, which is no reason to drop saves. | Spare only files that tasks overwrite. A script that empties a real log then redoes its call. No fix has been tried. |
-| `default_on_one_worker` | First values are compared only between workers. Taking the variable back lost data. | Refuse a computed default unless item 0 set it. No fix has been tried. |
+| `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | None. [`setdefault` is mended](bugs/default-followed-one-workers-first-item.md), and two other cures were weighed there. |

@@ -1,8 +1,10 @@
 """A write to captured state ends the job with advice that fits it. A read never does, whatever it fills."""
 
 import contextlib
+import functools
 import operator
 import os
+import tempfile
 import textwrap
 import time
 from unittest import mock
@@ -293,6 +295,42 @@ def test_the_defaults_of_workers_that_map_one_item_each_are_compared(tmp_path, d
     refused = pytest.raises(treefold.ImpureFunction, match="`SHOT`") if default is str else contextlib.nullcontext()
     with treefold.Cluster.local(nodes=1, workers=2) as cluster, refused:
         assert cluster.map_reduce(fn, operator.add, range(2)) == 2
+
+
+DEFAULTS = {
+    "the item's": (str, True),
+    "one of two": (lambda i: "odd" if i % 2 else "even", True),
+    "the same for all": (lambda _: str(3 + 4), False),
+    "the worker's own": (lambda _: tempfile.mkdtemp(), False),
+}
+
+
+@pytest.mark.parametrize(("default", "follows_the_item"), DEFAULTS.values(), ids=DEFAULTS)
+def test_the_defaults_of_one_workers_items_are_compared(clusters, default, follows_the_item):
+    def fn(i):
+        return {os.environ.setdefault("SHOT", default(i))}
+
+    run = functools.partial(clusters(LAYOUTS[0]).map_reduce, fn, operator.or_, range(12))
+    assert run(costs=[100] + [1] * 11) == {default(0)} or not follows_the_item
+    with pytest.raises(treefold.ImpureFunction, match="`SHOT`") if follows_the_item else contextlib.nullcontext():
+        assert len(run(costs=[1] * 11 + [100])) == 1
+
+
+def test_a_default_may_change_once_workers_have_agreed_with_item_0(tmp_path):
+    """As the date does at midnight."""
+
+    def fn(i):
+        day = os.environ.setdefault("DAY", str(int((tmp_path / str(os.getpid())).exists())))
+        (tmp_path / str(os.getpid())).touch()
+        # A worker has told of its first item by the time that it begins a second.
+        if i == 1:
+            (tmp_path / "told").touch()
+        while i > 1 and not (tmp_path / "told").exists():
+            time.sleep(0.01)
+        return {day}
+
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        assert cluster.map_reduce(fn, operator.or_, range(12), rebalance=False) == {"0"}
 
 
 @pytest.mark.parametrize("name", ["DONE", "SHOT", "PATH"])

@@ -63,6 +63,7 @@ class Answers:
         self._called_at = time.monotonic()
         self._work_files: dict[str, tuple[Span, str]] = {}
         self._left_variables: dict[str, str] = {}
+        self._left_in_order: set[str] = set()
         self.lock = threading.RLock()
 
     def answer(self, question: bytes) -> list[memoryview]:
@@ -100,9 +101,14 @@ class Answers:
         self._shipment.reach.strings.add(name)  # A checkpoint then depends on it.
         return (capture_variables([name]).get(name),)
 
-    def left_variable(self, name: str, value: str) -> bool:
+    def left_variable(self, name: str, value: str, is_in_order: bool) -> bool:
         """Whether another worker's item has left another value."""
+        self._left_in_order.update([name] * is_in_order)
         return self._left_variables.setdefault(name, value) != value
+
+    def is_left_in_order(self, name: str) -> bool:
+        """Whether the item that would set it in the plain loop has done so."""
+        return name in self._left_in_order
 
     def other_variables(self, theirs: tuple[tuple[str, bytes], ...]) -> set[str]:
         return differing_variables(dict(theirs))

@@ -10,6 +10,7 @@ from typing import Any
 from treefold._pack.settings import swap_variables
 from treefold._python.asker import Asker, asker_outside
 from treefold._python.contexts import around_users_code
+from treefold._python.frames import default_under_way
 from treefold._worker.environ import is_a_set_up, reads, undo_writes, value_of
 
 _STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "os.fork", "os.forkpty"})
@@ -40,7 +41,11 @@ class LeftVariables:
         self._computed: set[str] = set()
         """Those whose first value was not."""
         self._compared: set[str] = set()
-        self._is_in_an_item = False
+        self._defaults: dict[tuple[str, Asker], object] = {}
+        """What each `setdefault` was first given, unless the plain loop would have given it the same item first."""
+        self._doubted: set[str] = set()
+        """Those to which an item of this task would have given another default."""
+        self._is_in_an_item = self._is_in_order = False
 
     def watching(self, fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
         def watched(item: Any) -> Any:
@@ -57,8 +62,9 @@ class LeftVariables:
         return watched
 
     @around_users_code
-    def in_force(self) -> Iterator[None]:
-        """For one task."""
+    def in_force(self, *, is_in_order: bool = False) -> Iterator[None]:
+        """For one task. It is in order if this worker has mapped every item before the task's."""
+        self._is_in_order = is_in_order
         swap_variables(self._left)
         reads.on_write = self._note_write
         if self._is_checked:
@@ -71,15 +77,19 @@ class LeftVariables:
             self._left = {name: value_of(name) for name in self._before}
             swap_variables(self._before)
 
-    def compare_with_others(self, differs: Callable[[str, str], bool]) -> None:
+    def compare_with_others(
+        self, differs: Callable[[str, str, bool], bool], is_the_loops: Callable[[str], bool]
+    ) -> None:
         """A worker that maps one item cannot see that items leave different values. A name of its own is no fault."""
         for name in sorted(self._inherited & self._computed - self._compared):
             self._compared.add(name)
             value, before = self._first[name], self._before.get(name) or ""
             if name in self._before and value is not None and before in value:
                 value = value.replace(before, "")
-                is_own = str(os.getpid()) in value or value.startswith(tempfile.gettempdir())
-                self.unsteady.update([name] if not is_own and differs(name, value) else ())
+                if not _is_the_workers_own(value) and differs(name, value, self._is_in_order):
+                    self.unsteady.add(name)
+        self.unsteady.update(name for name in self._doubted if not is_the_loops(name))
+        self._doubted.clear()
 
     def _note_read(self, name: str, is_listed: bool) -> None:
         if name in self._written or name in self._read or not (user := _user()):
@@ -93,6 +103,16 @@ class LeftVariables:
                 self._read.add(name)
                 if name not in self._before:
                     self._looks[name] = user
+                if user.called == "setdefault" and self._is_in_an_item:
+                    self._note_default(name, user, default_under_way())
+
+    def _note_default(self, name: str, user: Asker, default: object) -> None:
+        """A later item shows what it would have set, with no other worker and nothing taken back."""
+        if name not in self._before:
+            self._defaults[name, user] = None if self._is_in_order else default
+        elif (value := value_of(name)) is not None and value == self._defaults.get((name, user)) != default:
+            self._doubted.update([] if _is_the_workers_own(value) else [name])
+            del self._defaults[name, user]
 
     def _note_start(self, names: Iterable[str] | None = None) -> None:
         """A program, or a copy of the environment, may use any variable."""
@@ -143,6 +163,10 @@ def _watch_starts() -> None:
                 _starts.note()
 
     sys.addaudithook(audit)
+
+
+def _is_the_workers_own(value: str) -> bool:
+    return str(os.getpid()) in value or value.startswith(tempfile.gettempdir())
 
 
 def _user() -> Asker | None:

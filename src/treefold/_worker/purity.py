@@ -68,7 +68,8 @@ class Guard:
             self._watch.before_first_item()
             generators.begin_task(are_distinct=type(items) is range)
             digits = precisions(settings := self.job.manifest.settings)
-            with refusing_patches(self.job), self._variables.in_force():
+            is_in_order = not span[0] or ranges.contains(self._mapped, (0, span[0]))
+            with refusing_patches(self.job), self._variables.in_force(is_in_order=is_in_order):
                 values: dict[Span, Any] = self.job.folder.fold_until_stopped(items, span[0], observers, hold)
             if self.job.manifest.check_fn:
                 check_precision(digits, precisions(settings), [*values.values()], self.job.roots["op"])
@@ -81,7 +82,7 @@ class Guard:
             before, self._mapped = self._mapped, ranges.union(self._mapped, [span])
             values: dict[Span, Any] = self.job.with_items(span, page, fold)
             self._mapped = ranges.union(before, values)
-            self._variables.compare_with_others(self.job.differs_from_others)
+            self._variables.compare_with_others(self.job.differs_from_others, self.job.is_the_loops)
             if writes := self._look(generators.unseeded_draws()):
                 may_be_listed = any(_can_be_listed(*each) for each in writes)
                 raise _refusal(writes, may_be_listed and self._repeats(values, page))

@@ -1,4 +1,4 @@
-"""The row that UNSTEADY lost, on one worker that begins with another item than 0. --control: no costs."""
+"""A guarded block takes a value from its item, on one worker that does not begin with 0. --control: no costs."""
 
 import operator
 import os
@@ -8,7 +8,9 @@ import treefold
 
 
 def fn(i):
-    return [os.environ.setdefault("SHOT", str(i))]
+    if "SHOT" not in os.environ:
+        os.environ["SHOT"] = str(i)
+    return [os.environ["SHOT"]]
 
 
 with treefold.Cluster.local(nodes=1, workers=1) as c:
