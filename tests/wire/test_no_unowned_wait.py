@@ -13,8 +13,8 @@ import pytest
 import treefold
 from tests.memory.gauge import wait_until
 from tests.sharing.gates import Gates
+from treefold._driver import admission, collector, printing, run
 from treefold._driver import cluster as cluster_module
-from treefold._driver import collector, printing, run
 
 
 @pytest.fixture(scope="module")
@@ -63,7 +63,7 @@ def test_a_mistyped_shape_is_refused_after_the_first_items(cluster, bystander, s
     "levels", [{"\udc80": 10}, {"x" * 20_000_000: 10}, {"x": True}], ids=["no encoding", "too large", "no decoding"]
 )
 def test_a_message_that_cannot_travel_fails_its_job(cluster, bystander, monkeypatch, levels):
-    monkeypatch.setattr(cluster_module, "logging_levels", lambda: levels)
+    monkeypatch.setattr(admission, "logging_levels", lambda: levels)
     with pytest.raises(treefold.NotSerializable, match="Admit"):
         images(cluster)
 

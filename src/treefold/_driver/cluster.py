@@ -8,7 +8,6 @@ import secrets
 import sys
 import time
 import weakref
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import InvalidStateError
 from typing import Any, NoReturn, Self, TypeVar, Unpack
@@ -17,7 +16,7 @@ from .. import _worker
 from .._call.answers import LateGlobals
 from .._call.copies import Copies
 from .._call.hashers import Hashers
-from .._call.packed_job import PackedJob, warn
+from .._call.packed_job import PackedJob
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import Folder
 from .._core.blocks import digest
@@ -25,22 +24,19 @@ from .._core.job.coordinator import ASSUMED_LINK_RATE, Coordinator
 from .._core.job.costs import ItemTimes
 from .._core.job.history import History
 from .._core.job.policy import Policy
-from .._core.job.refusals import refusal
 from .._core.messages import Admit, Names
 from .._core.node.gpus import slots_of
-from .._core.node.ledger import fit_chunks
-from .._core.timings import SEEDS_REFUSE_S, beat_s
-from .._errors import EnvironmentMismatch, NotSerializable
+from .._core.timings import SEEDS_REFUSE_S
+from .._errors import NotSerializable
 from .._launch.hosted import checked_request
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
 from .._machine import raise_descriptor_limit
 from .._ops.initial import empty_result
-from .._options import CallOptions, ProgressOption, item_bytes, name_of_job, run_serially, shows_options, with_defaults
+from .._options import CallOptions, ProgressOption, name_of_job, run_serially, shows_options, with_defaults
 from .._pack.packages import added_folders
 from .._pack.settings import note_inheritance
 from .._report.notebook import text_html
-from .._report.output import logging_levels
 from .._report.progress import Sink, progress_sink
 from .._report.report import Report
 from .._report.status import format_status
@@ -48,13 +44,11 @@ from .._report.words import count, first_few
 from .._waiting import seconds_until
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
+from .admission import admit_for
 from .batch import ReportFiles, save_before_signals
-from .builds import mismatches
 from .call import Call, LastReport
-from .chunking import choose_chunk_bytes
 from .job import Job, UsersThreads
 from .known_costs import KnownCosts, checked_costs, kind_of_call
-from .links import Link
 from .loop import CLOSED, LoopThread
 from .naming import name_blocks
 from .preflight import Preflight
@@ -346,7 +340,8 @@ class Cluster:
                 self._await(listing, preflight.tick)
         else:  # its workers may yet import something
             self._loop.post(self._session.builds.ask, links, added_folders())
-        admit = _admit(packed, given, links, self._session.link_rate or ASSUMED_LINK_RATE, awaits_gpus=bool(awaited))
+        link_rate = self._session.link_rate or ASSUMED_LINK_RATE
+        admit = admit_for(packed, given, links, link_rate, awaits_gpus=bool(awaited))
         policy = dataclasses.replace(policy, history=History(fit_addresses=awaited))
         admit.environment += b":%d" % self._session.builds.upgrades
         admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
@@ -454,42 +449,6 @@ class Cluster:
         with contextlib.closing(name_blocks(admit.job, blocks, self._hashers, job.done)) as instalments:
             for names in instalments:
                 loop.post(session.named, names)
-
-
-def _admit(packed: PackedJob, given: CallOptions, links: list[Link], link_rate: float, *, awaits_gpus: bool) -> Admit:
-    """Refuses, before any bytes move, a job that the nodes cannot run."""
-    differences, fit = defaultdict(list), []
-    for link in links:
-        if difference := mismatches(link, packed.requirements):
-            differences[difference].append(link.facts.address)
-        else:
-            fit.append(link)
-    lines = "".join(f"\n  {', '.join(sorted(nodes))}: {difference}" for difference, nodes in differences.items())
-    if differences and not fit:
-        raise EnvironmentMismatch(f"every node runs other software than this process does:{lines}")
-    if differences:
-        warn(f"these nodes sit the job out, because they run other software than this process does:{lines}")
-    admit = Admit(
-        job=secrets.token_hex(6),
-        count=packed.count,
-        buffer_sizes=packed.buffer_sizes,
-        page_items=packed.page_items,
-        page_bytes=packed.largest_page_bytes,
-        private_bytes=packed.private_bytes,
-        environment=packed.environment,
-        threads=given["threads_per_worker"],
-        beat_s=beat_s(len(links)),
-        chunk_bytes=choose_chunk_bytes(packed.blocks, len(links), link_rate),
-        log_levels=logging_levels(),
-        variables=packed.variables,
-        cluster_nodes=len(links),
-        item_bytes=item_bytes(given),
-        gpus=float(given["gpus_per_worker"]),
-    )
-    fit_chunks(admit, [link.facts.memory for link in fit])
-    if fit and not awaits_gpus and (error := refusal(admit, [(link.facts.memory, link.facts.gpus) for link in fit])):
-        raise error
-    return admit
 
 
 def _finish_here(call: Call, result: Any, updates: Updates | None) -> None:

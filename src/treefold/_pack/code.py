@@ -25,6 +25,7 @@ from treefold._pack import cache_entries, caches
 from treefold._pack.arrays import MOST_KEPT_BYTES, ArrayLayout, SentMemory, array_at, extent_of
 from treefold._pack.buffers import memory_of
 from treefold._pack.bundles import LEAST_ARRAYS, Bundles
+from treefold._pack.by_attributes import goes_by_its_name, is_a_decorator, would_not_load
 from treefold._pack.hooks import has_hooks, in_order, reducers_in_reach
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.kept_hashes import hash_fields
@@ -49,9 +50,8 @@ from treefold._pack.reach import Reach, Setting, label
 from treefold._pack.settings import capture_variables, current_folder
 from treefold._pack.stateless import recipe_for, stateless_parts
 from treefold._pack.tables import KINDS, TableFinder
-from treefold._pack.variables import is_plain_user_class, nearest_objects
+from treefold._pack.variables import nearest_objects
 from treefold._python.collector import no_collections
-from treefold._python.containers import attributes
 from treefold._python.mentions import mentions
 from treefold._python.objects import (
     CONSTANTS,
@@ -60,7 +60,6 @@ from treefold._python.objects import (
     compares_by_identity,
     needs_a_token,
     reachable,
-    shows_all_its_state,
 )
 from treefold._python.reductions import reducer_of_subclass, set_attributes
 from treefold._values.arrays import Array, owner_of
@@ -265,7 +264,7 @@ class InputPickler(Pickler):
                 self.reach.add_module(reduction[1][0])
         elif callable(obj) and (recipe := caches.recipe_of(obj)):
             return self.reduce_cache(obj, recipe)
-        elif _is_a_decorator(obj) or _would_not_load(obj) or _goes_by_its_name(obj):
+        elif is_a_decorator(obj) or would_not_load(obj) or goes_by_its_name(obj):
             reduction = object.__new__, (type(obj),), vars(obj), None, None, set_attributes
         elif not (callable(obj) or has_special_instances(kind) or hash_fields(kind)):
             self._ordinary[kind] = compares_by_identity(obj)
@@ -438,10 +437,10 @@ class Shipment:
                         continue
                     if (
                         culprit.is_a_modules
-                        or _is_a_decorator(culprit.value)
+                        or is_a_decorator(culprit.value)
                         or issubclass(type(culprit.value), property)
                     ):
-                        parts = stateless_parts(culprit.value, may_wait=_is_a_decorator(culprit.value))
+                        parts = stateless_parts(culprit.value, may_wait=is_a_decorator(culprit.value))
                         self.left_behind |= dict.fromkeys(map(id, parts), culprit)
                         if not self.failure(culprit.value):
                             continue
@@ -484,32 +483,6 @@ def _pickled_owners(pickler: InputPickler) -> set[int]:
     kinds = (bytearray, array.array, ctypes.Array)
     owners = {id(owner) for owner in map(owner_of, views) if isinstance(owner, kinds)}
     return owners and owners & pickler.memo.copy().keys()
-
-
-def _is_a_decorator(obj: Any) -> bool:
-    """Whether it wraps a function, and has no pickling of its own but by name, which would give the import's."""
-    kind: Any = type(obj)
-    if not (callable(obj) and shows_all_its_state(obj) and "__wrapped__" in attributes(obj)):
-        return False
-    return kind.__getstate__ is object.__getstate__ and (
-        kind.__reduce__ is object.__reduce__ or type(obj.__reduce__()) is str
-    )
-
-
-def _goes_by_its_name(obj: Any) -> bool:
-    """Whether it is an object of the user's whose pickle is the name of a global, which would give the import's."""
-    kind: Any = type(obj)
-    if type(hook := kind.__reduce__) is not types.FunctionType or is_library_module(hook.__module__):
-        return False
-    return kind.__new__ is object.__new__ and not hasattr(kind, "__slots__") and type(obj.__reduce__()) is str
-
-
-def _would_not_load(obj: Any) -> bool:
-    """A settings object's `__getattr__` recurses while it is empty, and a `__new__` may need arguments."""
-    kind: Any = type(obj)
-    has_hooks = hasattr(kind, "__getattr__") or type(kind.__new__) is types.FunctionType
-    is_plain = has_hooks and is_plain_user_class(kind) and shows_all_its_state(obj)
-    return is_plain and not any(hasattr(kind, hook) for hook in ("__setstate__", "__getnewargs__", "__slots__"))
 
 
 def _handles_near(culprit: Culprit) -> list[Any]:
