@@ -1,6 +1,6 @@
 """What the caller has registered with a library, or has made it forget, holds for workers too."""
 
-from program_tables import table
+from program_tables import Program, table
 
 ACCESSOR = """
 # needs: {0}
@@ -187,6 +187,8 @@ PATCHES = {
     "constant": ("math", "math.tau = 6.0", "math.tau", "i * math.tau"),
     "method": ("fractions", "fractions.Fraction.__abs__ = lambda _: 7", "__abs__", "abs(fractions.Fraction(i))"),
     "property": ("pandas", "pandas.Series.size = property(lambda _: 7)", "size", "pandas.Series([i]).size"),
+    "ufunc": ("numpy", "np.log = lambda x: 7", "numpy.log", "math.log(1) + np.log(i + 1)"),
+    "ufunc of either": ("numpy", "np.log = lambda x: 7", "numpy.log", "(np if i else math).log(i + 1)"),
     "inner alias": ("statistics", "statistics.fsum = max", "statistics.fsum", "statistics.fmean([i, 2])"),
     "inner function": ("statistics", "statistics._convert = lambda *_: 7", "_convert", "statistics.mean([i])"),
 }
@@ -195,6 +197,15 @@ PATCHES = {
 @table({key: PATCHED.format(needs=a, patch=b, name=c, use=d) for key, (a, b, c, d) in PATCHES.items()})
 def test_a_patch_of_a_library_is_refused_until_setup_repeats_it(script, program):
     script(program)
+
+
+def test_a_patch_does_not_refuse_the_same_name_in_another_module(script):
+    text = """
+        np.log, math.e = lambda x: 7, 3.0
+        def program(run):
+            return run(lambda i: np.sqrt(i * i) + int(math.log(i + 1) + np.e), operator.add, range(COUNT))
+    """
+    script(Program(text))
 
 
 COUNTS = {"new": 'math.calls = getattr(math, "calls", 0) + 1', "its own": "math.tau += 1"}

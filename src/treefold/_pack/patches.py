@@ -15,7 +15,7 @@ from treefold._pack.identity import globals_of, module_space
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, top_of
 from treefold._pack.reach import Reach
 from treefold._python.frames import running_code
-from treefold._python.mentions import attributes_set_in, mentions
+from treefold._python.mentions import attributes_set_in, mentions, owners_of
 from treefold._python.objects import HEAP_TYPE
 
 USERS = "your "
@@ -153,5 +153,14 @@ def patches_in_reach(reach: Reach, dependencies: Iterable[str]) -> list[Patch]:
         if isinstance(space, str) and is_library_module(space) and top_of(space) not in _ONLY_REPORT:
             for name in sorted(reach.names.intersection(held := reach.spaces[space])):
                 if (description := describe(held[name])) not in ("", name):
-                    found[space, "", name] = Patch(space, "", name, description, is_named=name not in assigned)
+                    is_named = name not in assigned and not _is_only_other_modules(name, held[name], reach)
+                    found[space, "", name] = Patch(space, "", name, description, is_named)
     return list(found.values())
+
+
+def _is_only_other_modules(name: str, value: Any, reach: Reach) -> bool:
+    """Whether the job's code always takes that name from a module where it is something else, as in `math.log`."""
+    if name in reach.strings or "getattr" in reach.names:
+        return False
+    owners = (reach.spaces[space].get(each) for space, code in reach.visited for each in owners_of(code, name))
+    return all(type(each) is types.ModuleType and globals_of(each).get(name, value) is not value for each in owners)

@@ -61,6 +61,17 @@ def parts_read(code: types.CodeType, name: str) -> set[str] | None:
     return parts or None
 
 
+@functools.lru_cache(maxsize=1024)
+def owners_of(code: types.CodeType, attribute: str) -> frozenset[str]:
+    """The globals of which it reads that attribute, and "" if it mentions the name in any other way."""
+    found = set[str]().union(*(owners_of(each, attribute) for each in nested_code(code)))
+    for before, step in itertools.pairwise(dis.get_instructions(code) if attribute in code.co_names else ()):
+        if step.opcode in dis.hasname and step.argval == attribute:
+            is_plain = before.opname == "LOAD_GLOBAL" and step.opname in ("LOAD_ATTR", "LOAD_METHOD")
+            found.add(before.argval if is_plain and not step.is_jump_target else "")
+    return frozenset(found)
+
+
 def arguments_of(code: types.CodeType, name: str) -> Iterator[dis.Instruction]:
     """The steps that work out what it passes to the global function of that name."""
     call = None
