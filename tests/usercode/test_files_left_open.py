@@ -18,6 +18,7 @@ import secrets
 import shutil
 import signal
 import sqlite3
+import struct
 import subprocess
 import sys
 import tarfile
@@ -35,6 +36,7 @@ from tests.memory.gauge import wait_until
 from treefold._launch.local import LocalNodes
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*Close it in each item")
+GFORTRANS = [*Path(np.__file__).parent.parent.glob("*.libs/libgfortran*.so.5*")]
 
 
 class Archive:
@@ -451,6 +453,16 @@ class Tee(io.TextIOBase):
         self.file, self.write = file, file.write
 
 
+def fortran_unit(path):
+    """What gfortran makes of `open(newunit=u, file=path)` and `call fputc(u, c)`, with a wheel's copy of its runtime."""
+    runtime, name, unit = ctypes.CDLL(str(GFORTRANS[0])), ctypes.create_string_buffer(path.encode()), ctypes.c_int()
+    has_file, has_newunit, places = 1 << 8, 1 << 23, map(ctypes.addressof, (name, unit))
+    opening = struct.pack("=i52xQQ224xQ512x", has_file | has_newunit, len(name.value), *places)
+    runtime._gfortran_st_open(ctypes.create_string_buffer(opening))
+    assert unit.value < -1
+    return lambda text: [runtime._gfortran_fputc(ctypes.byref(unit), bytes([each]), 1) for each in text]
+
+
 @functools.cache
 def own_plain(folder, kind):
     path = f"{folder}/{os.getpid()}"
@@ -469,6 +481,8 @@ def own_plain(folder, kind):
     if kind == "FortranFile":  # Each record is on the disk at once.
         records = importlib.import_module("scipy.io").FortranFile(f"{folder}/../records {os.getpid()}", "w")
         return lambda text: (records.write_record(np.int32([1])), own_plain(folder, "open")(text))
+    if kind == "gfortran":
+        return fortran_unit(path)
     if kind == "dup":
         with open(path, "ab") as file:
             return functools.partial(os.write, os.dup(file.fileno()))
@@ -516,6 +530,7 @@ def killed_once_in_the_last(write, folder):
         "server",
         "database",
         "FortranFile",
+        pytest.param("gfortran", marks=pytest.mark.skipif(not GFORTRANS, reason="no wheel has brought libgfortran")),
     ],
 )
 def test_a_kill_costs_only_time_if_nothing_is_held_back(one_worker, folder, kind):

@@ -4,6 +4,7 @@ That costs a job or its checkpoint, so it takes a writer that is known to hold o
 """
 
 import contextlib
+import ctypes
 import io
 import os
 import re
@@ -15,6 +16,7 @@ from collections.abc import Iterable
 from typing import Any, ClassVar, NamedTuple
 
 from treefold._libc import descriptors_of_c_streams
+from treefold._libraries import fortran
 from treefold._libraries.open_files import mappings
 from treefold._libraries.writers import (
     NATIVE_BUFFERING,
@@ -69,6 +71,7 @@ class OpenFiles:
         """Those whose output is incomplete until they are closed."""
         self._pipelines: list[Pipeline] = []
         self._holder_count = 0
+        self._fortran_runtimes: list[ctypes.CDLL] = []
 
     def __bool__(self) -> bool:
         self._files = [each for each in self._files if each.is_open()]
@@ -89,9 +92,17 @@ class OpenFiles:
         self._pipelines += pipelines_fed_by(pipes) if pipes else []
         if not all(each.only_reads() for each in new):
             collector.collect()  # One that the task has dropped may be in a cycle, and the worker may be killed.
+            self._fortran_runtimes = fortran.runtimes()
         count, self._holder_count = self._holder_count, files.count_holders()
         if outputs := _outputs_among(new if count == self._holder_count else self._files):
             self._buffered |= _buffers_of(outputs)
+
+    def flush_fortrans_units(self) -> None:
+        """Only after a task that has returned. One that was left in mid-statement holds its unit's lock for ever."""
+        for runtime in self._fortran_runtimes:
+            for each in self._files:
+                if not each.only_reads() and each.is_open():
+                    fortran.flush(runtime, each.fd)
 
     def finalizers_names(self) -> set[str]:
         return {name for each in self._buffered.values() for name in each.names}
