@@ -6,7 +6,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 |---|---|---|
 | `untraced_import_empties_a_file`, `untraced_import_keeps_its_lock` | Only a tracer sees compiled code and other programs, and the node forbids `ptrace`. | None known. [A trial in a fork](bugs/untraced-import-destroyed-files.md) did more harm than good. |
 | `unknown_buffer_is_lost_with_its_worker` | Nothing shows whether compiled code holds output back for a descriptor. [To assume so](bugs/open-files-failed-healthy-jobs.md) failed healthy jobs. | None left. gfortran's units are now flushed. To run the exit handlers in a fork and see whether they write [was tried](bugs/fortrans-buffers-were-lost.md), and harmed the live worker. |
-| `batch_in_a_local_is_lost` | A speculation's loser [closes its files in mid-item](bugs/closing-in-mid-item-lost-output.md), and no running function shows that it holds finished items' rows. | Never run a `__del__` in mid-item. A loser that has stalled then fails the job, which the row `finalizer` of `test_the_loser_of_a_speculation_closes_its_files` forbids. |
+| `batch_that_leaves_no_gap_is_lost` | A speculation's loser [closes its files in mid-item](bugs/closing-in-mid-item-lost-output.md), and nothing shows that it holds finished items' rows. | [Rows that leave a gap](bugs/batch-in-a-local-was-lost.md) are now waited for. To wait after any change, or never to run a `__del__` in mid-item, fails healthy jobs whose loser has stalled, which the rows `finalizer` and `after_a_flush` of `test_files_left_open.py` forbid. |
 | `untraced_c_library_reads_a_stale_copy` | Only a tracer sees compiled code, and nothing shows that it has run. | inotify tells of opens, but not of a missing file, and a user has only 128 instances. |
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |

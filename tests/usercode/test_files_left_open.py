@@ -668,6 +668,29 @@ def in_mid_flush(folder, item, is_slow):
         own_batches(folder).flush(until_given_up)
 
 
+def take(folder):
+    rows, own_batches(folder).rows = own_batches(folder).rows, []
+    return rows
+
+
+def put(folder, rows):
+    own_batches(folder).rows += rows
+
+
+def in_a_local(folder, item, is_slow):
+    rows = take(folder)
+    if is_slow:
+        until_given_up()
+    put(folder, [*rows, f"{item}\n"])
+
+
+def after_a_flush(folder, item, is_slow):
+    put(folder, [f"{item}\n"])
+    if is_slow:
+        operator.methodcaller("flush")(own_batches(folder))
+        time.sleep(600)
+
+
 def in_a_thread(folder, item, is_slow):
     def write():
         own_gzip(folder).write(f"{item}\n")
@@ -693,7 +716,7 @@ def in_a_read(folder, item, is_slow):
             gzip.GzipFile(fileobj=pipe).read()
 
 
-@pytest.mark.parametrize("write", [in_mid_flush, in_a_thread, in_a_pool, in_a_read])
+@pytest.mark.parametrize("write", [in_mid_flush, in_a_local, after_a_flush, in_a_thread, in_a_pool, in_a_read])
 def test_it_loses_nothing_wherever_it_has_stalled(tmp_path, folder, write):
     done = functools.cache(lambda: [])
 

@@ -12,7 +12,6 @@ import stat
 import tempfile
 import time
 import weakref
-from collections.abc import Iterable
 from typing import Any, ClassVar, NamedTuple
 
 from treefold._libc import descriptors_of_c_streams
@@ -32,6 +31,7 @@ from treefold._pack.packages import top_of
 from treefold._python import collector, finalizers
 from treefold._python.frames import Call, calls_of_all_threads
 from treefold._worker import exit_handlers, files
+from treefold._worker.batches import Batch
 from treefold._worker.descriptors import Descriptors, Handle, is_new, new_handles
 from treefold._worker.exit_handlers import has_a_librarys_close, is_the_users
 from treefold._worker.fed_programs import Pipeline, pipelines_fed_by
@@ -48,6 +48,8 @@ class _Buffer(NamedTuple):
     """The objects that hold its output back, if they can tell whether they have any."""
     names: frozenset[str] = frozenset()
     """The attributes of the user's objects that write to it in their `__del__`."""
+    batches: tuple[Batch, ...] = ()
+    """One for each of those objects."""
 
     def has_output(self) -> bool:
         layers = [each for layer in self.layers if (each := layer()) is not None]
@@ -96,6 +98,13 @@ class OpenFiles:
         count, self._holder_count = self._holder_count, files.count_holders()
         if outputs := _outputs_among(new if count == self._holder_count else self._files):
             self._buffered |= _buffers_of(outputs)
+        if batches := self.batches():
+            files.flush_all()
+            for batch in batches:
+                batch.mark()
+
+    def batches(self) -> set[Batch]:
+        return {batch for each in self._buffered.values() for batch in each.batches}
 
     def flush_fortrans_units(self) -> None:
         """Only after a task that has returned. One that was left in mid-statement holds its unit's lock for ever."""
@@ -152,7 +161,7 @@ class OpenFiles:
         return False
 
 
-def is_in_mid_write(left: Iterable[OpenFiles]) -> bool:
+def is_in_mid_write(left: list[OpenFiles]) -> bool:
     """For a signal's handler: whether to close the files now might break one, or miss rows that are on their way."""
     own, *others = threads = calls_of_all_threads()
     if any(call.module == __name__ for call in own) or any(map(_is_in_a_writer, threads)):
@@ -160,7 +169,9 @@ def is_in_mid_write(left: Iterable[OpenFiles]) -> bool:
     if any(is_the_users(call.module) for calls in others for call in calls):  # It would go on as they are closed.
         return True
     names = {name for each in left for name in each.finalizers_names()}
-    return any(is_the_users(call.module) and not names.isdisjoint(call.names) for call in own)
+    if any(is_the_users(call.module) and not names.isdisjoint(call.names) for call in own):
+        return True
+    return any(batch.is_on_its_way() for each in left for batch in each.batches())
 
 
 def _is_in_a_writer(calls: list[Call]) -> bool:
@@ -207,7 +218,8 @@ def _buffers_of(outputs: list[Handle]) -> dict[Handle, _Buffer]:
     outer = [each for each in holders if type(each) in _FLUSHED]
     if finalized:
         names = frozenset(name for each in finalized for name in object.__dir__(each) if not name.startswith("__"))
-        return {each: _Buffer(_path_of(each), [], names) for each in outputs}
+        batches = tuple(Batch(each, outputs) for each in finalized)
+        return {each: _Buffer(_path_of(each), [], names, batches) for each in outputs}
     found = {each: _Buffer(_path_of(each), [*map(weakref.ref, outer + layers)]) for each in outputs if layers}
     if others := _of_compiled_code(outputs, holders):
         has_hdf5 = any("libhdf5" in path or "libnetcdf" in path for _, _, path in mappings())

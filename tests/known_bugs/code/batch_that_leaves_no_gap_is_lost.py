@@ -1,4 +1,7 @@
-"""A speculation's loser closes its files while its item holds finished items' rows. --control: no item is slow."""
+"""A speculation's loser closes its files while its item holds finished items' rows, which it has left blanks for.
+
+--control: no item is slow.
+"""
 
 import functools
 import operator
@@ -25,12 +28,12 @@ writer = functools.cache(Writer)
 
 
 def take():
-    batch, writer().rows = writer().rows, []
+    batch, writer().rows = writer().rows, [""] * len(writer().rows)
     return batch
 
 
 def put(batch):
-    writer().rows += batch
+    writer().rows = batch
 
 
 def fn(item):
