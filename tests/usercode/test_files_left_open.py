@@ -454,7 +454,7 @@ class Tee(io.TextIOBase):
 
 
 def fortran_unit(path):
-    """What gfortran makes of `open(newunit=u, file=path)` and `call fputc(u, c)`, with a wheel's copy of its runtime."""
+    """What gfortran makes of `open(newunit=u, file=path)` and `call fputc(u, c)`, with a wheel's runtime."""
     runtime, name, unit = ctypes.CDLL(str(GFORTRANS[0])), ctypes.create_string_buffer(path.encode()), ctypes.c_int()
     has_file, has_newunit, places = 1 << 8, 1 << 23, map(ctypes.addressof, (name, unit))
     opening = struct.pack("=i52xQQ224xQ512x", has_file | has_newunit, len(name.value), *places)
