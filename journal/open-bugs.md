@@ -47,5 +47,5 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
-| `header_then_rows` | `first_needed` takes a file that several tasks append to for a log, which is no reason to drop saves. | Spare only files that tasks overwrite. A script that empties a real log then redoes its call. No fix has been tried. |
 | `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | None. [`setdefault` is mended](bugs/default-followed-one-workers-first-item.md), and two other cures were weighed there. |
+| `rows_in_a_log_are_lost` | A [log is spared](bugs/table-lost-the-saved-items-rows.md), or a requeued job that empties it would never finish. | Keep a copy of it in the checkpoint. Weighed, not built: logs can be large or on the nodes, and the script may hold the file open. |

@@ -12,6 +12,13 @@ _MOST_PATHS = 1_000_000
 _paths: set[str] = set()
 _opened: dict[str, tuple[int, int]] = {}
 """Those that it has only opened for writing, which changes nothing, with their marks at the time."""
+_of_loggers: set[str] = set()
+_NAME_OF_A_LOG = re.compile(r"(.*[._-])?(log|logfile|status|progress)[._-]?\d*(\.txt)?", re.IGNORECASE)
+
+
+def is_a_log(path: str) -> bool:
+    """Nothing in how it is written tells a log from a table of results."""
+    return path in _of_loggers or bool(_NAME_OF_A_LOG.fullmatch(os.path.basename(path)))
 
 
 def has_changed(path: str) -> bool:
@@ -35,12 +42,14 @@ def _note(event: str, arguments: tuple[Any, ...], is_ending: Any = sys.is_finali
         return
     with contextlib.suppress(OSError, ValueError, TypeError):  # The call itself will say what is wrong with a path.
         is_a_read = event == "open" and not arguments[2] & (os.O_WRONLY | os.O_RDWR)
-        if is_a_read or next(callers(), ("",))[0].startswith("treefold."):
+        if is_a_read or (writer := next(callers(), ("",))[0]).startswith("treefold."):
             return
         if len(_paths) + len(_opened) > _MOST_PATHS:
             return
         if event == "open":
             path = os.path.realpath(os.fsdecode(arguments[0]))
+            if writer.partition(".")[0] in ("logging", "loguru"):
+                _of_loggers.add(path)
             if arguments[2] & os.O_TRUNC:
                 _paths.add(path)
             else:

@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 LATE = """
 import logging, operator, sys, treefold
 class Rows:
@@ -25,6 +27,35 @@ with treefold.Cluster.local(nodes=1, workers=1) as cluster:
     cluster.map_reduce(fn, operator.add, range(96), checkpoint="saved")
 print(len({line for path in glob.glob("out/*.csv") for line in open(path)}))
 """
+APPENDING = """
+import functools, logging, operator, os, pathlib, treefold
+kept_open = functools.cache(lambda name: open(name, "a"))
+def append(name, i):
+    with open(name, "a") as file:
+        print(i, file=file)
+START
+def fn(i):
+    ADD
+    return 1 // (i != 95 or not os.path.exists("../broken"))
+with treefold.Cluster.local(nodes=1, workers=1) as cluster:
+    cluster.map_reduce(fn, operator.add, range(96), checkpoint="saved")
+    print(cluster.last_report.items_resumed > 0)
+"""
+HEADER, ROW = 'pathlib.Path("picks.csv").write_text("shot\\n")', 'append("picks.csv", i)'
+KEPT_OPEN = 'print(i, file=kept_open("picks.csv"))'
+TABLES = {
+    "a header": (HEADER, ROW, False),
+    "no header": ('open("picks.csv", "w").close()', ROW, False),
+    "another program's header": ('os.system("echo shot > picks.csv")', ROW, False),
+    "a file that stays open": (HEADER, KEPT_OPEN, False),
+    "a header only at first": (f'os.path.exists("picks.csv") or {HEADER}', ROW, True),
+    "a header only at first, in a file that stays open": (f'os.path.exists("picks.csv") or {HEADER}', KEPT_OPEN, True),
+}
+LOGS = {
+    "run.log": 'open("run.log", "w").close()',
+    "solver_log.txt": 'os.system(": > solver_log.txt")',
+    "messages": 'logging.FileHandler("messages", "w").close()',
+}
 
 
 def run(text, folder):
@@ -43,3 +74,39 @@ def test_workers_files_that_the_script_clears_are_written_again(tmp_path):
     assert "ZeroDivisionError" in run(CLEARING, folder).stderr
     (tmp_path / "broken").unlink()
     assert run(CLEARING, folder).stdout == "96\n"
+
+
+def interrupted(start, add, tmp_path):
+    (folder := tmp_path / "project").mkdir(exist_ok=True)
+    (tmp_path / "broken").touch()
+    text = APPENDING.replace("START", start).replace("ADD", add)
+    assert "ZeroDivisionError" in run(text, folder).stderr
+    (tmp_path / "broken").unlink()
+    return text, folder
+
+
+@pytest.mark.parametrize("how", TABLES)
+def test_a_table_that_items_append_to_ends_with_all_rows(tmp_path, how):
+    start, add, resumes = TABLES[how]
+    again = run(*interrupted(start, add, tmp_path))
+    assert {*(tmp_path / "project/picks.csv").read_text().split()} - {"shot"} == {*map(str, range(96))}
+    assert again.stdout == f"{resumes}\n", again.stderr
+    assert ("picks.csv, which has lost the rows" in again.stderr) != resumes
+
+
+@pytest.mark.parametrize("name", LOGS)
+def test_a_log_that_each_run_empties_drops_no_saves(tmp_path, name):
+    again = run(*interrupted(LOGS[name], f"append({name!r}, i)", tmp_path))
+    assert again.stdout == "True\n", again.stderr
+    assert "lines are no longer in" in again.stderr
+
+
+def test_a_save_whose_rows_were_lost_is_not_used_after_a_second_restart(tmp_path):
+    """The second run gets less far than the first, by a flag that is no input. The third leaves the file alone."""
+    add = f'{KEPT_OPEN}; assert i < 40 or not os.fstat(kept_open("picks.csv").fileno()).st_mode & 0o100'
+    text, folder = interrupted(HEADER, add, tmp_path)
+    (folder / "picks.csv").chmod(0o700)
+    assert "AssertionError" in run(text, folder).stderr
+    (folder / "picks.csv").chmod(0o600)
+    assert run(text.replace(HEADER, ""), folder).returncode == 0
+    assert {*(folder / "picks.csv").read_text().split()} == {"shot", *map(str, range(96))}

@@ -235,6 +235,9 @@ class CheckpointedJob(PackedJob):
     def first_changed(self, facts: dict[str, str], files: list[FileList], entry: Path, is_finished: bool) -> str:
         return self._data_files.first_changed(files, entry, reads_times=TIMES in facts, is_finished=is_finished)
 
+    def cut_logs(self) -> list[str]:
+        return self._data_files.skipped_writes.cut_logs
+
     def note_delivery(self, entry: Path) -> None:
         self._data_files.skipped_writes.finish(entry)
 

@@ -23,6 +23,8 @@ READ, REPLACED, REMOVED = "read", "replaced", "removed"
 """The first is by the script, and the others also by a later call."""
 USED = "used"
 """A later call has read it."""
+CUT = "cut"
+"""It has lost rows that the saved items had appended. Another run's rows do not make that good."""
 REFUSED = "refused"
 """With no path. It is 1 from a refusal until the next run has heeded that."""
 
@@ -49,6 +51,9 @@ class Fates:
             self.known |= new
             for entry in self.entries:
                 Entry(entry).add_fates([json.dumps([*key, number]).encode() for key in new])
+
+    def is_final(self, path: str) -> bool:
+        return (REPLACED, path) not in self.known and (REMOVED, path) not in self.known
 
     def was_removed_by_now(self, path: str) -> bool:
         """In the earlier run, before the call that is now the latest."""

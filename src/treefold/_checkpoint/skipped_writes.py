@@ -12,7 +12,7 @@ from pathlib import Path
 
 from treefold._checkpoint import outputs
 from treefold._checkpoint.contents import StatesOnNodes
-from treefold._checkpoint.outputs import READ, REFUSED, REMOVED, REPLACED, USED, Fates, Outdated, Output, version
+from treefold._checkpoint.outputs import CUT, READ, REFUSED, REPLACED, USED, Fates, Outdated, Output, version
 from treefold._checkpoint.script import script
 from treefold._evidence import (
     APPENDED,
@@ -20,6 +20,7 @@ from treefold._evidence import (
     MADE,
     MISSING,
     OF_SHARED_FILES,
+    OUT_OF_REACH,
     REWRITTEN,
     SPECIAL,
     UPDATED,
@@ -29,10 +30,11 @@ from treefold._evidence import (
     size_in,
     state_of,
 )
-from treefold._own_writes import has_changed
+from treefold._own_writes import has_changed, is_a_log
 
 _States = dict[str, set[str]]
 """By real path."""
+_KEEP_THE_ROWS = "To resume, start that file only if it is missing, or if it is a log, end its name with .log"
 
 
 class SkippedWrites:
@@ -50,6 +52,7 @@ class SkippedWrites:
         self._fates, self._left = Fates(), defaultdict[str, set[str]](set)
         self._outdated: dict[str, Outdated] = {}
         self._cut: dict[str, Outdated] = {}
+        self.cut_logs: list[str] = []
         self.verifies_since_ns: int | None = None
         """The caller maps some items itself, before the call resumes."""
 
@@ -65,6 +68,9 @@ class SkippedWrites:
         """Of a save's outputs, one that has to be written again."""
         (fates := Fates()).load(entry)
         left = _left_by(uses)
+        if cut := self._first_with_lost_rows(left, fates, is_finished=is_finished):
+            fates.add(CUT, [cut], 0)
+            return f"{cut}, which has lost the rows that saved items appended. {_KEEP_THE_ROWS}"
         # Further lines show if the script reads the log, or if they follow the last of an item's own.
         logs = (path for path, then in left.items() if APPENDED in then)
         exact = {it for it in logs if (READ, it) in fates.known or _is_an_earlier_calls_log(it, left[it])}
@@ -74,14 +80,25 @@ class SkippedWrites:
             if fates.known.get((REFUSED, "")):
                 fates.add(REFUSED, [""], 0)
                 script.skips_no_writes = True
-            is_final = (REPLACED, path) not in fates.known and (REMOVED, path) not in fates.known
             is_lost = now == {MISSING} and (USED, path) in fates.known
             is_kept_up = _is_shared(left[path]) and UPDATED not in left[path] and now != {MISSING}
             is_written_again = is_kept_up and not is_finished
-            is_wrong = is_final and (is_lost or (_is_from_earlier(path, now) and not is_written_again))
+            is_wrong = fates.is_final(path) and (is_lost or (_is_from_earlier(path, now) and not is_written_again))
             if script.skips_no_writes:  # Or a later run would prefer this save to the one that is now made.
                 fates.add(READ, [path], 0)
             if is_wrong or (READ, path) in fates.known:
+                return path
+        return ""
+
+    def _first_with_lost_rows(self, left: _States, fates: Fates, *, is_finished: bool) -> str:
+        tables = [it for it in left if APPENDED in left[it] and fates.is_final(it) and not is_a_log(it)]
+        if known := next((path for path in tables if (CUT, path) in fates.known), ""):
+            return known
+        for path, now in self._now([it for it in tables if _is_shorter(left[it], {state_of(LEFT, it)})]).items():
+            # Once its call has finished, a program may sort it or thin it out.
+            is_cut_by_another = not is_finished and os.path.exists(path) and _has_only_grown(left[path])
+            is_cut = is_cut_by_another or _is_from_earlier(path, {*map(version, now)})
+            if is_cut and _is_shorter(left[path], now) and not self._is_verifys(path):
                 return path
         return ""
 
@@ -93,8 +110,10 @@ class SkippedWrites:
         made = {real_path_of(use) for use in self.without_replaced(uses, entry) if use.how == MADE} - rewritten
         for path, now in self._changed(uses).items():
             is_shared = len(left[path]) > 1 and now != {MISSING}
-            if not is_finished and APPENDED in left[path] and _is_from_earlier(path, now):
-                self._cut[path] = Outdated(left[path], now, self._fates, is_cut=True)
+            if not is_finished and APPENDED in left[path]:
+                self.cut_logs += [path] * (now != {MISSING} and _is_shorter(left[path], now))
+                if _is_from_earlier(path, now):
+                    self._cut[path] = Outdated(left[path], now, self._fates, is_cut=True)
             if self._is_verifys(path) or (is_shared and not is_finished):
                 own += (Use(LEFT, path, state) for state in now - {MISSING})
             elif path not in made or now == {MISSING}:  # Else it has been compared.
@@ -183,8 +202,22 @@ def _is_as_left(left: set[str], now: set[str]) -> bool:
     """A log may have grown."""
     if SPECIAL in left or not left.isdisjoint(map(version, now)):
         return True
-    then, since = ([size_in(state) for state in states if is_of_a_file(state)] for states in (left, now))
-    return not then or (APPENDED in left and max(since, default=0) > max(then))
+    return not any(map(is_of_a_file, left)) or (APPENDED in left and _largest(now) > _largest(left))
+
+
+def _largest(states: set[str]) -> int:
+    return max(map(size_in, filter(is_of_a_file, states)), default=0)
+
+
+def _is_shorter(left: set[str], now: set[str]) -> bool:
+    return OUT_OF_REACH not in now and _largest(now) < _largest(left)
+
+
+def _has_only_grown(left: set[str]) -> bool:
+    """Unlike a work file, which each item empties and then adds to."""
+    by_time = sorted((int(state.split()[1]), size_in(state)) for state in filter(is_of_a_file, left))
+    sizes = [size for _, size in by_time]
+    return sizes == sorted(sizes) and sizes[0] < sizes[-1]
 
 
 def _is_shared(left: set[str]) -> bool:

@@ -16,6 +16,7 @@ from .._checkpoint.work import Work
 from .._core import ranges
 from .._core.tree import Span
 from .._errors import EnvironmentMismatch, ImpureFunction, NotAssociative
+from .._report.words import first_few
 
 
 class Finished(NamedTuple):
@@ -67,6 +68,8 @@ class Saver:
         except BaseException:
             saver.work.close()
             raise
+        if logs := packed.cut_logs():
+            saver.say(f"the saved items' lines are no longer in {first_few(logs)}")
         for doubt in packed.identity.doubts:
             saver.say(f"no later run will resume, since {doubt}")
         return saver

@@ -68,6 +68,8 @@ class MadeFiles:
                 events.append(Event(LEFT, real, state if is_settled else SPECIAL))
                 if file.is_added_to and (file.state == MISSING or not is_emptied):
                     events.append(Event(LEFT, real, UPDATED if file.is_updated else APPENDED))
+                    if not (is_settled or file.is_updated):  # It can only grow from here.
+                        events.append(Event(LEFT, real, state))
             if is_changed and file.state != MISSING:
                 events.append(Event(REWRITTEN, real, SPECIAL))
             elif is_settled:

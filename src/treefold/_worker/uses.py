@@ -35,6 +35,7 @@ from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._worker.builds import builds_of
 from treefold._worker.environ import reads
+from treefold._worker.files import flush_all
 from treefold._worker.importer import finder
 from treefold._worker.loaded import Ask
 from treefold._worker.recorder import (
@@ -121,6 +122,7 @@ class Uses:
     def _new_uses(self) -> list[Use]:
         if not self._is_watched:
             return []
+        flush_all()  # The tracer takes the sizes of the files that stay open.
         _sign(TASK_ENDED)
         log = os.pread(self._log, os.fstat(self._log).st_size - self._read_bytes, self._read_bytes)
         self._read_bytes += log.rfind(b"\n") + 1
