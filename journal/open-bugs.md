@@ -21,12 +21,12 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. A renamed file counts as made. | The tracer cannot ask the caller, so it would have to keep the file's digest from before the call. |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and a fork cannot ask the caller. | Three cures were weighed, and none built. Comparing all packages once `fn` starts a Python refuses nodes that differ in what nobody uses. Reading the child's command misses indirect imports, and its Python may be another. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
-| `op_changes_what_it_compares` | An object that `op` changes has to be a copy. | Refuse if it is also a key of something that `op` reaches. |
-| `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Name it by a path of any length. |
+| `op_changes_what_it_compares` | An object that `op` changes has to be a copy. It is [refused](bugs/op-changed-its-own-key.md) only as a key of a set or dict that `op` names. | None for a list, an attribute or `is`. An `op` that names the list of all shots, or a model that holds them, need not look one up. |
+| `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Tried: paths of any length through lists, tuples and dicts. That mended the script, but any `is` in the job's code sets off the search, and each item that is found adds to every page. With 500,000 captured tuples, a right job on 100 other items went from 0.3 s to 3.8 s, and one on those tuples from 41 s to 156 s, so it was taken out. Each page would have to name its own paths. |
 | `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Protect the pages of large arrays. |
-| `list_that_two_user_dicts_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md). |
+| `list_that_two_librarys_objects_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md) and [`UserDict`](bugs/list-in-two-user-dicts-was-changed.md). To open all would take a library's own cache for a write. |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
-| `kernels_that_call_each_other_see_a_later_array` | A [cycle is compiled again](bugs/kernels-that-call-each-other-were-stale.md) only if each kernel has one version and no closure. A stencil's versions are not listed. | Repeat the compilations in their first order. |
+| `kernels_that_call_each_other_see_a_later_array` | A [cycle is compiled again](bugs/kernels-that-call-each-other-were-stale.md) only if no kernel in it has a closure. A stencil's versions are not listed. | Cycles with several versions are now covered. Give the copies cells of their own. |
 | `alias_inside_a_library_is_ignored` | An alias [counts](bugs/alias-inside-a-library-was-ignored.md) only if running code assigns it with `=`, and its name is another. | None. Libraries rebind their own functions on first use, so to compare them all would refuse right programs. |
 | `fn_leaves_a_list_in_a_library` | Of a library's globals, only [counts](bugs/count-in-a-library-was-not-noticed.md) are watched. | None. To watch all that the job's code reads and assigns would refuse shims, and a `sys.argv` for each item. |
 | `librarys_cache_serves_a_later_job` | Only libraries with a `forget` are emptied, and [emptying all was rejected](bugs/libraries-caches-outlived-the-job.md). | A row for each library, as `filecmp` now has. Or a new worker for each job, at the cost of its imports. |
@@ -37,15 +37,17 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members, and a library's own registry [shows nothing](bugs/subclass-of-a-librarys-class-was-the-imports.md). | To send every class with a library's base would send, or refuse, models that the job never uses. |
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. It [travels](bugs/type-passed-over-a-large-global.md) only if that function names its class, and not after `submit`. | To send it for any `type` would slow a job that lists its numeric settings. |
 | `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
-| `cache_fill_draws_in_a_kernel` | numba's generators are watched by compiled code, which [knows nothing of fills](bugs/cache-fill-moved-a-seeded-items-draws.md). | Give a fill its own item number, and put the item's back if nothing was drawn. |
+| `cache_fill_draws_in_a_thread` | Only the task's own thread [sets the item's seed aside](bugs/cache-fill-moved-a-seeded-items-draws.md) for a fill. [numba's generators](bugs/cache-fill-drew-in-a-kernel.md) are covered there too. | None. The generator is one for all threads, so the item's own draws during the fill look the same. |
 | `entry_that_no_item_shares_is_refused` | A worker sees fills and not hits, so it cannot tell `f"shot{i}"` from `i % 3`, nor know that a list has no item twice. | Weighed, not built: the caller could compare workers' keys, and a worker count its hits. [To allow them all](bugs/seeded-items-cache-was-refused.md) gives wrong answers. |
 | `unused_or_constant_variable_is_refused` | Nothing shows which variables a program reads. A worker may merge without having mapped, and `op` would then lack the variable. | None for programs. For `op`, send what items leave to the other workers. |
 | `cache_fills_are_slow` | Each fill reads a seeded generator's whole state twice. Each mutable value of cachetools is marked. | Not tried: count the draws of `random`, and mark only values that outlive their item. |
 | `patch_is_refused_for_a_shared_name` | Nothing can stand in for a ufunc, so its name in the job's code counts as a use. | [Another module's name](bugs/patch-refused-another-modules-name.md) is told apart. Nothing shows what a local variable will hold. |
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
-| `drained_tar_is_read_again` | `next()` up to the end leaves the state that [a look-up by name](bugs/cached-archive-lost-members.md) leaves. | Wrap the object's `next`, and count the calls from outside `tarfile`. Not tried. |
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
 | `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | None. [`setdefault` is mended](bugs/default-followed-one-workers-first-item.md), and two other cures were weighed there. |
 | `rows_in_a_log_are_lost` | A [log is spared](bugs/table-lost-the-saved-items-rows.md), or a requeued job that empties it would never finish. | Keep a copy of it in the checkpoint. Weighed, not built: logs can be large or on the nodes, and the script may hold the file open. |
+| `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
+| `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
+| `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |

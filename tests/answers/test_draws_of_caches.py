@@ -31,7 +31,14 @@ READS = "return [*holder.made]"
 INNER = "@functools.cache\ndef inner(key): return np.random.rand(3)\n"
 SEEDS_INNER = "np.random.seed(7); return [*inner(-1), *inner(-2)]"
 OWN_ENTRY = "return [holder.made(i) + np.random.rand()]"
+NUMBA = """
+# needs: numba
+import numba
+seed, draw = numba.njit(lambda i: np.random.seed(i)), numba.njit(lambda: np.random.rand())
+"""
 REFUSED = {
+    "keeps a kernel's draw": program("return draw()", "seed(i); return [holder.made()]") + NUMBA,
+    "seeds over a kernel's seed": program("seed(7); return draw()", "seed(i); return [holder.made(), draw()]") + NUMBA,
     "keeps a number": program("return np.random.rand()", SEEDED + "return [holder.made()]"),
     "keeps an array": program("return np.random.rand(3)", SEEDED + "return [*holder.made()]"),
     "keeps a choice": program("return [np.random.randint(2)]", SEEDED + "return [*holder.made()]"),
@@ -50,6 +57,12 @@ REFUSED = {
     + "@functools.cache\ndef outer(key): np.random.seed(key); return holder.made()",
 }
 RIGHT = {
+    "between a kernel's draws": program("return 1", "seed(i); return [draw(), holder.made(-i), draw()]") + NUMBA,
+    "seeds a kernel first": program("seed(7); return draw()", "return [holder.made(), seed(i), draw()]") + NUMBA,
+    "the item's entry in a kernel": program("return draw()", "seed(i); return [holder.made(i), draw()]") + NUMBA,
+    "seeds a kernel and calls another": NUMBA
+    + "inner, outer = functools.cache(lambda: draw()), functools.cache(lambda: seed(7) or inner())\n"
+    + "fn = lambda i: [outer()]",
     "draws nothing": program("return np.ones(3)", SEEDED + DRAWS_AFTER),
     "keeps nothing, after the item's draws": program(NET, SEEDED + "return [np.random.rand() + holder.made().sum()]"),
     "seeds before the item does": program(OWN_SEED, "holder.made(); " + SEEDED + DRAWS_AFTER),

@@ -262,6 +262,24 @@ def test_a_key_that_would_be_counted_apart_is_refused(check, program):
     check.refused(program, treefold.NotSerializable, "as a key")
 
 
+SKIPS_THE_DEAD = """
+def op(a, b):
+    a.picks["near"] = sum(each.picks["near"] for each in (a, b) if each not in DEAD)
+    return a
+fn, items, options = lambda shot: shot, shots, dict(check_op=False)
+"""
+
+
+@table({"a left operand": SHOT + "DEAD = {shots[2]}" + SKIPS_THE_DEAD + NUMBERS_OF_THE_RESULT})
+def test_an_op_that_changes_what_it_looks_up_is_refused(check, program):
+    check.refused(program, treefold.ImpureFunction, "also a key of `DEAD`")
+
+
+@table({"a right operand": SHOT + "DEAD = {shots[1]}" + SKIPS_THE_DEAD + NUMBERS_OF_THE_RESULT})
+def test_it_may_look_up_what_it_leaves_alone(check, program):
+    check.same(program)
+
+
 @table({"in a set": SHOT + "fn, op, items = lambda shot: shot.picks.clear() or {shot}, operator.or_, shots"})
 def test_a_changed_key_is_refused(check, program):
     check.refused(program, treefold.ImpureFunction, "used it as a key")

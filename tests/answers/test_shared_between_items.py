@@ -29,6 +29,14 @@ CHANGED = {
         lists[15_001] = lists[7]
         fn, items = lambda task: task() or 0, [functools.partial(list.append, each, 1) for each in lists]
     """,
+    **{
+        f"list in two of {kind}": f"""
+            lists = [[] for _ in range(20_000)]
+            lists[15_001] = lists[7]
+            fn, items = lambda shot: shot[0].append(1) or 0, [collections.{kind}({held}) for each in lists]
+        """
+        for kind, held in {"UserDict": "{0: each}", "UserList": "[each]", "ChainMap": "{0: each}"}.items()
+    },
     "list in two arrays of objects": """
         items = [np.array([None, []], object) for _ in range(600)]
         items[598][1] = items[3][1]
@@ -37,6 +45,10 @@ CHANGED = {
 }
 
 HARMLESS = {
+    "own map before defaults": "shared = {0: [1]}\nitems = [collections.ChainMap({}, shared) for _ in range(600)]\n"
+    + "fn = lambda shot: shot.update({0: [2]}) or shot[0]",
+    "shared UserDict in scratch": "work = collections.UserDict({0: []})\noptions = {'scratch': [work]}\n"
+    + "fn, items = lambda item: item[1][0].append(1) or item[0], [(i, work) for i in range(600)]",
     "list of one partial": "fn, items = operator.call, [functools.partial(list.pop, [i]) for i in range(COUNT)]",
     "lists in the cells of one frame": FRAMES + CELLS + "fn = lambda frame: frame.picks[1].append(1) or 0",
     "column beside a shared cell": FRAMES + CELLS + "fn = lambda frame: frame.insert(0, 'x', 1) or len(frame.picks[0])",

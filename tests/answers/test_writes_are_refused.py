@@ -179,6 +179,12 @@ WRITES = {
         "`<lambda>` has cached",
         None,
     ),
+    "archive that is drained": (
+        "import tarfile\nwith tarfile.open('shots.tar', 'w') as made:\n    made.addfile(tarfile.TarInfo('0'))\n"
+        "shots = functools.cache(lambda: tarfile.open('shots.tar'))\nfn = lambda i: len([*iter(shots().next, None)])",
+        "`<lambda>` has cached",
+        None,
+    ),
     "position in an archive": (
         "import tarfile\nwith tarfile.open('shots.tar', 'w') as made:\n"
         "    for i in range(999):\n        made.addfile(tarfile.TarInfo(str(i)))\n"

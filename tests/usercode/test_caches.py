@@ -495,12 +495,15 @@ CYCLE = """
 """
 
 
-@pytest.mark.parametrize("first", ["down", "up", "outer"])
-def test_so_are_kernels_that_call_each_other(one_worker, write_module, first):
+@pytest.mark.parametrize(
+    ("first", "levels"), [("down", [2]), ("up", [2]), ("outer", [2]), ("down", [2, 2.0]), ("up", [np.int32(2)])]
+)
+def test_so_are_kernels_that_call_each_other(one_worker, write_module, first, levels):
     pytest.importorskip("numba")
     write_module("cycle.py", CYCLE)
     cycle = importlib.import_module("cycle")
-    getattr(cycle, first)(2)
+    for level in levels:
+        getattr(cycle, first)(level)
     cycle.WEIGHTS[1] = 3
     with pytest.raises(treefold.NotSerializable, match="compiled when `WEIGHTS` had"):
         one_worker.map_reduce(cycle.up, max, [2])

@@ -4,12 +4,18 @@ import functools
 import io
 import os
 import re
+import weakref
 import zlib
 from typing import Any
 
 import numpy as np
 
 from treefold._libraries.row import WhatCounts
+
+
+def callers_globals() -> dict[str, Any]:
+    """A worker replaces it. See `_python/frames`."""
+    return {}
 
 
 def never_written(_: Any) -> WhatCounts:
@@ -29,9 +35,23 @@ def archive_on_disk(archive: Any) -> WhatCounts | None:
         is_own = re.search(rf"(?<!\d){os.getpid()}(?!\d)", path)
         return never_written(archive) if is_own else None
     if library == "tarfile":  # `next` goes on from where it was. A look-up by name reads the whole index.
-        start = archive.offset, archive.firstmember
-        return lambda: archive._loaded or (archive.offset, archive.firstmember) == start
+        start, taken = (archive.offset, archive.firstmember), _members_taken_from(archive)
+        return lambda: (archive._loaded and not taken) or (archive.offset, archive.firstmember) == start
     return never_written(archive)
+
+
+def _members_taken_from(archive: Any) -> list[Any]:
+    """It gets those that `next` gives to the program from now on. A cycle would keep the file open."""
+    taken, own, method = list[Any](), weakref.ref(archive), type(archive).next
+
+    def next_member() -> Any:
+        member = method(own())
+        if member is not None and callers_globals().get("__name__") != "tarfile":
+            taken.append(member)
+        return member
+
+    archive.next = next_member
+    return taken
 
 
 def units_of_a_fits_file(units: Any) -> WhatCounts | None:

@@ -107,7 +107,7 @@ def compiles_otherwise_now(kernel: Any, library: Any, cycle: list[Any]) -> bool:
     with contextlib.suppress(Exception):  # A worker's compilation will say why.
         if cycle:  # The one that was compiled first has the code of all.
             versions = [(each, version) for each in cycle for version in each.overloads.values()]
-            if len(versions) != len(cycle) or any(each.py_func.__closure__ for each in cycle):
+            if any(each.py_func.__closure__ for each in cycle):
                 return False
             kernel, first = min(versions, key=lambda each: each[1].fndesc.uid)
             if is_from_the_disk(library := first.library):
@@ -142,7 +142,7 @@ def _compile_again(kernel: Any, library: Any, cycle: list[Any]) -> Any:
             new.compile(version.signature)
     else:
         (new := type(old)(function, old.locals, old.targetoptions)).compile(version.signature)
-    (again,) = new.overloads.values()
+    (again,) = [new.overloads[version.signature.args]] if cycle else new.overloads.values()
     return again.library if again.fndesc.abi_tags == version.fndesc.abi_tags else library
 
 

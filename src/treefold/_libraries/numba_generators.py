@@ -6,9 +6,12 @@ holds the number of the item that seeded it. One that another item seeded is mar
 has to shuffle it. To shuffle a state that this item has not seeded is then an unseeded draw.
 """
 
+import contextlib
 import ctypes
 import importlib
+import itertools
 import sys
+from collections.abc import Callable, Iterator
 from typing import Any
 
 _NAMES = {"np": "numpy.random", "py": "random"}
@@ -19,6 +22,7 @@ _FIELDS = """
 _CODE = f"""
 %State = type {{i32, [624 x i32], i32, double, i32}}
 @item = global i32 2
+@seeder = global i32 0
 declare void @numbas_rnd_init(%State*, i32)
 declare void @numbas_rnd_shuffle(%State*)
 
@@ -26,6 +30,7 @@ define void @rnd_init(%State* %state, i32 %seed) {{
     call void @numbas_rnd_init(%State* %state, i32 %seed)
     {_FIELDS}
     store i32 %item, i32* %stamp_at
+    store volatile i32 %item, i32* @seeder
     ret void
 }}
 
@@ -102,14 +107,26 @@ class NumbasGenerators:
         for name in _REPLACED:
             helpers[name] = self._engine.get_function_address(name)
             llvm.add_symbol(f"numba_{name}", helpers[name])
-        self._item = self._variable("item")
+        self._item, self._seeder, self._numbers = self._variable("item"), self._variable("seeder"), itertools.count(1)
         self._drawn = {name: self._variable(f"drawn_{kind}") for kind, name in _NAMES.items()}
 
     def _variable(self, name: str) -> ctypes.c_int32:
         return ctypes.c_int32.from_address(self._engine.get_global_value_address(name))
 
     def begin_item(self) -> None:
-        self._item.value = self._item.value + 1 if self._item.value < _LAST_ITEM else 2
+        self._item.value = 2 + next(self._numbers) % (_LAST_ITEM - 1)
+
+    @contextlib.contextmanager
+    def apart(self, on_use: Callable[[], object]) -> Iterator[None]:
+        """A state that is not used meanwhile keeps the item's number, and so its seed."""
+        item, seeder, drawn = self._item.value, self._seeder.value, self.drawn()
+        self.begin_item()
+        try:
+            yield
+        finally:
+            self._item.value = item
+            if self._seeder.value != seeder or self.drawn() != drawn:
+                on_use()
 
     def drawn(self) -> set[str]:
         return {name for name, flag in self._drawn.items() if flag.value}

@@ -1,6 +1,7 @@
 """What can be known about a library. Each field has the value for one that needs nothing."""
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Set
+from contextlib import AbstractContextManager
 from typing import Any, NamedTuple, Protocol
 
 Reducer = Callable[[Any], Any]
@@ -50,6 +51,9 @@ class CompiledGenerators(Protocol):
 
     def begin_item(self) -> None:
         """No earlier seed counts from now on."""
+
+    def apart(self, on_use: Callable[[], object]) -> AbstractContextManager[None]:
+        """No seed serves into or out of the block. At its end it calls `on_use` if that has seeded or drawn."""
 
     def drawn(self) -> set[str]:
         """Those that have had an unseeded draw, by the name of the module that a user draws from."""

@@ -1,21 +1,21 @@
 """Values hold copies, which `op` may change. An `op` that could tell a copy from its object gets the object instead.
 
-It is first run on other copies, to see which of them it changes. Those stay copies.
+It is first run on other copies, to see which of them it changes. Those stay copies, or are refused as its keys.
 An `op` that may write files must run only once, so all of its stay copies.
 """
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Any
 
-from treefold._errors import NotSerializable
+from treefold._errors import ImpureFunction, NotSerializable
 from treefold._libraries.writers import SAVERS
 from treefold._ops.file_writes import reach_of
 from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
 from treefold._ops.trial import runs_without_writes
-from treefold._python.comparisons import hold_only_data, may_compare_objects
-from treefold._python.objects import reachable
+from treefold._python.comparisons import hold_only_data, may_compare_objects, tables_named_by
+from treefold._python.objects import compares_by_identity, reachable
 from treefold._values.ownership import Ownership, Token
 from treefold._values.sameness import are_same
 
@@ -40,10 +40,20 @@ class TellingApart:
             return False
         if (changed := self._changed_by_op(stack[-2:])) is None:
             return False
+        self._refuse_changed_keys([each for found in originals for key, each in found.items() if key in changed])
         for place, found in enumerate(originals, -2):
             if found := {key: each for key, each in found.items() if key not in changed and id(each) not in changed}:
                 stack[place] = ownership.copy(stack[place], found)
         return True
+
+    def _refuse_changed_keys(self, changed: list[Any]) -> None:
+        keys = [each for each in changed if compares_by_identity(each) and isinstance(each, Hashable)]
+        for name, table in tables_named_by(self._op) if keys else ():
+            for each in filter(table.__contains__, keys):
+                raise ImpureFunction(
+                    f"op changes a `{type(each).__name__}` that is also a key of `{name}`. What op changes is a copy, "
+                    "which it would not find there. Return a new object, or look it up in fn."
+                )
 
     def _can_tell(self, kinds: frozenset[type], operands: list[Any]) -> bool:
         if kinds not in self._verdicts:

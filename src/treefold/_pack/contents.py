@@ -24,6 +24,7 @@ from treefold._values.arrays import Array
 
 WITH_ATTRIBUTES = (collections.OrderedDict, collections.Counter)
 _UNKEYED = (list, collections.deque, set, bytearray)
+_WRAPPERS = (collections.UserDict, collections.UserList, collections.ChainMap)
 _FORM = operator.attrgetter("shape", "strides", "dtype", "flags.writeable")
 _flatten = itertools.chain.from_iterable
 
@@ -140,6 +141,8 @@ def _users_parts(kind: Any, group: list[Any]) -> Iterable[Iterable[Any]]:
     """Of the libraries' objects whose copies have them in the same order."""
     if kind is functools.partial:
         return ((*each.args, *each.keywords.values()) for each in group)
+    if kind in _WRAPPERS:
+        return ([vars(each)] for each in group)
     if kind is np.ndarray:
         return (each.flat for each in group if each.dtype.kind == "O")
     return _flatten(map(columns_of_objects, group)) if is_a_pandas_table(kind) else ()
@@ -149,7 +152,7 @@ class Containers(list[Any]):
     """Those inside items, in an order that is the same for a copy. A plain object counts as its `__dict__`.
 
     Random generators count too, since a draw changes them. Whatever else is opaque is listed apart.
-    The cells of an array or a frame of objects, and the arguments of a `partial`, are opened too.
+    The cells of an array or a frame of objects, the arguments of a `partial` and the `_WRAPPERS` are opened too.
     """
 
     def __init__(self, values: Iterable[Any], left_out: Set[int] = frozenset()) -> None:

@@ -56,6 +56,16 @@ def may_compare_objects(roots: list[Any], fields: set[str]) -> bool:
     return False
 
 
+def tables_named_by(function: Any) -> Iterator[tuple[str, Any]]:
+    """The sets and dicts among the globals and the closure of a function of the user's."""
+    if _is_the_users(function):
+        code = function.__code__
+        named = {name: function.__globals__.get(name) for name in sorted(mentions(code).globals)}
+        cells = zip(code.co_freevars, function.__closure__ or (), strict=True)
+        named |= {name: each for name, cell in cells for each in referents(cell)}
+        yield from ((name, each) for name, each in named.items() if issubclass(type(each), set | frozenset | dict))
+
+
 def _is_the_users(function: Any) -> bool:
     return is_users_function(function) and not str(function.__module__).startswith("treefold.")
 

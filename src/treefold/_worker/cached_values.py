@@ -8,13 +8,14 @@ import weakref
 from collections.abc import Callable
 from typing import Any, ClassVar, NamedTuple
 
+from treefold._libraries import lazy as lazy_objects
 from treefold._libraries.cachetools import is_a_cached_function
 from treefold._pack import caches
 from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.packages import is_library_module
 from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
-from treefold._python.frames import add_to_recursion_limit
+from treefold._python.frames import add_to_recursion_limit, callers_globals
 from treefold._python.objects import ATOMS
 from treefold._worker import generators, import_guard, leftovers
 from treefold._worker.namespaces import Namespaces
@@ -184,3 +185,4 @@ def install() -> None:
     functools.lru_cache = lru_cache
     caches.fill_listeners.append(_function_filled)
     caches.filling = generators.filling
+    lazy_objects.callers_globals = callers_globals

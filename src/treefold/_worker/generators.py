@@ -191,7 +191,9 @@ def filling(cache: str, arguments: Sequence[Any]) -> Iterator[Callable[[Any, Cal
 
     outer, excusable = (_counting.excusable, _counting.is_in_a_sole_entry), innocent.copy()
     try:
-        with _inside_another_fill() as report:
+        with _inside_another_fill() as report, contextlib.ExitStack() as stack:
+            for own in () if is_the_items or _counting.is_in_a_sole_entry else compiled.values():
+                stack.enter_context(own.apart(lambda: moving_fills.add(cache)))
             _counting.excusable, _counting.is_in_a_sole_entry = outer[0] or excusable, not arguments
             yield examine
     finally:

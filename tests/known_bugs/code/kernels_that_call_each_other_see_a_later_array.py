@@ -1,4 +1,4 @@
-"""Kernels that call each other were compiled for two types before an array changed. `--control` leaves it alone."""
+"""Kernels that call each other were compiled before an array in a closure changed. `--control` leaves it alone."""
 
 import numba
 import numpy as np
@@ -7,9 +7,11 @@ from _compare import CONTROL, compare
 weights = np.ones(3)
 
 
-@numba.njit
-def down(level):
-    return weights[1] if level < 1 else up(level - 1)
+def descent(weights):
+    return numba.njit(lambda level: weights[1] if level < 1 else up(level - 1))
+
+
+down = descent(weights)
 
 
 @numba.njit
@@ -17,6 +19,6 @@ def up(level):
     return weights[1] if level < 1 else down(level - 1)
 
 
-down(2), down(2.0)
+down(2)
 weights[:] = 1 if CONTROL else 5
 compare(down)

@@ -1,4 +1,4 @@
-"""`op` gets a copy of an object that it changes, and so does not find it in a set. With --control it changes none."""
+"""`op` gets a copy of an object that it changes, and so does not find it in a list. With --control it changes none."""
 
 import functools
 import sys
@@ -15,7 +15,7 @@ class Shot:
 
 def program(run):
     shots = [Shot(1) for _ in range(8)]
-    dead = {shots[2]}
+    dead = [shots[2]]
 
     def op(total, shot):
         fold = (0 if total in dead else total.fold[0]) + (0 if shot in dead else shot.fold[0])

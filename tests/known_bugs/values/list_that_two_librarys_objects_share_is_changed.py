@@ -1,6 +1,6 @@
 """`fn` changes a list that two distant items hold inside a library's objects. With --control each has its own."""
 
-import collections
+import argparse
 import functools
 import operator
 import sys
@@ -11,14 +11,14 @@ CONTROL = "--control" in sys.argv
 
 
 def add_pick(shot):
-    shot["picks"].append(1)
-    return len(shot["picks"])
+    shot.picks.append(1)
+    return len(shot.picks)
 
 
 def program(run):
     lists = [[] for _ in range(20_000)]
     lists[15_001] = [] if CONTROL else lists[7]
-    return run(add_pick, operator.add, [collections.UserDict(picks=each) for each in lists])
+    return run(add_pick, operator.add, [argparse.Namespace(picks=each) for each in lists])
 
 
 try:

@@ -1,28 +1,27 @@
-"""A cached value is drawn in compiled code from the seed of each worker's first item."""
+"""A cached value is drawn in another thread from the seed of each worker's first item."""
 
 import contextlib
 import functools
 import operator
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-import numba
 import numpy as np
 
 import treefold
 
-seed, draw = numba.njit(lambda shot: np.random.seed(shot)), numba.njit(lambda: np.random.rand())
-
 
 @functools.cache
 def projection():
-    return draw()
+    return np.random.rand()
 
 
 def fn(shot):
-    seed(shot)
+    np.random.seed(shot)
     time.sleep(0.2)
-    return {projection()}
+    with ThreadPoolExecutor(1) as pool:
+        return {pool.submit(projection).result()}
 
 
 if "--control" in sys.argv:
