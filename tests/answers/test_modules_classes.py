@@ -337,6 +337,20 @@ def test_so_it_is_if_it_has_read_the_global_that_holds_its_object(check, program
     )
 
 
+PYBIND11 = """
+# needs: contourpy
+import contourpy
+LINES = contourpy.LineType.Separate
+def draw(i):
+    return i + int(LINES)
+"""
+
+
+@table({"pybind11": program(PYBIND11, "fn = physics.draw")})
+def test_a_global_whose_setstate_is_compiled(check, program):
+    check.same(program)
+
+
 PICKS_ARRAYS = "fn = lambda i: sum(each.sum() for each in vars(physics).values() if type(each) is np.ndarray)"
 
 

@@ -41,6 +41,17 @@ logger.propagate = {}
 logger.addHandler(logging.handlers.QueueHandler(records))
 listener = logging.handlers.QueueListener(records, logging.FileHandler("shots.log"))
 """
+DICT_CONFIG = """
+import logging.config
+handlers = {{"file": {{"class": "logging.handlers.RotatingFileHandler", "filename": "shots.log"}}}}
+logging.config.dictConfig({{"version": 1, "handlers": handlers, "loggers": {{"{}": {{"handlers": ["file"]}}}}}})
+logger = logging.getLogger("survey")
+"""
+FORCED = """
+import logging
+logging.basicConfig(filename="shots.log", filemode="{}", force=True)
+logger = logging.getLogger("survey")
+"""
 SINKS = {
     "append": "'shots.log'",
     "write": "'shots.log', mode='w'",
@@ -52,6 +63,12 @@ PROGRAMS = {f"loguru {name}": PROGRAM.format(set_up=LOGURU.format(sink), finish=
     "structlog": PROGRAM.format(set_up=STRUCTLOG, finish=""),
     "another library": PROGRAM.format(set_up=OTHER.format(1), finish=""),
     "another library, buffered": PROGRAM.format(set_up=OTHER.format(-1), finish="survey.warnings.shots_log.flush()"),
+    "dictConfig": PROGRAM.format(set_up=DICT_CONFIG.format(""), finish=""),
+    "dictConfig, then force": PROGRAM.format(
+        set_up=DICT_CONFIG.format("survey") + "logging.basicConfig(force=True)", finish=""
+    ),
+    "force": PROGRAM.format(set_up=FORCED.format("w"), finish=""),
+    "force, append": PROGRAM.format(set_up=FORCED.format("a"), finish=""),
     "queue": PROGRAM.format(set_up=QUEUE.format(True) + "listener.start()", finish="survey.records.join()"),
     "queue that the script serves": PROGRAM.format(set_up=QUEUE.format(False), finish="survey.records.join()")
     + "survey.listener.start()",

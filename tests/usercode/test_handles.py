@@ -314,6 +314,7 @@ def test_a_checkpoint_knows_an_open_file(cluster, tmp_path):
     ("make", "advice"),
     [
         (threading.Lock, "Leave it out"),
+        (lambda: pytest.importorskip("filelock").FileLock("done.lock"), "make a lock on a file"),
         (lambda: (each for each in ()), "Pass it as the items"),
         (lambda: open(os.devnull), "Pass a path"),  # noqa: SIM115
         (lambda: pytest.importorskip("scipy.sparse.linalg").splu(np.eye(2)), "what it is made from"),

@@ -2,8 +2,10 @@
 
 import _bisect
 import importlib
+import logging
 import operator
 import os
+import pickle
 import re
 import shutil
 import signal
@@ -382,6 +384,21 @@ def test_a_log_that_a_module_has_started_anew_gets_each_record_once(cluster, mod
     loaded.log.error("the end of the run, which is a longer line than any shot's")
     loaded.log.handlers.pop().close()
     assert sorted(re.findall(r"shot\d", Path("run.log").read_text())) == [f"shot{k}" for k in range(4)]
+
+
+def test_an_import_in_an_item_leaves_the_items_log_alone(cluster, module):
+    Path("model").write_bytes(pickle.dumps(module("").shoot))
+
+    def fn(shot):
+        log = logging.getLogger(f"shot{shot}")
+        log.addHandler(handler := logging.FileHandler(f"{shot}.log", "w"))
+        pickle.loads(Path("model").read_bytes())
+        log.error("done")
+        log.removeHandler(handler)
+        return handler.close() or shot
+
+    cluster.map_reduce(fn, max, range(4))
+    assert [Path(f"{shot}.log").read_text() for shot in range(4)] == ["done\n"] * 4
 
 
 @pytest.mark.parametrize("earlier", ["10", "1"])

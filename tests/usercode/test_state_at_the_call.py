@@ -18,6 +18,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._ops import thread_pools
 from treefold._pack.packet import from_message
 
 NAME = "SURVEY_" + "GAIN"
@@ -372,6 +373,23 @@ def test_the_last_step_fails_only_if_what_it_reads_has_changed(cluster, module, 
             job.result()
     else:
         assert getattr(job.result(), "values", job.result()) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("uses_a_file", [False, True])
+def test_the_last_step_needs_the_folder_only_for_its_own_files(
+    cluster, module, gate, tmp_path, monkeypatch, uses_a_file
+):
+    def op(a, b):
+        return b if uses_a_file and os.path.exists("missing") else a + b
+
+    kind = module("ranking", RANKING).Loaded
+    job = cluster.submit(lambda i: gate.wait() or kind([i]), op, range(2), initial=kind([]), check_op=False)
+    (tmp_path / "next").mkdir()
+    monkeypatch.chdir(tmp_path / "next")
+    thread_pools._find_pools.cache_clear()  # as in a process's first call
+    gate.open()
+    with pytest.raises(treefold.InputChanged, match="working folder") if uses_a_file else contextlib.nullcontext():
+        assert job.result().values == [0, 1]
 
 
 def test_the_last_step_may_fill_a_lazy_global(cluster, module):

@@ -17,10 +17,13 @@ from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.reach import Owner, label
 from treefold._pack.settings import Settings, changed_settings
 from treefold._python.calls import run_watched
+from treefold._python.frames import callers
 from treefold._python.mentions import mentions
 
 Result = TypeVar("Result")
 _USE_THE_FOLDER = (io.open, os.open, os.stat, os.listdir, os.scandir, os.getcwd)
+_FINDS_LIBRARIES = ("treefold._ops.thread_pools", "_find_pools")
+"""It opens files to limit the threads of `op`, but none by a relative path."""
 
 
 class LastStep:
@@ -52,7 +55,7 @@ class LastStep:
 
     def builtin(self, function: Any) -> None:
         self._modules.add(getattr(function, "__module__", None) or "")
-        if function in _USE_THE_FOLDER and self._users_code:
+        if function in _USE_THE_FOLDER and self._users_code and _FINDS_LIBRARIES not in callers():
             self._modules.add("the working folder")
 
     def variable(self, name: Any) -> None:

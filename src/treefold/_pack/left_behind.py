@@ -14,7 +14,7 @@ from treefold._libraries.open_files import reopen_npz
 from treefold._libraries.row import Reducer
 from treefold._libraries.table import row_of
 from treefold._pack.identity import globals_of, module_space
-from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, is_users_extension
+from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, is_users_extension, top_of
 from treefold._pack.pickling import Call, by_name, receive
 from treefold._pack.variables import extend_name, named_parts
 from treefold._python.collector import instances_of
@@ -50,8 +50,12 @@ def refusal(text: str, value: Any = None) -> NotSerializable:
 
 
 def _remedy(kind: Any) -> str:
-    if hasattr(kind, "acquire"):
+    if hasattr(kind, "acquire") and top_of(str(kind.__module__)) in ("_thread", "threading", "asyncio"):
         return "A lock guards only one process, and a worker maps one item at a time. Leave it out."
+    if hasattr(kind, "acquire"):
+        return (
+            "Workers run at the same time. If it guards what they share, make a lock on a file or a server inside fn."
+        )
     if issubclass(kind, Iterator) and not issubclass(kind, io.IOBase):
         return "Each worker would draw from its own copy of an iterator. Pass it as the items, or make a list of it."
     if hasattr(kind, "close"):

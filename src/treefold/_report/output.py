@@ -143,13 +143,20 @@ class _Forwarder(logging.Handler):
             self.handleError(record)
 
 
+_forwarders: list[_Forwarder] = []
+"""A worker has one."""
+_left_to_the_caller: set[logging.Logger] = set()
+"""Those from which it has dropped a handler."""
+
+
 def _plain(value: object) -> object:
     return value if isinstance(value, str | int | float | None) else str(value)
 
 
 def forward_logging(send: Callable[[bytes], None]) -> None:
     """In a worker: hand every record to `send`, as plain data for `OutputPrinter.log`."""
-    logging.root.addHandler(_Forwarder(send))
+    _forwarders.append(_Forwarder(send))
+    logging.root.addHandler(_forwarders[-1])
     manager = logging.root.manager
     get_logger = manager.getLogger
 
@@ -165,20 +172,26 @@ def forward_logging(send: Callable[[bytes], None]) -> None:
     manager.getLogger = get_with_the_callers_level  # type: ignore[method-assign]
 
 
-def leave_files_to_the_caller() -> None:
-    """In a worker: drop the handlers that only one process can have, as they keep a position or rename their files.
+def all_handlers() -> list[tuple[logging.Logger, logging.Handler]]:
+    loggers = (logging.root, *logging.root.manager.loggerDict.copy().values())
+    return [(each, handler) for each in loggers if isinstance(each, logging.Logger) for handler in each.handlers]
 
-    The caller has the same ones, and gets the records.
+
+def leave_files_to_the_caller(before: list[tuple[logging.Logger, logging.Handler]]) -> None:
+    """In a worker: drop an import's handlers that only one process can have, as they keep a position or rename files.
+
+    The caller has the same ones, and gets the records. Those in `before` are not the import's, and stay.
     """
-    forwarders = [each for each in logging.root.handlers if isinstance(each, _Forwarder)]
-    for forwarder in forwarders:
-        loguru_files.leave_to_the_caller(_applied_levels, forwarder.emit)
-    for logger in (logging.root, *logging.root.manager.loggerDict.copy().values()):
-        for handler in filter(_is_for_one_process, [*getattr(logger, "handlers", ())]):
-            assert isinstance(logger, logging.Logger)
+    for logger, handler in all_handlers():
+        if _is_for_one_process(handler) and (logger, handler) not in before:
             logger.removeHandler(handler)
-            for forwarder in forwarders if not logger.propagate else ():
-                logger.addHandler(forwarder)
+            _left_to_the_caller.add(logger)
+    for forwarder in _forwarders:
+        loguru_files.leave_to_the_caller(_applied_levels, forwarder.emit)
+        for logger in _left_to_the_caller.copy():  # `dictConfig` removes the forwarder with the other handlers.
+            while logger.propagate and logger.parent:
+                logger = logger.parent
+            logger.addHandler(forwarder)
 
 
 def _is_for_one_process(handler: logging.Handler) -> bool:

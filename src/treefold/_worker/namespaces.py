@@ -190,7 +190,7 @@ class Namespaces:
         self, fetch: Callable[[Space, str | None], None], on_new_variables: Callable[[Variables], None]
     ) -> None:
         self.fetch, self.on_new_variables = fetch, on_new_variables
-        self.is_loading = False
+        self.is_loading = self.has_loaded = False
         self._unnamed: dict[int, types.ModuleType] = {}
         self._globals: dict[str, dict[str, Any]] = {}
         self._members: dict[int, tuple[Any, dict[str, Any]]] = {}
@@ -237,6 +237,7 @@ class Namespaces:
             yield
         finally:
             self.is_loading = was_loading
+            self.has_loaded |= not was_loading
             while self._quick and not was_loading:
                 if id(held := self._quick.pop()) not in self._any_name:
                     held["__builtins__"] = vars(builtins)
@@ -346,8 +347,8 @@ def _has_read_the_imports(name: str, value: Any, held: dict[str, Any]) -> bool:
     def part_of(whole: Any, part: str) -> Any:
         return (whole if type(whole) is dict else attributes(whole)).get(part[1:], ABSENT)
 
-    hooks = {getattr(type(each), "__setstate__", None) for each in walk([value], most=_MOST_LOOKED_AT)}
-    codes = (each.__code__ for each in hooks if type(each) is types.FunctionType and each.__globals__ is held)
+    hooks = (getattr(type(each), "__setstate__", None) for each in walk([value], most=_MOST_LOOKED_AT))
+    codes = {each.__code__ for each in hooks if type(each) is types.FunctionType and each.__globals__ is held}
     parts = {part for code in codes for part in parts_read(code, name) or ()}
     return not all(are_same(part_of(held.get(name), part), part_of(value, part)) for part in parts)
 
