@@ -14,7 +14,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `unwatched_facts_resume_stale` | `.dist-info` is covered by versions. A library's use of [three other facts](bugs/folders-time-or-scripts-text-resumed-stale.md) cannot be told from `shutil`'s or a traceback's. | Any new package adds entry points, so count only the groups that are asked for. Not tried. |
 | `caller_reads_a_later_rounds_files` | Only Python's own opens are seen in the caller, and a call without a checkpoint is not watched. | To map every item again whose outputs have changed would keep a requeued inversion from finishing. |
-| `script_lists_too_few_outputs` | The script's listings are not watched, and only its Python code's changes are seen. | Refuse a listing of a folder that lacks a skipped output, as for workers. [A folder's ctime](bugs/ctimes-dropped-saved-work.md) dropped saved work. |
+| `script_lists_too_few_outputs` | Only the script's Python code is watched, and only [its listings of an output's own folder](bugs/script-listed-too-few-outputs.md). | None for programs. To redo every call whose outputs are gone would drop the saves of jobs that move them away, or write to a node's disk. [A folder's ctime](bugs/ctimes-dropped-saved-work.md) dropped saved work. |
 | `rounds_that_the_script_reads_are_redone` | A round's files have to be written again for the script, and that overwrites the next round's. | Keep a copy of what the script has read. Not tried. |
 | `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |

@@ -1,17 +1,20 @@
 """The files that this process's Python code has written, moved or removed. A checkpoint asks, before it resumes."""
 
 import contextlib
+import math
 import os
 import re
 import sys
+import time
 from typing import Any
 
 from treefold._python.frames import callers
 
 _MOST_PATHS = 1_000_000
-_paths: set[str] = set()
-_opened: dict[str, tuple[int, int]] = {}
-"""Those that it has only opened for writing, which changes nothing, with their marks at the time."""
+_paths: dict[str, float] = {}
+"""With the monotonic time of the last change."""
+_opened: dict[str, tuple[float, tuple[int, int]]] = {}
+"""Those that it has only opened for writing, which changes nothing, with the first time and their marks then."""
 _of_loggers: set[str] = set()
 _NAME_OF_A_LOG = re.compile(r"(.*[._-])?(log|logfile|status|progress)[._-]?\d*(\.txt)?", re.IGNORECASE)
 
@@ -21,13 +24,13 @@ def is_a_log(path: str) -> bool:
     return path in _of_loggers or bool(_NAME_OF_A_LOG.fullmatch(os.path.basename(path)))
 
 
-def has_changed(path: str) -> bool:
+def has_changed(path: str, since: float = -math.inf) -> bool:
     """For a real path. Its folder may have been moved."""
-    if path in _opened and _opened[path] != _mark(path):
+    if path in _opened and _opened[path][0] > since and _opened[path][1] != _mark(path):
         return True
     while path not in _paths and path != (folder := os.path.dirname(path)):
         path = folder
-    return path in _paths
+    return path in _paths and _paths[path] > since
 
 
 def _mark(path: str) -> tuple[int, int]:
@@ -51,11 +54,12 @@ def _note(event: str, arguments: tuple[Any, ...], is_ending: Any = sys.is_finali
             if writer.partition(".")[0] in ("logging", "loguru"):
                 _of_loggers.add(path)
             if arguments[2] & os.O_TRUNC:
-                _paths.add(path)
+                _paths[path] = time.monotonic()
             else:
-                _opened.setdefault(path, _mark(path))
+                _opened.setdefault(path, (time.monotonic(), _mark(path)))
         elif os.path.lexists(path := entry_at(arguments[0], arguments[1 if event == "os.remove" else 2])):
-            _paths.update([path] if event == "os.remove" else [path, entry_at(arguments[1], arguments[3])])
+            paths = [path] if event == "os.remove" else [path, entry_at(arguments[1], arguments[3])]
+            _paths.update(dict.fromkeys(paths, time.monotonic()))
 
 
 def entry_at(name: str | bytes, folder: int) -> str:

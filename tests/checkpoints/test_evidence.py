@@ -655,6 +655,29 @@ RESTARTS = {
         "write(1, 0); call(functools.partial(write, 1)); result = total()",
         (32, 1),
     ),
+    "folders that the script renames": (
+        "def keep(k): shutil.rmtree(f'round{k}', ignore_errors=True); os.rename('out', f'round{k}'); os.mkdir('out')\n"
+        "for k in (1, 2): call(lambda i: write(k, f'{k}_{i}'), k == 2); keep(k)\n"
+        "result = len(glob.glob('round1/1_*') + glob.glob('round2/2_*'))",
+        (64, 0),
+    ),
+    "work files that the script lists, and removes after another call": (
+        "call(functools.partial(write, 1), False); names = glob.glob('out/*'); call(abs, False)\n"
+        "[*map(os.remove, names)]; call(bool); result = len(names)",
+        (32, 2),
+    ),
+    "rounds that list their files only to keep the last": (
+        "old = lambda k: [each for each in glob.glob('out/*') if each < f'out/{k}']\n"
+        "for k in range(4): call(lambda i: write(k, f'{k}_{i}'), k == 3); [*map(os.remove, old(k))]\n"
+        "result = len(os.listdir('out'))",
+        (32, 3),
+    ),
+    "work folders that the script removes": (
+        "def work(k, i): os.makedirs(f'out/{k}', exist_ok=True); write(k, f'{k}/{i}')\n"
+        "for k in (1, 2): call(functools.partial(work, k), k == 2); shutil.rmtree(f'out/{k}')\n"
+        "result = len(os.listdir('out'))",
+        (0, 2),
+    ),
     "verified items": ("call(functools.partial(write, 1), verify=2); result = total()", (32, 1)),
 }
 

@@ -13,6 +13,7 @@ class Rows:
             file.write(b"6")
 with treefold.Cluster.local(workers=1) as cluster:
     cluster.map_reduce(abs, operator.add, range(4))
+    cluster.map_reduce(lambda i: open(f"{i}.txt", "w").close() or i, operator.add, range(4), checkpoint="saved")
 sys.rows = Rows()
 """
 CLEARING = """
@@ -29,7 +30,7 @@ print(len({line for path in glob.glob("out/*.csv") for line in open(path)}))
 """
 APPENDING = """
 import functools, logging, operator, os, pathlib, treefold
-kept_open = functools.cache(lambda name: open(name, "a"))
+kept_open = functools.cache(lambda name, mode="a": open(name, mode))
 def append(name, i):
     with open(name, "a") as file:
         print(i, file=file)
@@ -48,12 +49,14 @@ TABLES = {
     "no header": ('open("picks.csv", "w").close()', ROW, False),
     "another program's header": ('os.system("echo shot > picks.csv")', ROW, False),
     "a file that stays open": (HEADER, KEPT_OPEN, False),
+    "a file that stays open, and is removed": ('pathlib.Path("picks.csv").unlink(missing_ok=True)', KEPT_OPEN, False),
     "a header only at first": (f'os.path.exists("picks.csv") or {HEADER}', ROW, True),
     "a header only at first, in a file that stays open": (f'os.path.exists("picks.csv") or {HEADER}', KEPT_OPEN, True),
 }
 LOGS = {
     "run.log": 'open("run.log", "w").close()',
     "solver_log.txt": 'os.system(": > solver_log.txt")',
+    "removed.log": 'pathlib.Path("removed.log").unlink(missing_ok=True)',
     "messages": 'logging.FileHandler("messages", "w").close()',
 }
 
@@ -110,3 +113,41 @@ def test_a_save_whose_rows_were_lost_is_not_used_after_a_second_restart(tmp_path
     (folder / "picks.csv").chmod(0o600)
     assert run(text.replace(HEADER, ""), folder).returncode == 0
     assert {*(folder / "picks.csv").read_text().split()} == {"shot", *map(str, range(96))}
+
+
+@pytest.mark.parametrize("is_zeroed_again", [True, False])
+def test_a_volume_that_workers_keep_open_ends_with_all_traces(tmp_path, is_zeroed_again):
+    start = f'if {is_zeroed_again} or not os.path.exists("cube"): pathlib.Path("cube").write_bytes(bytes(96))'
+    again = run(*interrupted(start, 'os.pwrite(kept_open("cube", "r+b").fileno(), b"1", i)', tmp_path))
+    assert (tmp_path / "project/cube").read_bytes() == b"1" * 96
+    assert again.stdout == f"{not is_zeroed_again}\n", again.stderr
+
+
+def test_a_volume_that_was_zeroed_before_a_calls_first_try_drops_no_saves(tmp_path):
+    text = APPENDING.replace("START", 'pathlib.Path("cube").write_bytes(bytes(96))')
+    text = text.replace("ADD", 'os.pwrite(kept_open("cube", "r+b").fileno(), b"1", i)')
+    call = 'cluster.map_reduce(fn, operator.add, range(96), checkpoint="saved")'
+    (folder := tmp_path / "project").mkdir()
+    (tmp_path / "broken").touch()
+    done = run(text.replace(call, f'try: {call}\n    except ZeroDivisionError: os.remove("../broken"); {call}'), folder)
+    assert done.stdout == "True\n", done.stderr
+
+
+def test_a_save_whose_outputs_the_script_has_removed_stays_unused(tmp_path):
+    """The second run ends before it has saved anything, and the third finds nothing to remove."""
+    start = '[each.unlink() for each in pathlib.Path().glob("*.out")]'
+    text, folder = interrupted(start, 'pathlib.Path(f"{i}.out").write_text("1")', tmp_path)
+    dies = "logging.getLogger('treefold').addFilter(lambda each: 'afresh' in each.getMessage() and os._exit(7))"
+    assert run(text.replace(start, f"{start}; {dies}"), folder).returncode == 7
+    assert run(text, folder).returncode == 0
+    assert len([*folder.glob("*.out")]) == 96
+
+
+@pytest.mark.parametrize("look", ['os.listdir("out")', 'pathlib.Path("out").glob("*")'])
+def test_a_script_never_lists_too_few_outputs(tmp_path, look):
+    start = 'os.system("rm -rf out; mkdir out")'
+    text, folder = interrupted(start, 'pathlib.Path(f"out/{i}").write_text("1")', tmp_path)
+    assert run(text + 'print([*pathlib.Path("out").glob("*.png")])', folder).stdout == "True\n[]\n"
+    text += f"print(len([*{look}]))"
+    assert "InputChanged: your script reads" in run(text, folder).stderr
+    assert run(text, folder).stdout == "False\n96\n"

@@ -4,9 +4,10 @@ import contextlib
 import functools
 import json
 import os
+import re
 import sys
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -17,16 +18,24 @@ from treefold._errors import InputChanged
 from treefold._evidence import LEFT, MISSING, state_of
 from treefold._file_stamps import with_any_ctime
 from treefold._own_writes import entry_at
-from treefold._python.frames import callers
+from treefold._python.frames import callers, glob_under_way
 
 READ, REPLACED, REMOVED = "read", "replaced", "removed"
 """The first is by the script, and the others also by a later call."""
 USED = "used"
 """A later call has read it."""
+LISTED = "listed"
+"""The script has found it in its folder."""
+LOST = "lost"
+"""It was gone before its call had finished, so the script's own clearing up is not the reason."""
 CUT = "cut"
-"""It has lost rows that the saved items had appended. Another run's rows do not make that good."""
+"""It has lost what the saved items had added to it. Another run's writes do not make that good."""
 REFUSED = "refused"
 """With no path. It is 1 from a refusal until the next run has heeded that."""
+_TAKEN_BACK = -1
+_LISTINGS, _FOLDERS_REMOVALS = ("os.listdir", "os.scandir"), ("os.rmdir", "shutil.rmtree")
+_EVENTS = frozenset(("open", "os.remove", "os.rename", *_LISTINGS, *_FOLDERS_REMOVALS))
+_LIST_FOR_OTHERS, _LIST_MODULES = re.compile(r"(glob|os|pathlib)\b"), re.compile(r"treefold\b|(_frozen_)?importlib")
 
 
 class Fates:
@@ -36,7 +45,7 @@ class Fates:
         self.entries: set[Path] = set()
         """The one that it has resumed from, and the one in which it has saved."""
         self.known: dict[tuple[str, str], int] = {}
-        """By fate and path. The number of a removal is how many calls had begun since this one."""
+        """By fate and path. The number of a removal or a first listing is how many calls had begun since this one."""
         self.call = script.calls
 
     def load(self, entry: Path) -> None:
@@ -54,6 +63,18 @@ class Fates:
 
     def is_final(self, path: str) -> bool:
         return (REPLACED, path) not in self.known and (REMOVED, path) not in self.known
+
+    @property
+    def age(self) -> int:
+        return script.calls - self.call
+
+    def is_listed(self, path: str) -> bool:
+        return self.known.get((LISTED, path), _TAKEN_BACK) != _TAKEN_BACK
+
+    def is_used(self, path: str) -> bool:
+        """Whether it would be missed. A listing just before its removal was for that."""
+        is_listed = self.is_listed(path) and self.known[LISTED, path] != self.known.get((REMOVED, path))
+        return is_listed or ((USED, path) in self.known and self.is_final(path))
 
     def was_removed_by_now(self, path: str) -> bool:
         """In the earlier run, before the call that is now the latest."""
@@ -83,6 +104,13 @@ class Outdated(NamedTuple):
         return self.found == {MISSING} and self.fates.was_removed_by_now(path)
 
 
+class _Listing(NamedTuple):
+    calls: int
+    paths: Container[str]
+    new: dict[str, Output]
+    """Those that it was the first to find."""
+
+
 def version(state: str) -> str:
     return with_any_ctime(state.partition(" -> ")[0])
 
@@ -102,13 +130,13 @@ def end(paths: Iterable[str], fate: str) -> None:
     _add(fate, ended)
 
 
-def _add(fate: str, outputs: dict[str, Output | None]) -> None:
+def _add(fate: str, outputs: Mapping[str, Output | None], number: int = 0) -> None:
     paths = defaultdict[Fates, list[str]](list)
     for path, output in outputs.items():
         if output:
             paths[output.fates].append(path)
     for fates, its_paths in paths.items():
-        fates.add(fate, its_paths, script.calls - fates.call if fate == REMOVED else 0)
+        fates.add(fate, its_paths, number or (fates.age if fate in (REMOVED, LISTED) else 0))
 
 
 def skip_nothing_next_time() -> None:
@@ -130,35 +158,85 @@ def watch_the_script() -> None:
     script.on_missing_file = skip_nothing_next_time
 
 
-def _note_an_event(event: str, arguments: tuple[Any, ...]) -> None:
-    if event not in ("open", "os.remove", "os.rename") or not script.outputs or isinstance(arguments[0], int):
+def _note_an_event(
+    event: str, arguments: tuple[Any, ...], events: frozenset[str] = _EVENTS, is_ending: Any = sys.is_finalizing
+) -> None:
+    """In the interpreter's last clean-up this module's globals have gone."""
+    if event not in events or is_ending() or not script.outputs or isinstance(arguments[0], int):
         return
     if next(callers(), ("",))[0].startswith("treefold."):
         return
-    with contextlib.suppress(OSError, ValueError):  # The call itself will say what is wrong with a path.
+    with contextlib.suppress(OSError, ValueError, TypeError):  # The call itself will say what is wrong with a path.
         if event == "os.remove":
             _note_a_removal(entry_at(*arguments))
         elif event == "os.rename":
-            _note_a_read(entry_at(arguments[0], arguments[2]))
+            _note_reads(_moved_with(entry_at(arguments[0], arguments[2])))
             end([entry_at(arguments[1], arguments[3])], REPLACED)
+        elif event in _LISTINGS:
+            _note_a_listing(os.path.realpath(os.fsdecode(arguments[0] or ".")))
+        elif event in _FOLDERS_REMOVALS:
+            _put_back(os.path.realpath(entry_at(arguments[0], arguments[1] or -1)))
         elif arguments[2] & os.O_TRUNC:
             end([os.path.realpath(os.fsdecode(arguments[0]))], REPLACED)
         elif not arguments[2] & (os.O_WRONLY | os.O_EXCL | os.O_PATH):
-            _note_a_read(os.path.realpath(os.fsdecode(arguments[0])))
+            _note_reads([os.path.realpath(os.fsdecode(arguments[0]))])
+
+
+def _beneath(folder: str) -> dict[str, Output]:
+    groups = (paths for each, paths in script.outputs_in.copy().items() if f"{each}/".startswith(f"{folder}/"))
+    return {path: output for paths in groups for path in paths.copy() if (output := script.outputs.get(path))}
+
+
+def _moved_with(source: str) -> list[str]:
+    beneath = {} if os.path.isfile(source) else _beneath(source)
+    return [source, *(it for it, each in beneath.items() if os.path.lexists(it) or (LOST, it) in each.fates.known)]
 
 
 def _note_a_removal(path: str) -> None:
     is_skipped = path in script.outdated
+    _take_back_the_listing_of(path)
     end([path], REMOVED)
     if is_skipped:  # An earlier run may have removed it, and an uninterrupted one would find it there.
+        os.makedirs(os.path.dirname(path), exist_ok=True)
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL))
 
 
-def _note_a_read(path: str) -> None:
-    file = script.outdated.get(path)
-    if file and file.is_rightly_gone(path):
+def _put_back(folder: str) -> None:
+    """Likewise for a folder that the script is about to remove."""
+    if not os.path.lexists(folder) and any(path in script.outdated for path in _beneath(folder)):
+        os.makedirs(folder)
+
+
+def _note_a_listing(folder: str) -> None:
+    modules = (module for module, _ in callers() if module != __name__ and not _LIST_FOR_OTHERS.match(module))
+    if not (paths := script.outputs_in.get(folder)) or _LIST_MODULES.match(next(modules, "")):
         return
-    _add(READ, {path: script.outputs.get(path)})
-    if file and file.is_wrong_as(state_of(LEFT, path)):
-        skip_nothing_next_time()
-        raise refusal("your script", path)
+    paths -= {path for path in paths.copy() if path not in script.outputs}
+    matches = glob_under_way()
+    wanted = {it: each for it in paths.copy() if matches(os.path.basename(it)) and (each := script.outputs.get(it))}
+    gone = {path: each for path, each in wanted.items() if not os.path.lexists(path)}
+    if lost := {path: each for path, each in gone.items() if (LOST, path) in each.fates.known}:
+        _add(READ, lost)
+        raise refusal("your script", min(lost))
+    if not any(each.fates.known.get((REMOVED, path)) == each.fates.age for path, each in gone.items()):
+        new = {path: each for path, each in wanted.items() if path not in gone and not each.fates.is_listed(path)}
+        _add(LISTED, new)
+        script.listings[folder] = _Listing(script.calls, wanted.keys(), new)
+
+
+def _take_back_the_listing_of(path: str) -> None:
+    """One that leads to a removal is for clearing up, even of files that it spares for now."""
+    listing = script.listings.get(folder := os.path.dirname(path))
+    if listing and listing.calls == script.calls and path in listing.paths:
+        script.listings.pop(folder, None)
+        _add(LISTED, listing.new, _TAKEN_BACK)
+
+
+def _note_reads(paths: list[str]) -> None:
+    files = {path: script.outdated.get(path) for path in paths}
+    needed = {path: file for path, file in files.items() if not (file and file.is_rightly_gone(path))}
+    _add(READ, {path: script.outputs.get(path) for path in needed})
+    for path, file in needed.items():
+        if file and file.is_wrong_as(state_of(LEFT, path)):
+            skip_nothing_next_time()
+            raise refusal("your script", path)

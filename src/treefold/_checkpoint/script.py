@@ -28,11 +28,15 @@ class _Script:
         """Of the finished entries that it has read, with their times. An entry's facts never change."""
         self.compacted: set[Path] = set()
         """The entries that pruning can do no more to until a script ends."""
+        self.saved_at: dict[Path, float] = {}
+        """The monotonic time of its last save in each entry."""
         self.outputs: dict[str, Any] = {}
+        self.outputs_in: dict[str, set[str]] = {}
+        self.listings: dict[str, Any] = {}
         self.outdated: dict[str, Any] = {}
         self.written: set[str] = set()
         self.calls, self.skips_no_writes = 0, False
-        """For these five, see `SkippedWrites`."""
+        """For these seven, see `SkippedWrites` and `outputs`."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False

@@ -4,6 +4,7 @@ So the script must not read them, and what they now hold must not come from an e
 later point replaces it. A later call is compared with what the item left, and is refused if it has to read them.
 """
 
+import math
 import os
 import re
 from collections import defaultdict
@@ -12,7 +13,7 @@ from pathlib import Path
 
 from treefold._checkpoint import outputs
 from treefold._checkpoint.contents import StatesOnNodes
-from treefold._checkpoint.outputs import CUT, READ, REFUSED, REPLACED, USED, Fates, Outdated, Output, version
+from treefold._checkpoint.outputs import CUT, LOST, READ, REFUSED, REPLACED, Fates, Outdated, Output, version
 from treefold._checkpoint.script import script
 from treefold._evidence import (
     APPENDED,
@@ -34,6 +35,7 @@ from treefold._own_writes import has_changed, is_a_log
 
 _States = dict[str, set[str]]
 """By real path."""
+_LOCK = re.compile(r"[./_-]lock(file)?$", re.IGNORECASE)
 _KEEP_THE_ROWS = "To resume, start that file only if it is missing, or if it is a log, end its name with .log"
 
 
@@ -71,24 +73,25 @@ class SkippedWrites:
         if cut := self._first_with_lost_rows(left, fates, is_finished=is_finished):
             fates.add(CUT, [cut], 0)
             return f"{cut}, which has lost the rows that saved items appended. {_KEEP_THE_ROWS}"
+        if kept_open := _first_overwritten_of_the_open(left, fates, script.saved_at.get(entry, -math.inf)):
+            fates.add(CUT, [kept_open], 0)
+            return kept_open
         # Further lines show if the script reads the log, or if they follow the last of an item's own.
         logs = (path for path, then in left.items() if APPENDED in then)
         exact = {it for it in logs if (READ, it) in fates.known or _is_an_earlier_calls_log(it, left[it])}
-        for path, now in self._changed(uses, exact).items():
-            if self._is_verifys(path):
-                continue
-            if fates.known.get((REFUSED, "")):
-                fates.add(REFUSED, [""], 0)
-                script.skips_no_writes = True
-            is_lost = now == {MISSING} and (USED, path) in fates.known
-            is_kept_up = _is_shared(left[path]) and UPDATED not in left[path] and now != {MISSING}
+        changed = {path: now for path, now in self._changed(uses, exact).items() if not self._is_verifys(path)}
+        if changed and fates.known.get((REFUSED, "")):
+            fates.add(REFUSED, [""], 0)
+            script.skips_no_writes = True
+        needed = []
+        for path, now in changed.items():
+            is_lost = now == {MISSING} and fates.is_used(path)
+            is_kept_up = _is_shared(left[path]) and UPDATED not in left[path] and (now != {MISSING} or is_a_log(path))
             is_written_again = is_kept_up and not is_finished
-            is_wrong = fates.is_final(path) and (is_lost or (_is_from_earlier(path, now) and not is_written_again))
-            if script.skips_no_writes:  # Or a later run would prefer this save to the one that is now made.
-                fates.add(READ, [path], 0)
-            if is_wrong or (READ, path) in fates.known:
-                return path
-        return ""
+            is_wrong = fates.is_final(path) and _is_from_earlier(path, now) and not is_written_again
+            needed += [path] * (is_lost or is_wrong or script.skips_no_writes or (READ, path) in fates.known)
+        fates.add(READ, needed, 0)  # Or a later run would prefer this save to the one that is now made.
+        return next(iter(needed), "")
 
     def _first_with_lost_rows(self, left: _States, fates: Fates, *, is_finished: bool) -> str:
         tables = [it for it in left if APPENDED in left[it] and fates.is_final(it) and not is_a_log(it)]
@@ -111,13 +114,16 @@ class SkippedWrites:
         for path, now in self._changed(uses).items():
             is_shared = len(left[path]) > 1 and now != {MISSING}
             if not is_finished and APPENDED in left[path]:
-                self.cut_logs += [path] * (now != {MISSING} and _is_shorter(left[path], now))
                 if _is_from_earlier(path, now):
                     self._cut[path] = Outdated(left[path], now, self._fates, is_cut=True)
+                self.cut_logs += [path] * (path in self._cut or (now != {MISSING} and _is_shorter(left[path], now)))
             if self._is_verifys(path) or (is_shared and not is_finished):
                 own += (Use(LEFT, path, state) for state in now - {MISSING})
             elif path not in made or now == {MISSING}:  # Else it has been compared.
                 self._outdated[path] = Outdated(left[path], now, self._fates)
+        if not is_finished:
+            gone = (path for path, each in self._outdated.items() if each.found == {MISSING})
+            self._fates.add(LOST, (path for path in gone if not is_a_log(path)), 0)
         self._wrote([*uses, *own])
         return own
 
@@ -184,10 +190,23 @@ class SkippedWrites:
         self._fates.entries.add(entry)
         for path, left in self._left.copy().items():
             script.outputs[path] = Output(left, self._fates)
+            script.outputs_in.setdefault(os.path.dirname(path), set()).add(path)
             if not ((file := script.outdated.get(path)) and file.is_cut and APPENDED in left):
                 script.outdated.pop(path, None)
             outputs.watch_the_script()
         script.outdated |= self._outdated | self._cut
+
+
+def _first_overwritten_of_the_open(left: _States, fates: Fates, saved_at: float) -> str:
+    """Nobody knows what the saved items have left in a file that stayed open, only what has become of it."""
+    for path in (it for it in left if SPECIAL in left[it] and not (is_a_log(it) or _LOCK.search(it))):
+        if fates.is_final(path):
+            is_needed = APPENDED not in left[path] and has_changed(path, saved_at)
+        else:
+            is_needed = (READ, path) in fates.known
+        if is_needed or (CUT, path) in fates.known:
+            return path
+    return ""
 
 
 def _left_by(uses: Iterable[Use]) -> _States:

@@ -314,6 +314,7 @@ class Work:
             self.failure = getattr(error, "strerror", "") or str(error)
             return
         self.saved, self.failure, self._is_saved = self.done, "", True
+        script.saved_at[self._entry.path] = time.monotonic()
         if not self._has_entry or self.result():
             self._has_entry = True
             self._folder.prune(script.compacted)

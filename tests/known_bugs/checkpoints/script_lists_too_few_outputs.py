@@ -1,4 +1,4 @@
-"""Another program clears the outputs as the script starts, and the script lists them. --control clears in Python."""
+"""Another program clears the outputs as the script starts, and one counts them. --control clears in Python."""
 
 import _saving as runs
 
@@ -6,7 +6,7 @@ BODY = f"""
     import atexit, shutil
     shutil.rmtree("out", ignore_errors=True) if {runs.CONTROL} else os.system("rm -rf out")
     os.mkdir("out")
-    atexit.register(lambda: print(json.dumps(dict(found=len(os.listdir("out"))))))
+    atexit.register(lambda: print(json.dumps(dict(found=len(os.popen("ls out").readlines())))))
     fn = lambda item: open(f"out/{{item}}", "w").close() or 1
 """
 with runs.folder() as place:
