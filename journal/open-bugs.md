@@ -23,7 +23,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
 | `op_changes_what_it_compares` | An object that `op` changes has to be a copy. It is [refused](bugs/op-changed-its-own-key.md) only as a key of a set or dict that `op` names. | None for a list, an attribute or `is`. An `op` that names the list of all shots, or a model that holds them, need not look one up. |
 | `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Tried: paths of any length through lists, tuples and dicts. That mended the script, but any `is` in the job's code sets off the search, and each item that is found adds to every page. With 500,000 captured tuples, a right job on 100 other items went from 0.3 s to 3.8 s, and one on those tuples from 41 s to 156 s, so it was taken out. Each page would have to name its own paths. |
-| `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Protect the pages of large arrays. |
+| `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Weighed, not built. A larger limit for the arrays that are read after every item only moves the size at which it shows. To make the arrays read-only during the drawing misses views that were made before, and fails an iterator that rewrites equal values. Protecting their pages would fail a `readinto`, and whatever else lies in those pages. |
 | `list_that_two_librarys_objects_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md) and [`UserDict`](bugs/list-in-two-user-dicts-was-changed.md). To open all would take a library's own cache for a write. |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
 | `kernels_that_call_each_other_see_a_later_array` | A [cycle is compiled again](bugs/kernels-that-call-each-other-were-stale.md) only if no kernel in it has a closure. A stencil's versions are not listed. | Cycles with several versions are now covered. Give the copies cells of their own. |
@@ -52,3 +52,4 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
 | `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |
+| `op_whose_class_can_read_hdf5_is_refused` | A compiled library's writes have to be [foreseen](bugs/op-near-files-was-not-tried.md), and `File` in any special method counts. So does pyarrow, if a value names a file. | Read the mode from the call. Not built: a wrong guess runs `op`'s writes twice, while the refusal names `check_op=False`. |

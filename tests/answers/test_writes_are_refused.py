@@ -167,6 +167,15 @@ WRITES = {
         "norm`",
         None,
     ),
+    **{
+        name: (f"# needs: pandas xarray\nimport pandas, xarray\nline = {make}\nfn = lambda i: {write}", "line`", None)
+        for name, (make, write) in {
+            "first attribute of a Dataset": ("xarray.Dataset()", "line.attrs.setdefault('scale', i)"),
+            "first encoding of a DataArray": ("xarray.DataArray([1])", "line.encoding.setdefault('scale', i)"),
+            "name of a DataArray": ("xarray.DataArray([1])", "setattr(line, 'name', 'a') or i"),
+            "name of a Series": ("pandas.Series([1])", "setattr(line, 'name', 'a') or i"),
+        }.items()
+    },
     "archive in memory": (
         "import io, zipfile\nown = functools.cache(lambda: zipfile.ZipFile(io.BytesIO(), 'w'))\n"
         "fn = lambda i: own().writestr(str(i), '') or len(own().namelist())",
@@ -647,6 +656,11 @@ READS = {
         diagonal = scipy.sparse.coo_matrix(([1.0, 2.0], ([0, 1], [0, 1])))
         reads = [lambda i: survey.offsets[i] + norm(i) + turn.inverted().transform([1, i])[1] + abs(diagonal).sum()]
     """,
+    "matplotlib": """
+        import matplotlib.colors, matplotlib.figure
+        norm = matplotlib.colors.Normalize(0, 9)
+        reads = [lambda i: matplotlib.figure.Figure().subplots().imshow([[i]], norm=norm).to_rgba(i)[0]]
+    """,
     "scipy sklearn": """
         import scipy.optimize as so
         from sklearn import feature_extraction, preprocessing
@@ -703,7 +717,8 @@ READS = {
         import xarray as xr
         days = xr.date_range("2020", periods=30, calendar="noleap", use_cftime=True)
         data = xr.DataArray(np.arange(30), coords={"t": days})
-        reads = [lambda i: data.t.dt.dayofyear[i]]
+        both = xr.Dataset({"a": data})
+        reads = [lambda i: data.t.dt.dayofyear[i], lambda i: len(both.attrs | both.encoding | data.attrs)]
     """,
     "jax": """
         reads = [lambda i: __import__("jax").numpy.ones(i).sum()]  # Its import draws a number.

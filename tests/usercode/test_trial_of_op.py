@@ -310,6 +310,11 @@ def test_an_op_that_only_reads_files_is_tried(anywhere, paths):
         anywhere(str, lambda a, b: read(a) + read(b) ** 2, paths)
 
 
+def test_a_kernel_beside_a_files_name_is_no_write(anywhere, paths):
+    stack = pytest.importorskip("numba").njit(lambda a, b: a + b)
+    assert anywhere(lambda path: (1, [path]), lambda a, b: (stack(a[0], b[0]), a[1] + b[1]), paths) == (8, paths)
+
+
 def append(a, b):
     with contextlib.suppress(Exception), open(a, "a") as file:
         file.write(Path(b).read_text())

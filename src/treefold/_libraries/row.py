@@ -90,6 +90,8 @@ class Library(NamedTuple):
     """For a class and its subclasses whose pickles change on a read: it is given each object once, before any."""
     lazy_fields: Mapping[str, Collection[str]] = {}
     """For a class and its subclasses: the fields that a read changes, though they were set or are public."""
+    users_fields: Mapping[str, Collection[str]] = {}
+    """For a class and its subclasses: the private fields that only the program gives any content."""
     measures: Callable[[Any], list[tuple[str, Any]] | None] = lambda value: None
     """For a value whose pickle follows the grouping: the parts that the trial of `op` compares, with their names."""
     after_job: Callable[[Any], None] | None = None

@@ -106,6 +106,13 @@ def lazy_fields_of(kind: Any) -> frozenset[str]:
     )
 
 
+@functools.lru_cache(maxsize=1024)
+def users_fields_of(kind: Any) -> frozenset[str]:
+    return frozenset(
+        name for each in kind.__mro__ for name in row_of(each.__module__).users_fields.get(each.__name__, ())
+    )
+
+
 def _if_it_fits(reduce: Callable[[Any], Any], obj: Any) -> Any:
     """With a release that lacks what a reducer uses, the library's own pickling is slower and as right."""
     try:
@@ -254,7 +261,10 @@ TABLE = {
     ),
     "cupy": Library(reducers={"ndarray": reduce_cupy_array}, gpu_mark=mark_of_cupy_array),
     "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value))._replace(
-        readers=("DataFrame.iterrows",), on_import=adapt_pandas, extensions=accessors
+        readers=("DataFrame.iterrows",),
+        on_import=adapt_pandas,
+        extensions=accessors,
+        users_fields={"Series": ["_name"]},
     ),
     "sklearn": Library(
         lambda sklearn: sklearn.get_config(),
@@ -269,6 +279,7 @@ TABLE = {
         essences={"CachingFileManager": essence_of_file_manager}
         | dict.fromkeys(("SerializableLock", "CombinedLock"), type),
         lazy={"MemoryCachedArray": unread_xarray_data, "CachingFileManager": never_written},
+        users_fields=dict.fromkeys(("Dataset", "DataArray", "DataTree", "Variable"), ("_attrs", "_encoding", "_name")),
         after_job=close_xarrays_files,
         extensions=accessors,
     ),
@@ -302,7 +313,8 @@ TABLE = {
     "matplotlib": Library(
         lambda mpl: {name: value for name, value in dict.items(mpl.rcParams) if not name.startswith("backend")},
         lambda mpl, values: dict.update(mpl.rcParams, values),
-        lazy_fields={"TransformNode": ["_invalid", "_inverted", "_parents"], "CallbackRegistry": ["_cid_gen"]},
+        lazy_fields={"TransformNode": ["_invalid", "_inverted", "_parents"]}
+        | {"CallbackRegistry": ["_cid_gen", "callbacks"]},  # An image listens to its norm.
     ),
     "astropy.units": Library(
         lambda units: units.get_current_unit_registry().equivalencies, _set_astropy_units, array_class="Quantity"

@@ -5,7 +5,9 @@ import io
 import sys
 from typing import Any
 
-ONLY_BY_NAME = frozenset({"numpy", "scipy", "pandas", "polars", "xarray", "torch", "jax", "sklearn", "treefold"})
+ONLY_BY_NAME = frozenset(
+    {"numpy", "scipy", "pandas", "polars", "xarray", "torch", "jax", "sklearn", "numba", "numexpr", "treefold"}
+)
 """These do so only in the functions of `WRITERS`."""
 WRITERS = frozenset(
     {"HDFStore", "to_hdf", "to_netcdf", "to_zarr", "to_parquet", "to_feather"}

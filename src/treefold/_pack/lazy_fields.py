@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.row import WhatCounts
-from treefold._libraries.table import lazy_fields_of, lazy_for
+from treefold._libraries.table import lazy_fields_of, lazy_for, users_fields_of
 from treefold._pack.cache_entries import attributes_of
 from treefold._pack.caches import CACHE, store_of
 from treefold._pack.packages import is_library_module, top_of
@@ -182,6 +182,8 @@ class LazyFields:
             if type(name) is not str or (name.endswith("__data") and issubclass(kind, Mapping)):
                 return False  # A mapping's entries count, though its class's name is part of their field's.
             if is_a_librarys:
+                if name in users_fields_of(kind):  # A read may put an empty dict in the place of None.
+                    return value is None or (type(value) is dict and not value)
                 if _is_its_cache(kind, name) or _is_an_address(name, value):
                     return True
                 if (_is_set(value) and name in had) or name in settable_fields(kind):
