@@ -42,6 +42,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `unused_or_constant_variable_is_refused` | Nothing shows which variables a program reads. A worker may merge without having mapped, and `op` would then lack the variable. | None for programs. For `op`, send what items leave to the other workers. |
 | `cache_fills_are_slow` | Each fill reads a seeded generator's whole state twice. Each mutable value of cachetools is marked. | Not tried: count the draws of `random`, and mark only values that outlive their item. |
 | `modules_file_lock_is_refused` | Only [listed kinds](bugs/advice-dropped-a-file-lock.md) of unpicklable objects are made again. | A recipe in `_pack/stateless.py` for each kind, with all its options. Not tried. |
+| `handlers_filter_reads_the_callers_context` | The caller writes a log that only one process can have, and its handler runs the filter. | Run the filter in the worker too, and have the caller skip it. Not tried. |
 | `patch_is_refused_for_a_shared_name` | Nothing can stand in for a ufunc, so its name in the job's code counts as a use. | [Another module's name](bugs/patch-refused-another-modules-name.md) is told apart. Nothing shows what a local variable will hold. |
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |

@@ -75,6 +75,24 @@ def test_records_reach_the_callers_handlers_at_the_callers_levels(caplog):
     assert "ZeroDivisionError: division by zero" in caplog.text
 
 
+def test_records_whose_extras_differ_are_no_repeats(caplog):
+    records = records_from_a_worker(
+        "import numpy as np\n"
+        "log.addHandler(handler := logging.StreamHandler())\n"
+        "handler.setFormatter(logging.Formatter('%(asctime)s'))\n"
+        "for shot in np.array([1, 2, 3, 3, 3]):\n"
+        "    log.error('dead', extra={'shot': shot, 'gain': np.float32(0.1), 'lag': np.timedelta64(2, 's')})\n"
+    )
+    printer = OutputPrinter()
+    for record in records:
+        printer.log("n1", record)
+    printer.flush()
+    assert [(each.shot, each.gain, each.lag) for each in caplog.records] == [
+        (n, 0.1, "2 seconds") for n in (1, 2, 3, 3)
+    ]
+    assert caplog.messages[-1] == "[n1] dead [2 more times]"
+
+
 def test_a_level_that_the_caller_unsets_is_unset_in_the_worker(caplog):
     levels_before = logging_levels()
     caplog.set_level(logging.DEBUG, "survey")

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import logging
+import numbers
 import os
 import sys
 import threading
@@ -20,6 +21,7 @@ _FOLD_WINDOW_S = 10.0
 _MAX_REMEMBERED_LINES = 1000
 _DISABLED_UP_TO = "logging.disable()"  # carried among the loggers' levels, under a name that no logger has
 _WRITTEN_TO = "treefold_written_to"  # where handlers have written a record in the worker already, by their loggers
+_NO_EXTRAS = {*vars(logging.LogRecord("", 0, "", 0, "", None, None)), "message", "asctime", _WRITTEN_TO}
 
 _Emit = Callable[[str, str], None]
 """Shows one message, given its origin and a suffix."""
@@ -51,7 +53,8 @@ class OutputPrinter:
         if fields["name"].startswith(loguru_files.SINK):
             loguru_files.write(fields["name"], fields["msg"])
         elif logging.getLogger(fields["name"]).isEnabledFor(fields["levelno"]):
-            identity = (fields["name"], fields["levelno"], fields["msg"], fields["exc_text"])
+            extras = frozenset(each for each in fields.items() if each[0] not in _NO_EXTRAS)
+            identity = (fields["name"], fields["levelno"], fields["msg"], fields["exc_text"], extras)
             with self._lock:
                 self._fold(node, identity, functools.partial(_handle_record, fields))
 
@@ -150,7 +153,12 @@ _left_to_the_caller: set[logging.Logger] = set()
 
 
 def _plain(value: object) -> object:
-    return value if isinstance(value, str | int | float | None) else str(value)
+    if isinstance(value, str | int | float | None):
+        return value
+    if isinstance(value, numbers.Real):  # A format may have `%d` for one of numpy's.
+        with contextlib.suppress(ValueError):
+            return (int if isinstance(value, numbers.Rational) else float)(str(value))
+    return str(value)
 
 
 def forward_logging(send: Callable[[bytes], None]) -> None:
