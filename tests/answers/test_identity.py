@@ -99,6 +99,9 @@ ITSELF = {
     + "fn, items = lambda pair: int(points[pair[0]] is pair[1]), [*points.items()]",
     "in a record, and in a captured list": "points = [(i, 0) for i in range(COUNT)]\n"
     + "fn, items = lambda item: [each is item['at'] for each in points], [{'at': each} for each in points]",
+    "in a list that setup sorts": "points = [(i, 0) for i in range(400)]\n"
+    + "fn, items = lambda point: [(point, sum(each is point for each in points))], points[:]\n"
+    + "options = {'setup': lambda: points.sort(reverse=True)}",
     "functions": """
         wavelets = [lambda k=k: k for k in range(3)]
         def program(run):

@@ -137,6 +137,9 @@ class LoadedJob(Originals):
         self.ownership = self.folder.ownership
         self.ownership.check_keys, self.ownership.object_of = KeyCheck(self.token_of, self.send), self.object_of
         self.keys_may_differ = lambda: not manifest.check_fn
+        known = [*self.roots["items"], *self.roots.get("captured", ())]
+        self._primed = known + items_at(self.roots.get("held_items", []), known)
+        """What pages refer to. It is found before `setup` or `fn` can change a container."""
         try:
             if self.roots["setup"]:
                 self.roots["setup"]()
@@ -269,12 +272,6 @@ class LoadedJob(Originals):
         if not self._unused:
             self._page, self._page_originals = (), {}
         return items
-
-    @functools.cached_property
-    def _primed(self) -> list[Any]:
-        """What pages refer to. It is found before `fn` can change a container that `scratch=` lists."""
-        known = [*self.roots["items"], *self.roots.get("captured", ())]
-        return known + items_at(self.roots.get("held_items", []), known)
 
     def _load_page(self, page: Page, beside: list[memoryview]) -> None:
         packet = page.packet
