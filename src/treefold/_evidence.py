@@ -33,6 +33,8 @@ LEFT = "left"
 APPENDED, UPDATED = "appended", "updated"
 """A further state of such a file, if the task has kept what was there. Other items may well do the same."""
 OF_SHARED_FILES = (APPENDED, UPDATED, SPECIAL)
+OUTPUTS_LINK = "output's link"
+"""The name by which a task has reached an output or its folder, if that has a link. The state is where it leads."""
 DENIED = "denied"
 """A call has failed for want of rights, which are the state. They can change while the file stays as it is."""
 TIMED = "timed"
@@ -53,8 +55,8 @@ _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
 class Use(NamedTuple):
     how: str
     """One of `LISTINGS`, `BLANK`, `MADE`, `REWRITTEN`, `LEFT`, `DENIED`, `TIMED`, `IN_MEMORY`, "read", "looked",
-    "dated" (another process looked), `FOLDERS_TIME`, `ATTRIBUTES`, "link", "variable", "library", and "unwatched",
-    whose name says why.
+    "dated" (another process looked), `FOLDERS_TIME`, `ATTRIBUTES`, "link", `OUTPUTS_LINK`, "variable", "library", and
+    "unwatched", whose name says why.
 
     With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
@@ -209,7 +211,7 @@ def state_of(how: str, name: str) -> str:
     if how == "library":
         return installed_versions().get(name, MISSING)
     with contextlib.suppress(OSError, ValueError):
-        if how == "link":
+        if how in ("link", OUTPUTS_LINK):
             return os.path.realpath(name)
         if how == DENIED:
             return f"rights {_rights_to(name)}"

@@ -938,6 +938,28 @@ def test_an_output_is_no_input(run, tmp_path, how):
     assert run(body) == (9, 9), run.said
 
 
+THROUGH_A_LINK = {
+    "a file for each item": ("latest", "np.save(f'latest/{i}', i)", 0),
+    "by renaming": ("latest", "os.system(f'echo 1 >draft{i}; mv draft{i} latest/{i}')", 0),
+    "a table": ("latest", "print(i, file=open('latest/table', 'a'))", 0),
+    "a link to the file": ("table", "print(i, file=open('table', 'a'))", 0),
+    "a log": ("latest", "print(i, file=open('latest/run.log', 'a'))", 9),
+    "a status file": ("latest", "pathlib.Path('latest/shot').write_text(str(i))", 9),
+    "work files": ("latest", "np.save(f'latest/{i}', i); os.remove(f'latest/{i}.npy')", 9),
+}
+
+
+@pytest.mark.parametrize("how", THROUGH_A_LINK)
+def test_outputs_are_written_again_where_their_link_now_leads(run, tmp_path, how):
+    (link, write, resumed), results = THROUGH_A_LINK[how], []
+    for target in ("monday", "monday", "tuesday"):
+        (tmp_path / target).mkdir(exist_ok=True)
+        (tmp_path / link).unlink(missing_ok=True)
+        (tmp_path / link).symlink_to(target if link == "latest" else f"{target}/table")
+        results.append(run(f"def fn(i):\n    {write}\n    return 1"))
+    assert results == [(9, 0), (9, 9), (9, resumed)], run.said
+
+
 @pytest.mark.parametrize("write", ["open(own(), 'w').write('3')", "__import__('shutil').copy('gain0', own())"])
 def test_a_workers_own_file_is_no_input(run, tmp_path, write):
     body = f"""

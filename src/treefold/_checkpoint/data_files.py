@@ -4,7 +4,7 @@ import functools
 import os
 import queue
 import weakref
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Container, Iterable
 from pathlib import Path
 
@@ -29,6 +29,7 @@ from treefold._evidence import (
     MISSING,
     OF_SHARED_FILES,
     OUT_OF_REACH,
+    OUTPUTS_LINK,
     REWRITTEN,
     SPECIAL,
     TIMED,
@@ -39,6 +40,7 @@ from treefold._evidence import (
     state_of,
 )
 from treefold._file_stamps import with_any_ctime
+from treefold._own_writes import is_a_log
 
 FileList = dict[str, list[list[str]]]
 """Pairs of a name and its state, by how it was used."""
@@ -51,7 +53,7 @@ _WORDS = {
     DENIED: "the rights to {}",
     FOLDERS_TIME: "the mtime of {}",
     ATTRIBUTES: "the extended attributes of {}",
-    "link": "the link {}",
+    **dict.fromkeys(("link", OUTPUTS_LINK), "the link {}"),
     "listed": "the names in {}",
     "searched": "the modules in {}",
     "variable": "${}",
@@ -126,7 +128,7 @@ class DataFiles:
             if how.removeprefix(CALLERS) not in (*_WORDS, BYTES, DATE, IN_MEMORY, LEFT, REWRITTEN, TIMED):
                 return f"inputs that nobody watched ({name}). If those are the same, pass same_inputs=True"
         reads_times |= any(use.how == TIMED for use in uses)
-        uses = dict.fromkeys(_without_looks_at_outputs(uses))
+        uses = dict.fromkeys(_without_links_to_logs([*_without_looks_at_outputs(uses)]))
         uses = dict.fromkeys(self.skipped_writes.without_replaced(uses, entry)) if entry else uses
         inputs = (use for use in uses if use.how in ("read", "looked", "dated", IN_MEMORY))
         for each, is_as_written in self.skipped_writes.verdicts(inputs).items():
@@ -279,10 +281,22 @@ def _without_looks_at_outputs(uses: Collection[Use]) -> Iterable[Use]:
             yield use
 
 
+def _without_links_to_logs(uses: Collection[Use]) -> Iterable[Use]:
+    """Or to files that items overwrite. A job that is requeued into a new folder each time would else never finish."""
+    times_left = Counter(use.name for use in uses if use.how == LEFT)
+    outputs = {path for path, times in times_left.items() if times == 1}
+    outputs |= {use.name for use in uses if use.how == LEFT and use.state in OF_SHARED_FILES}
+    outputs -= {*filter(is_a_log, outputs)}
+    targets = outputs | {*map(os.path.dirname, outputs)}
+    return (use for use in uses if use.how != OUTPUTS_LINK or use.state in targets)
+
+
 def _is_same(how: str, then: set[str], now: set[str]) -> bool:
     """Some nodes may lack what was there, as they may in any run."""
     if how == MADE:
         return now - {MISSING, OUT_OF_REACH} <= then
+    if how == OUTPUTS_LINK:  # It may lead to each node's own disk.
+        return not then.isdisjoint(now)
     return then == now or (how != "variable" and then == now - {MISSING, OUT_OF_REACH})
 
 

@@ -12,6 +12,7 @@ from treefold._evidence import (
     LEFT,
     MADE,
     MISSING,
+    OUTPUTS_LINK,
     REWRITTEN,
     SPECIAL,
     UPDATED,
@@ -66,6 +67,8 @@ class MadeFiles:
             is_changed = (state := look_at(real)[0]) != file.state or is_emptied or not is_settled
             if is_changed and is_of_a_file(state) and not os.path.islink(real):
                 events.append(Event(LEFT, real, state if is_settled else SPECIAL))
+                if os.path.normpath(file.path) != real:
+                    events.append(_link_to(real, file.path))
                 if file.is_added_to and (file.state == MISSING or not is_emptied):
                     events.append(Event(LEFT, real, UPDATED if file.is_updated else APPENDED))
                     if not (is_settled or file.is_updated):  # It can only grow from here.
@@ -92,6 +95,13 @@ class MadeFiles:
         return file.first_use != "emptied" or any(
             each.state == MISSING and each.first_use not in ("emptied", "wrote") for each in above
         )
+
+
+def _link_to(real: str, path: str) -> Event:
+    """One stands for all the files of a folder."""
+    if os.path.islink(path):
+        return Event(OUTPUTS_LINK, path, real)
+    return Event(OUTPUTS_LINK, os.path.dirname(path), os.path.dirname(real))
 
 
 def _open_for_writing(thread: int) -> Iterator[str]:

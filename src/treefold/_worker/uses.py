@@ -19,6 +19,7 @@ from treefold._evidence import (
     LEFT,
     MADE,
     MISSING,
+    OUTPUTS_LINK,
     PACKAGE,
     REWRITTEN,
     SPECIAL,
@@ -101,10 +102,8 @@ class Uses:
         except BaseException:
             if os.getpid() == self._pid:
                 uses, item = self._new_uses(), item_at(position.tobytes())
-                self.has_untold = [use.state for use in uses if use.how not in (LEFT, MADE, REWRITTEN)] not in (
-                    [],
-                    [MISSING],
-                )
+                found = [use.state for use in uses if use.how not in (LEFT, MADE, OUTPUTS_LINK, REWRITTEN)]
+                self.has_untold = found not in ([], [MISSING])
                 if uses and item is not None:
                     ask("used", uses, [], item)
             raise
