@@ -41,7 +41,7 @@ def _mark(path: str) -> tuple[int, int]:
 
 def _note(event: str, arguments: tuple[Any, ...], is_ending: Any = sys.is_finalizing) -> None:
     """In the interpreter's last clean-up this module's globals have gone, and an error would fail the user's `open`."""
-    if event not in ("open", "os.remove", "os.rename") or is_ending() or isinstance(arguments[0], int):
+    if event not in ("open", "os.remove", "os.rename", "os.rmdir") or is_ending() or isinstance(arguments[0], int):
         return
     with contextlib.suppress(OSError, ValueError, TypeError):  # The call itself will say what is wrong with a path.
         is_a_read = event == "open" and not arguments[2] & (os.O_WRONLY | os.O_RDWR)
@@ -57,6 +57,10 @@ def _note(event: str, arguments: tuple[Any, ...], is_ending: Any = sys.is_finali
                 _paths[path] = time.monotonic()
             else:
                 _opened.setdefault(path, (time.monotonic(), _mark(path)))
+        elif event == "os.rmdir":  # It stands for the files, which an earlier run may have removed in the same way.
+            with os.scandir(path := entry_at(*arguments)) as entries:
+                if not any(entries):
+                    _paths[path] = time.monotonic()
         elif os.path.lexists(path := entry_at(arguments[0], arguments[1 if event == "os.remove" else 2])):
             paths = [path] if event == "os.remove" else [path, entry_at(arguments[1], arguments[3])]
             _paths.update(dict.fromkeys(paths, time.monotonic()))

@@ -678,6 +678,20 @@ RESTARTS = {
         "result = len(os.listdir('out'))",
         (0, 2),
     ),
+    "work files that the script counts, and wipes": (
+        "call(functools.partial(write, 1), False); result = len(os.listdir('out')); wipe(); call(abs)",
+        (32, 1),
+    ),
+    "work files that the script counts, and lists again to remove them": (
+        "call(functools.partial(write, 1), False); result = len(os.listdir('out'))\n"
+        "[*map(os.remove, glob.glob('out/*'))]; call(abs)",
+        (32, 1),
+    ),
+    "work files that the script lists only to remove them": (
+        "call(functools.partial(write, 1), False); [*map(os.remove, glob.glob('out/1*') + glob.glob('out/[!1]*'))]\n"
+        "call(abs); result = len(os.listdir('out'))",
+        (0, 2),
+    ),
     "verified items": ("call(functools.partial(write, 1), verify=2); result = total()", (32, 1)),
 }
 

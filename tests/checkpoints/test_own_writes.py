@@ -143,6 +143,14 @@ def test_a_save_whose_outputs_the_script_has_removed_stays_unused(tmp_path):
     assert len([*folder.glob("*.out")]) == 96
 
 
+def test_outputs_that_a_run_has_cleared_before_its_call_are_written_again(tmp_path):
+    start = 'import shutil; shutil.rmtree("out", ignore_errors=True); os.mkdir("out")'
+    text, folder = interrupted(start, 'pathlib.Path(f"out/{i}").write_text("1")', tmp_path)
+    assert run(text.replace(start, f"{start}; os._exit(7)"), folder).returncode == 7
+    assert run(text, folder).returncode == 0
+    assert len([*folder.glob("out/*")]) == 96
+
+
 @pytest.mark.parametrize("look", ['os.listdir("out")', 'pathlib.Path("out").glob("*")'])
 def test_a_script_never_lists_too_few_outputs(tmp_path, look):
     start = 'os.system("rm -rf out; mkdir out")'

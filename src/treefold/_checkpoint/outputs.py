@@ -6,7 +6,7 @@ import json
 import os
 import re
 import sys
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -32,7 +32,7 @@ CUT = "cut"
 """It has lost what the saved items had added to it. Another run's writes do not make that good."""
 REFUSED = "refused"
 """With no path. It is 1 from a refusal until the next run has heeded that."""
-_TAKEN_BACK = -1
+_TAKEN_BACK, _MOST_LISTINGS = -1, 8
 _LISTINGS, _FOLDERS_REMOVALS = ("os.listdir", "os.scandir"), ("os.rmdir", "shutil.rmtree")
 _EVENTS = frozenset(("open", "os.remove", "os.rename", *_LISTINGS, *_FOLDERS_REMOVALS))
 _LIST_FOR_OTHERS, _LIST_MODULES = re.compile(r"(glob|os|pathlib)\b"), re.compile(r"treefold\b|(_frozen_)?importlib")
@@ -45,7 +45,7 @@ class Fates:
         self.entries: set[Path] = set()
         """The one that it has resumed from, and the one in which it has saved."""
         self.known: dict[tuple[str, str], int] = {}
-        """By fate and path. The number of a removal or a first listing is how many calls had begun since this one."""
+        """By fate and path. The number of a removal is how many calls had begun since this one."""
         self.call = script.calls
 
     def load(self, entry: Path) -> None:
@@ -72,9 +72,8 @@ class Fates:
         return self.known.get((LISTED, path), _TAKEN_BACK) != _TAKEN_BACK
 
     def is_used(self, path: str) -> bool:
-        """Whether it would be missed. A listing just before its removal was for that."""
-        is_listed = self.is_listed(path) and self.known[LISTED, path] != self.known.get((REMOVED, path))
-        return is_listed or ((USED, path) in self.known and self.is_final(path))
+        """Whether it would be missed."""
+        return self.is_listed(path) or ((USED, path) in self.known and self.is_final(path))
 
     def was_removed_by_now(self, path: str) -> bool:
         """In the earlier run, before the call that is now the latest."""
@@ -136,7 +135,7 @@ def _add(fate: str, outputs: Mapping[str, Output | None], number: int = 0) -> No
         if output:
             paths[output.fates].append(path)
     for fates, its_paths in paths.items():
-        fates.add(fate, its_paths, number or (fates.age if fate in (REMOVED, LISTED) else 0))
+        fates.add(fate, its_paths, fates.age if fate == REMOVED else number)
 
 
 def skip_nothing_next_time() -> None:
@@ -168,6 +167,8 @@ def _note_an_event(
         return
     with contextlib.suppress(OSError, ValueError, TypeError):  # The call itself will say what is wrong with a path.
         if event == "os.remove":
+            if arguments[1] < 0:  # `rmtree` gives a folder's descriptor, and needs no listing of the script's.
+                _take_back_the_listing_of(entry_at(*arguments))
             _note_a_removal(entry_at(*arguments))
         elif event == "os.rename":
             _note_reads(_moved_with(entry_at(arguments[0], arguments[2])))
@@ -194,7 +195,6 @@ def _moved_with(source: str) -> list[str]:
 
 def _note_a_removal(path: str) -> None:
     is_skipped = path in script.outdated
-    _take_back_the_listing_of(path)
     end([path], REMOVED)
     if is_skipped:  # An earlier run may have removed it, and an uninterrupted one would find it there.
         os.makedirs(os.path.dirname(path), exist_ok=True)
@@ -218,18 +218,20 @@ def _note_a_listing(folder: str) -> None:
     if lost := {path: each for path, each in gone.items() if (LOST, path) in each.fates.known}:
         _add(READ, lost)
         raise refusal("your script", min(lost))
+    # An earlier run may have cleared up at this point, and left this one nothing to remove.
     if not any(each.fates.known.get((REMOVED, path)) == each.fates.age for path, each in gone.items()):
         new = {path: each for path, each in wanted.items() if path not in gone and not each.fates.is_listed(path)}
         _add(LISTED, new)
-        script.listings[folder] = _Listing(script.calls, wanted.keys(), new)
+        listings = script.listings.setdefault(folder, deque(maxlen=_MOST_LISTINGS))
+        listings.appendleft(_Listing(script.calls, wanted.keys(), new))
 
 
 def _take_back_the_listing_of(path: str) -> None:
     """One that leads to a removal is for clearing up, even of files that it spares for now."""
-    listing = script.listings.get(folder := os.path.dirname(path))
-    if listing and listing.calls == script.calls and path in listing.paths:
-        script.listings.pop(folder, None)
-        _add(LISTED, listing.new, _TAKEN_BACK)
+    last = next((each for each in [*script.listings.get(os.path.dirname(path), ())] if path in each.paths), None)
+    if last and last.calls == script.calls:
+        _add(LISTED, last.new.copy(), _TAKEN_BACK)
+        last.new.clear()
 
 
 def _note_reads(paths: list[str]) -> None:
