@@ -59,9 +59,12 @@ class _Module(types.ModuleType):
 
     @property
     def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
+        held = globals_of(self)
+        if Namespaces.current and _is_in_an_import() and held.get("__name__") in imported.keys() - _importing.keys():
+            return imported[held["__name__"]] | held  # For `import *`, which would fetch what is yet to be made.
         if not ".".join(next(callers())).startswith(_WANT_NO_VALUES):
             _missing(self, None)
-        return globals_of(self)
+        return held
 
 
 class _Builtins(dict[str, Any]):
@@ -87,7 +90,8 @@ def _missing(module: types.ModuleType, name: str | None) -> Any:
         held, job = globals_of(module), Namespaces.current
         space = job.space_of(module) if job else held["__name__"]
         as_imported = imported.get(space, {})
-        if job and not job.is_loading and (not (name or "").startswith("__") or name in as_imported):
+        is_sent = not (name or "").startswith("__") or name in as_imported
+        if job and not job.is_loading and is_sent and not (name in as_imported and _is_in_an_import()):
             job.fetch(space, name)
             as_imported = {}
         elif job and not _importing and name and name not in held and _is_data(name, as_imported.get(name, _missing)):
@@ -120,23 +124,26 @@ def adopt_script() -> None:
     _emptied[SCRIPT] = script, dict(globals_of(script))
 
 
-_importing: set[str] = set()
+_importing: dict[str, int] = {}
+"""The caller's modules whose imports are under way, each with its thread."""
 _replaced: set[str] = set()
 """Those that have left another object in `sys.modules`. It serves the imports under way, and a job brings its own."""
 
 
 @contextlib.contextmanager
 def importing(module: types.ModuleType) -> Iterator[None]:
-    """Meanwhile, the caller's modules are as their imports left them, unless other threads of `fn` may need them."""
+    """Meanwhile, the caller's modules are as their imports left them, unless other threads of `fn` may need them.
+
+    Then the job keeps the globals that it holds, and the import finds its own values of the rest.
+    """
     with _lock:  # The lock is not held during the import, since the module may wait for a thread of its own.
         job = Namespaces.current
-        others = [each for each in threading.enumerate() if not each.daemon and each is not threading.current_thread()]
-        if is_alone := not _importing and bool(job and (job.is_loading or not others)):
+        if is_alone := not _importing and bool(job and not (job.has_loaded and _has_other_threads())):
             assert job
             job.leave()
             for name, (other, _) in _emptied.items():
                 globals_of(other).update(imported.get(name, {}))
-        _importing.add(module.__name__)
+        _importing[module.__name__] = threading.get_ident()
     vars(module)["__builtins__"] = fallback = _Builtins(module)
     try:
         yield
@@ -152,13 +159,23 @@ def importing(module: types.ModuleType) -> Iterator[None]:
                 raise NotSerializable(f"`{name}` replaces itself in sys.modules, so name it in an import statement")
     finally:
         with _lock:
-            _importing.discard(module.__name__)
+            _importing.pop(module.__name__, None)
             while _replaced and not _importing:
                 sys.modules.pop(_replaced.pop(), None)
             if job and is_alone:
                 for name in _emptied:
                     _empty(name)
                 job.enter()
+
+
+def _is_in_an_import() -> bool:
+    return threading.get_ident() in _importing.values()
+
+
+def _has_other_threads() -> bool:
+    """Any may be about to run the job's code, but for treefold's own and the one that redraws tqdm's bars."""
+    others = (each for each in threading.enumerate() if each is not threading.current_thread())
+    return any(not each.name.startswith("treefold-") and type(each).__module__ != "tqdm._monitor" for each in others)
 
 
 def _empty(name: str) -> None:
