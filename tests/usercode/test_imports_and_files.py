@@ -125,6 +125,31 @@ def test_what_the_callers_import_has_done_is_skipped(cluster, module, name):
     assert {path: each for path, each in contents().items() if not path.name.isdigit()} == before
 
 
+RENEWALS = {
+    "unlink": "os.unlink('latest'); os.symlink('first', 'latest')",
+    "pathlib": "(link := pathlib.Path('latest')).unlink(missing_ok=True); link.symlink_to('first', True)",
+    "replace": "os.symlink('first', new := f'new {os.getpid()}'); os.replace(new, 'latest')",
+}
+
+
+@pytest.mark.parametrize("name", RENEWALS)
+def test_a_link_that_the_import_renews_stays_as_the_caller_has_it(cluster, module, name):
+    os.mkdir("first")
+    os.symlink("earlier", "latest")
+    loaded = module(RENEWALS[name])
+    os.unlink("latest")
+    os.symlink("later", "latest")
+    assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
+    assert {path.name: os.readlink(path) for path in Path().iterdir() if path.is_symlink()} == {"latest": "later"}
+
+
+def test_an_import_enters_the_folder_that_the_caller_is_in_already(cluster, module):
+    os.makedirs("data/survey")
+    Path("data/survey/gain").write_text("3")
+    loaded = module("os.chdir('data/survey/'); GAIN = int(pathlib.Path('gain').read_text())")
+    assert cluster.map_reduce(lambda shot: shot * loaded.GAIN * len(os.listdir()), operator.add, range(8)) == 84
+
+
 @pytest.mark.parametrize("name", REFUSED)
 def test_any_other_damage_is_refused_by_the_files_name(cluster, module, tmp_path, name):
     if library := re.match("h5py|netCDF4|segyio|polars", name):

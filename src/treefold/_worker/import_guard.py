@@ -365,13 +365,32 @@ def _mkdir(
         mkdir(path, mode, dir_fd=dir_fd)
 
 
+def _symlink(guard: Guard, symlink: Callable[..., None], src: Any, dst: Any, *rest: Any, **options: Any) -> None:
+    """The removal of the old link has been skipped, or another worker has just made this one."""
+    guard.note_made(link := _full_path(dst, options.get("dir_fd")))
+    try:
+        symlink(src, dst, *rest, **options)
+    except FileExistsError:
+        if not guard.is_callers or not os.path.islink(link) or _is_a_librarys_call():
+            raise
+
+
+def _chdir(guard: Guard, chdir: Callable[..., None], path: Any) -> None:
+    """A worker's import begins in the folder that the caller is in now, and so may be there already."""
+    try:
+        chdir(path)
+    except FileNotFoundError:
+        if not (guard.is_callers and os.getcwd().endswith(f"/{os.path.normpath(os.fsdecode(path))}")):
+            raise
+
+
 def _rename(guard: Guard, rename: Callable[..., None], src: Any, dst: Any, **folders: int | None) -> None:
     """A module that only workers import may replace a file with the same bytes, as each does that fills a cache."""
     old, new = _full_path(src, folders.get("src_dir_fd")), _full_path(dst, folders.get("dst_dir_fd"))
     is_moot = guard.is_callers or (os.path.isfile(old) and os.path.isfile(new) and filecmp.cmp(old, new, False))
     if not (is_moot and (guard.is_precious(old) or guard.is_precious(new))):
         rename(src, dst, **folders)
-    elif os.path.isfile(old):
+    elif os.path.isfile(old) or os.path.islink(old):
         os.remove(old)
 
 
@@ -385,6 +404,7 @@ def _start(guard: Guard, start: Callable[..., Any], *arguments: Any, **options: 
 
 _os_open, _mmap = os.open, mmap.mmap
 _IN_AN_IMPORT: dict[str, Callable[..., Any]] = {"open": _open, "mkdir": _mkdir, "system": _start}
+_IN_AN_IMPORT |= {"symlink": _symlink, "chdir": _chdir}
 _IN_AN_IMPORT |= dict.fromkeys(("remove", "unlink", "rmdir"), _remove) | dict.fromkeys(("rename", "replace"), _rename)
 
 
