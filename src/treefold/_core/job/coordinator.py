@@ -112,7 +112,8 @@ class Coordinator:
             patience_s = max(PATIENCE_S, 5 * self.admit.beat_s)
             member = Member(node, address, slots, now, now, patience_s, rack=rack, is_newcomer=self._started)
             self._roster.add(member)
-            member.role, member.was_missing = "late" if self._started else "relay", silent
+            member.role = "late" if self._started or self._history.is_behind(node) else "relay"
+            member.was_missing = silent
             member.memory = memory
             if error := errors.EnvironmentMismatch(unfit) if unfit else refusal(self.admit, [(memory, gpus)]):
                 self._refusals[node] = type(error)

@@ -23,6 +23,8 @@ class History:
     """Those in a row in which a node has mapped nothing, and has hung where others succeeded."""
     longest_item_s: float = 0.0
     longest_task_s: float = 0.0
+    supplied: set[NodeId] = field(default_factory=set)
+    """Those that have had all the inputs. In later stages the others get them from these, and not from the driver."""
     mapped: int = 0
     """The items of this run."""
     count: int = 0
@@ -33,6 +35,11 @@ class History:
         """What one of the stages knows of a node."""
         self.longest_item_s = max(self.longest_item_s, member.work.longest_item_s)
         self.longest_task_s = max(self.longest_task_s, member.work.longest_task_s)
+        if member.state == "ready" or member.work.items:
+            self.supplied.add(member.id)
+
+    def is_behind(self, node: NodeId) -> bool:
+        return bool(self.supplied) and node not in self.supplied
 
     def note_end(self, member: Member, own_failure: str, now: float) -> None:
         """Each stage would wait for a node that hangs, so it gets its chances after longer and longer pauses."""
