@@ -12,7 +12,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `output_that_is_read_back_goes_astray` | Writing a file and reading it back is just what work space is for. | None. See [the attempts](bugs/cached-unique-name-meant-otherwise.md). |
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
-| `unwatched_facts_resume_stale` | `.dist-info` is covered by versions. A library's use of [three other facts](bugs/folders-time-or-scripts-text-resumed-stale.md) cannot be told from `shutil`'s or a traceback's. | Any new package adds entry points, so count only the groups that are asked for. Not tried. |
+| `unwatched_facts_resume_stale` | `.dist-info` is covered by versions. A library's use of [three other facts](bugs/folders-time-or-scripts-text-resumed-stale.md) cannot be told from `shutil`'s or a traceback's. | None. [Groups of plug-ins that are asked for](bugs/new-plug-in-resumed-stale.md) now count. A walk over all entry points does not, since any new package adds some. |
 | `caller_reads_a_later_rounds_files` | Only Python's own opens are seen in the caller, and a call without a checkpoint is not watched. | To map every item again whose outputs have changed would keep a requeued inversion from finishing. |
 | `script_lists_too_few_outputs` | Only the script's Python code is watched, and only [its listings of an output's own folder](bugs/script-listed-too-few-outputs.md). | None for programs. To redo every call whose outputs are gone would drop the saves of jobs that move them away, or write to a node's disk. [A folder's ctime](bugs/ctimes-dropped-saved-work.md) dropped saved work. |
 | `rounds_that_the_script_reads_are_redone` | A round's files have to be written again for the script, and that overwrites the next round's. | Keep a copy of what the script has read. Not tried. |

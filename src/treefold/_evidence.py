@@ -6,10 +6,12 @@ A worker's tracer logs *events*, which `inputs_among` reduces to *uses*. Any pro
 import contextlib
 import functools
 import hashlib
+import importlib.metadata
 import json
 import os
 import re
 import stat
+import sys
 from collections.abc import Iterable
 from concurrent.futures import Future
 from typing import NamedTuple
@@ -45,6 +47,8 @@ IN_MEMORY = "in memory"
 """Said of a file that was read, if a write through a map need not move its times."""
 PACKAGE = "package"
 """An installed one, of which some process has used a file. Only the worker can tell its version."""
+PLUG_INS = "plug-ins"
+"""A group of entry points that some code has asked for. Any new package may add to the others."""
 BYTES, DATE = "bytes", "date"
 CONTENT_OF = {"read": BYTES, "looked": DATE, "dated": DATE, MADE: BYTES}
 """What a way of using a file shows of it. If that is the same, its other times do not matter."""
@@ -55,8 +59,8 @@ _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
 class Use(NamedTuple):
     how: str
     """One of `LISTINGS`, `BLANK`, `MADE`, `REWRITTEN`, `LEFT`, `DENIED`, `TIMED`, `IN_MEMORY`, "read", "looked",
-    "dated" (another process looked), `FOLDERS_TIME`, `ATTRIBUTES`, "link", `OUTPUTS_LINK`, "variable", "library", and
-    "unwatched", whose name says why.
+    "dated" (another process looked), `FOLDERS_TIME`, `ATTRIBUTES`, "link", `OUTPUTS_LINK`, "variable", "library",
+    `PLUG_INS`, and "unwatched", whose name says why.
 
     With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
@@ -210,6 +214,8 @@ def state_of(how: str, name: str) -> str:
         return MISSING if value is None else _digest(value)
     if how == "library":
         return installed_versions().get(name, MISSING)
+    if how == PLUG_INS:
+        return _state_of_plug_ins(name)
     with contextlib.suppress(OSError, ValueError):
         if how in ("link", OUTPUTS_LINK):
             return os.path.realpath(name)
@@ -250,6 +256,15 @@ def _state_as_made(path: str) -> str:
     else:  # Each further hard link moves the ctime.
         state = with_any_ctime(times_of(status)) if status.st_nlink > 1 else times_of(status)
     return state if (real := entry_of(path)) == os.path.normpath(path) else f"{state} -> {real}"
+
+
+def _state_of_plug_ins(group: str) -> str:
+    """Only these folders are sure to be on the paths of both a node and its workers."""
+    sites, found = [each for each in sys.path if each.endswith(("site-packages", "dist-packages"))], set[str]()
+    for distribution in importlib.metadata.distributions(path=sites):
+        with contextlib.suppress(OSError, ValueError, TypeError):  # Its file may be malformed.
+            found.update(f"{each.name} = {each.value}" for each in distribution.entry_points if each.group == group)
+    return _digest(repr(sorted(found)).encode()) if found else MISSING
 
 
 def _is_a_module(path: str) -> bool:

@@ -865,6 +865,18 @@ def test_a_library_that_only_a_child_imports(run, tmp_path):
     assert results == [(9, 0), (9, 9), (630, 0)]
 
 
+@pytest.mark.parametrize("asks", ["entry_points(group='filters')", "entry_points().select(group='filters')"])
+def test_a_new_package_counts_if_it_has_a_plug_in_that_the_job_asks_for(run, tmp_path, asks):
+    body = f"from importlib.metadata import entry_points\nfn = lambda i: 1 + len({asks})"
+    site, results = tmp_path / "site-packages", []
+    path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
+    for group in ("console_scripts", "readers", "filters"):
+        text(f"{group}-1.dist-info/METADATA", "Name: {}\nVersion: 1\n")(site, group)
+        text(f"{group}-1.dist-info/entry_points.txt", "[{}]\nsine = math:sin\n")(site, group)
+        results.append(run(body, PYTHONPATH=path, **OWN_NODE))
+    assert results == [(9, 0), (9, 9), (18, 0)], run.said
+
+
 def test_a_library_that_only_the_nodes_have(run, tmp_path):
     body = """
         os.environ["PYTHONPATH"] = os.environ["SITE"]

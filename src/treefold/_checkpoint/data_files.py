@@ -30,6 +30,7 @@ from treefold._evidence import (
     OF_SHARED_FILES,
     OUT_OF_REACH,
     OUTPUTS_LINK,
+    PLUG_INS,
     REWRITTEN,
     SPECIAL,
     TIMED,
@@ -56,6 +57,7 @@ _WORDS = {
     **dict.fromkeys(("link", OUTPUTS_LINK), "the link {}"),
     "listed": "the names in {}",
     "searched": "the modules in {}",
+    PLUG_INS: "the plug-ins in the group {}",
     "variable": "${}",
     "library": "the version of {}",
 }

@@ -25,6 +25,7 @@ from treefold._evidence import (
     LISTINGS,
     MISSING,
     PACKAGE,
+    PLUG_INS,
     SPECIAL,
     TIMED,
     Event,
@@ -45,7 +46,7 @@ from treefold._worker.system_calls import flags_of_an_open, path_in, path_of, wi
 
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""
-TASK_ENDED, IMPORT_LISTS, VARIABLE = "task ended", "import lists", "variable "
+TASK_ENDED, IMPORT_LISTS, VARIABLE, GROUP = "task ended", "import lists", "variable ", "group "
 TEXT_OF, ATTRIBUTES_OF, TIME_OF = "text of ", "attributes of ", "time of "
 """Before a path, or for the last, the number of a folder's inode."""
 
@@ -228,6 +229,8 @@ class Recorder:
                 self._note_a_fact(FOLDERS_TIME, path)
         elif sign.startswith(VARIABLE):
             self._write(Event("variable", name := sign.removeprefix(VARIABLE), state_of("variable", name)))
+        elif sign.startswith(GROUP):
+            self._write(Event(PLUG_INS, name := sign.removeprefix(GROUP), state_of(PLUG_INS, name)))
         else:
             self._take_reads()
             self._pythons.end_task()

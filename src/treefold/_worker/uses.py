@@ -11,6 +11,7 @@ import re
 import stat
 import sys
 from collections.abc import Callable, Iterator
+from importlib.metadata import EntryPoints
 from typing import Any
 
 from treefold._core.position import POSITION_BYTES, item_at
@@ -41,6 +42,7 @@ from treefold._worker.importer import finder
 from treefold._worker.loaded import Ask
 from treefold._worker.recorder import (
     ATTRIBUTES_OF,
+    GROUP,
     IMPORT_LISTS,
     SIGNS,
     TASK_ENDED,
@@ -86,6 +88,7 @@ class Uses:
             sys.addaudithook(_tell_of_the_users_reads)
             sys.meta_path.append(_FailedImports())
             reads.note = _tell_of_variable
+            setattr(EntryPoints, "select", _telling_of_groups(EntryPoints.select))  # noqa: B010
             for name in ("__getitem__", "__iter__"):
                 setattr(os.stat_result, name, _telling_of_times(getattr(tuple, name)))
             for name in ("st_mtime", "st_mtime_ns"):
@@ -188,6 +191,18 @@ def _telling_of_folders(field: Any) -> property:
         return field.__get__(status)
 
     return property(telling)
+
+
+def _telling_of_groups(select: Callable[..., Any]) -> Callable[..., Any]:
+    tell = functools.cache(_sign)
+
+    @functools.wraps(select)
+    def telling(entry_points: EntryPoints, **wanted: Any) -> Any:
+        if isinstance(group := wanted.get("group"), str) and group.isprintable():
+            tell(GROUP + group)
+        return select(entry_points, **wanted)
+
+    return telling
 
 
 def _tell_of_the_users_reads(event: str, arguments: tuple[Any, ...]) -> None:
