@@ -187,6 +187,41 @@ def test_a_hard_link_or_chmod_does_not_make_a_stale_file_the_jobs(folder):
                 cluster.map_reduce(fn, max, range(1))
 
 
+WITH_NEW_TIMES = {
+    "touch": lambda _: by_shell("touch statics/0.txt; cat statics/0.txt"),
+    "touch, and Python reads": lambda _: os.system("touch statics/0.txt") or int(np.loadtxt("statics/0.txt")),
+    "mv": lambda _: by_shell("mv statics/0.txt input; cat input"),
+    "mv, and back": lambda _: by_shell("mv statics/0.txt input; cat input; mv input statics/0.txt"),
+}
+OF_AN_OLD_OUTPUT = [
+    "touch old0; echo 100",
+    "mv old1 backup; echo 100",
+    "touch old2; echo 100 >old2; cat old2",
+    "touch old3; echo 100 1<>old3; cat old3",
+    "echo 100 >new; mv -n old4 new; cat new",
+    "echo 100 >draft; touch draft; mv draft old5; cat old5",
+]
+
+
+@pytest.mark.parametrize("how", WITH_NEW_TIMES)
+@pytest.mark.parametrize("gain", [100, 999])
+def test_a_program_that_touches_or_renames_a_stale_file_does_not_make_it_the_jobs(folder, how, gain):
+    wrapper, copy = with_the_copy(folder)
+    (copy / "statics/0.txt").write_text(str(gain))
+    refusal = pytest.raises(treefold.EnvironmentMismatch, match="other contents")
+    with nodes(wrapper) as (cluster, _), refusal if gain == 999 else contextlib.nullcontext():
+        assert cluster.map_reduce(WITH_NEW_TIMES[how], max, range(1)) == 100
+
+
+def test_a_program_may_touch_or_rename_an_old_output_that_it_does_not_read(folder):
+    wrapper, copy = with_the_copy(folder)
+    for number in range(len(OF_AN_OLD_OUTPUT)):
+        (copy / f"old{number}").write_text("9")
+        (folder / f"old{number}").write_text("9" if number in (1, 3, 4) else "8")
+    with nodes(wrapper) as (cluster, _):
+        assert cluster.map_reduce(by_shell, operator.add, OF_AN_OLD_OUTPUT) == 600
+
+
 UNSEEN_BY_PYTHON = [
     lambda: int(in_a_pool("fork", Path("statics/0.txt").read_text)),
     lambda: 100 * len(in_a_pool("fork", glob.glob, "*.ini")),

@@ -167,14 +167,28 @@ class Looks:
             for each in batch:
                 if each.look == "made":
                     self._made.add(each.path)
+                elif each.original:
+                    self._difference = self._difference or self._check_retimed(each)
                 elif not self._difference and (each.is_relative or self._for_the_caller(each.path)[1]):
                     self._difference = self._check_unseen(each)
 
     def _check_unseen(self, unseen: UnseenLook) -> str:
-        path, look, is_relative, pattern = unseen
+        path, look, is_relative, pattern, *_ = unseen
         is_its_own = _is_a_librarys(path.removeprefix(self._folder), may_be_hidden=not is_relative)
         matches = pickle.loads(pattern) if pattern else bool
         return "" if is_its_own else self._check(path, path, cast("Look", look), True, lambda: True, lambda: matches)
+
+    def _check_retimed(self, file: UnseenLook) -> str:
+        """On a shared disk the caller has it under its new name, and else under the old."""
+        is_a_librarys = _is_a_librarys(file.original.removeprefix(self._folder), may_be_hidden=True)
+        if is_a_librarys or not self._for_the_caller(file.original)[1] or file.changed_at > self._began_at:
+            return ""
+        for theirs in (file.original, file.path) * 2:  # Other items may be changing it.
+            expected: Found = self._ask("find", theirs, "digest", secrets.token_hex(8))[0]
+            found = find(file.path, "digest")
+            if found == expected or found.kind != "a file" or expected.kind == "no permission":
+                return ""
+        return self._describe(file.original, "has other contents on this node")
 
     def _check(
         self,

@@ -5,6 +5,7 @@ They are those of forks, other programs and compiled code.
 
 import contextlib
 import os
+import stat
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from treefold._worker.system_calls import flags_of_an_open, path_in, path_of, te
 
 _AT_SYMLINK_NOFOLLOW = 0x100
 _BATCH_BYTES = 1 << 15
+_OF_TOUCH = os.O_WRONLY | os.O_CREAT | os.O_NOCTTY | os.O_NONBLOCK
 
 
 class UnseenLook(NamedTuple):
@@ -22,6 +24,16 @@ class UnseenLook(NamedTuple):
     """To the working folder."""
     pattern: bytes = b""
     """The pickled test of the names that a listing is for."""
+    original: str = ""
+    """The name that the file had before the task touched or renamed it, and so gave it new times."""
+    changed_at: float = 0.0
+    """Its ctime until then."""
+
+
+class _Retimed(NamedTuple):
+    original: str
+    status: os.stat_result
+    is_read: bool = False
 
 
 class UnseenLooks:
@@ -34,6 +46,8 @@ class UnseenLooks:
         self._settled: set[tuple[int, str, str]] = set()
         self._changed: set[str] = set()
         self._made: set[str] = set()
+        self._retimed: dict[str, _Retimed] = {}
+        """By their present names, the files that the task has touched or renamed, and has not written."""
         self._has_made_a_link = False
         self._last_named: dict[int, tuple[str, str]] = {}
 
@@ -46,11 +60,16 @@ class UnseenLooks:
     def take(self) -> list[UnseenLook]:
         """The task has ended. It gives some at a time. What the task has changed can no longer be compared."""
         self._folder, batch, nbytes = "", [], 0
+        while self._retimed:
+            path, (original, before, is_read) = self._retimed.popitem()
+            with contextlib.suppress(OSError):
+                if is_read and os.path.samestat(before, os.lstat(path)):  # A rename may fail.
+                    self._looks[UnseenLook(path, "read", original=original, changed_at=before.st_ctime)] = None
         while (self._made or self._looks) and nbytes < _BATCH_BYTES:
             each = UnseenLook(self._made.pop(), "made") if self._made else self._looks.popitem()[0]
-            if each.look == "made" or os.path.normpath(each.path) not in self._changed:
+            if each.look == "made" or each.original or os.path.normpath(each.path) not in self._changed:
                 batch.append(each)
-                nbytes += 3 * len(os.fsencode(each.path)) + len(each.pattern) + 32
+                nbytes += 3 * len(os.fsencode(each.path + each.original)) + len(each.pattern) + 32
         return batch
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
@@ -61,17 +80,38 @@ class UnseenLooks:
             if not self._is_importing(thread, folder := path_of(thread, arguments[0])):
                 self._note(thread, UnseenLook(folder, "list"))
         elif call.startswith(("rename", "link")):
-            self._named(thread, arguments[:width], "changed" if call.startswith("rename") else "read")
-            self._named(thread, arguments[width : 2 * width], "made")
+            old, new, is_a_rename = arguments[:width], arguments[width : 2 * width], call.startswith("rename")
+            file = self._as_it_was(path_in(thread, old)) if is_a_rename else None
+            self._named(thread, old, "changed" if is_a_rename else "read")
+            self._named(thread, new, "made")
+            self._note_retimed(path_in(thread, new), file)
         elif call.startswith("symlink"):
             self._has_made_a_link = True
             self._named(thread, arguments[1 : 1 + width], "made")
         elif look := _look_of(thread, call, arguments):
+            flags = flags_of_an_open(thread, call, arguments) if call.startswith("open") and look != "made" else 0
+            file = self._as_it_was(path_in(thread, arguments[:width])) if flags & _OF_TOUCH == _OF_TOUCH else None
             self._named(thread, arguments[:width], look)
+            if file or flags & os.O_RDWR:
+                self._note_retimed(path_in(thread, arguments[:width]), file)
 
     def executed(self, thread: int) -> None: ...
 
     def lose_sight(self, why: str) -> None: ...
+
+    def _as_it_was(self, path: str) -> _Retimed | None:
+        """Unless it is empty, or the task's own."""
+        if (plain := os.path.normpath(path)) not in self._changed:
+            with contextlib.suppress(OSError):
+                if stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_size:
+                    return _Retimed(plain, status)
+        return self._retimed.get(plain)
+
+    def _note_retimed(self, path: str, file: _Retimed | None) -> None:
+        if file:
+            self._retimed[os.path.normpath(path)] = file
+        else:
+            self._retimed.pop(os.path.normpath(path), None)
 
     def _named(self, thread: int, arguments: Sequence[int], look: str) -> None:
         path = path_in(thread, arguments)
@@ -79,6 +119,10 @@ class UnseenLooks:
         self._last_named[thread] = self._last_named.get(thread, ("", ""))[1], plain
         if path and self._has_made_a_link and look == "read" and not plain.startswith(("/proc/", "/dev/")):
             self._note_what_is_behind(plain, os.path.realpath(path))
+        if look in ("made", "changed"):
+            self._retimed.pop(plain, None)
+        elif look == "read" and plain in self._retimed:
+            self._retimed[plain] = self._retimed[plain]._replace(is_read=True)
         if not path or plain.startswith(self._not_ours):
             return
         if look in ("made", "asked for"):

@@ -10,7 +10,7 @@ import treefold
 from tests.usercode.test_kinds_of_nodes import nodes
 from tests.usercode.test_other_files import by_shell, seeing
 
-command = "cat gain" if "--control" in sys.argv else "touch gain; cat gain"
+command = "cat gain" if "--control" in sys.argv else "touch -c gain; cat gain"
 os.environ["TREEFOLD_KEY"] = os.urandom(32).hex()
 with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as copy:
     Path(folder, "gain").write_text("5")
