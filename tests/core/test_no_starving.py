@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 import msgspec
 import numpy as np
+import pytest
 
 from simulator.scale import healthy_job
 from simulator.scenario import Fault
@@ -195,10 +196,11 @@ def test_rising_priorities_start_at_most_twice_the_usual_number_of_jobs():
     assert started[8:] == [99]
 
 
-def test_a_large_node_that_restarts_is_awaited_beside_one_that_is_too_small():
+@pytest.mark.parametrize(("kind", "delay_s"), [("kill", 2.0), ("terminate_all", 0.1)])
+def test_a_large_node_that_restarts_is_awaited_beside_one_that_is_too_small(kind, delay_s):
     scenario = healthy_job(2, 1, 16, 0.5, "even")
     scenario = replace(scenario, nodes=[scenario.nodes[0], replace(scenario.nodes[1], memory=300 * MB)])
-    restart = Fault("kill", "map", 2.0, 1.0, (0,), 0)
+    restart = Fault(kind, "map", delay_s, 1.0, (0,), 0, notice_s=30)
     _, coordinator = play(scenario, restart, partial_bytes=120 * MB)
     assert max(member.work.items for member in coordinator.members.values()) == 16
 

@@ -64,7 +64,9 @@ def test_only_the_stand_ins_of_a_values_own_makers_count():
 
 
 @pytest.mark.parametrize("on_error", [None, {}], ids=["plain", "on_error"])
-def test_a_verdict_waits_for_a_node_that_has_just_gone_silent(monkeypatch, on_error):
+@pytest.mark.parametrize("kind", ["pause", "kill", "terminate"])
+@pytest.mark.parametrize("delay_s", [0.1, 1.5])
+def test_a_verdict_waits_for_a_node_that_has_just_gone_silent_or_restarts(monkeypatch, on_error, kind, delay_s):
     compute = Workers._compute
 
     def lack_a_disk(workers, worker, spec, operands):
@@ -77,9 +79,17 @@ def test_a_verdict_waits_for_a_node_that_has_just_gone_silent(monkeypatch, on_er
             compute(workers, worker, spec, operands)
 
     monkeypatch.setattr(Workers, "_compute", lack_a_disk)
-    pause = Fault("pause", "map", 0.1, 8, (1,), 0)
-    world, _ = play(healthy_job(2, 1, 40, 0.1, "even"), pause, on_error=on_error, partial_bytes=8)
+    away = Fault(kind, "map", delay_s, 8, (1,), 0, notice_s=30)
+    world, _ = play(healthy_job(2, 1, 40, 0.1, "even"), away, on_error=on_error, partial_bytes=8)
     assert world.ended["job0"].bad_items == set()
+
+
+@pytest.mark.parametrize("job", [{"bad_item": ("errs", 15)}, {"on_error": {15: "errs"}}], ids=["plain", "on_error"])
+@pytest.mark.parametrize("kind", ["kill", "restart_loop"])
+@pytest.mark.parametrize(("nodes", "most_s"), [(2, 80), (3, 20)])
+def test_it_waits_one_minute_at_most_and_not_if_two_nodes_agree(job, kind, nodes, most_s):
+    world, _ = play(healthy_job(nodes, 1, 48, 0.1, "even"), Fault(kind, "map", 0.1, None, (1,), 0), **job)
+    assert world.clock.now < most_s
 
 
 def test_a_failure_of_setup_earns_no_stand_in(monkeypatch):

@@ -143,12 +143,13 @@ def test_a_job_with_gpus_keeps_to_one_model_of_them(monkeypatch, tmp_path, start
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])
-def test_a_job_waits_for_the_only_node_with_a_gpu_while_that_restarts(monkeypatch, tmp_path, has_checkpoint):
+@pytest.mark.parametrize("need", [{"gpus_per_worker": 1}, {"memory_per_item": "1.5GB"}], ids=["gpu", "memory"])
+def test_a_job_waits_for_the_only_node_that_suits_it_while_that_restarts(monkeypatch, tmp_path, has_checkpoint, need):
     key = secrets.token_hex(32)
 
     def node(devices, port="0"):
         monkeypatch.setenv("CUDA_VISIBLE_DEVICES", devices)
-        return contextlib.closing(NodeGroup(local_launches(1, 1, "1GB", port), key))
+        return contextlib.closing(NodeGroup(local_launches(1, 1, "3GB" if devices else "1GB", port), key))
 
     with (
         node("") as plain,
@@ -158,7 +159,7 @@ def test_a_job_waits_for_the_only_node_with_a_gpu_while_that_restarts(monkeypatc
         os.kill(*first.pids, signal.SIGKILL)
         wait_until(lambda: len(cluster._session.links.by_node) == 1)
         folder = tmp_path if has_checkpoint else None
-        job = cluster.submit(abs, operator.add, range(4), gpus_per_worker=1, checkpoint=folder)
+        job = cluster.submit(abs, operator.add, range(4), checkpoint=folder, **need)
         with node("3", first.address.rpartition(":")[2]):
             assert job.result() == 6
 

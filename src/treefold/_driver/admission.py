@@ -11,15 +11,14 @@ from .._core.timings import beat_s
 from .._errors import EnvironmentMismatch
 from .._options import CallOptions, item_bytes
 from .._report.output import logging_levels
+from .._wire.protocol import Welcome
 from .builds import mismatches
 from .chunking import choose_chunk_bytes
 from .links import Link
 
 
-def admit_for(
-    packed: PackedJob, given: CallOptions, links: list[Link], link_rate: float, *, awaits_gpus: bool
-) -> Admit:
-    """Refuses, before any bytes move, a job that the nodes cannot run."""
+def admit_for(packed: PackedJob, given: CallOptions, links: list[Link], link_rate: float, gone: list[Welcome]) -> Admit:
+    """Refuses, before any bytes move, a job that the nodes cannot run. Those that are `gone` may be restarting."""
     differences, fit = defaultdict(list), []
     for link in links:
         if difference := mismatches(link, packed.requirements):
@@ -49,6 +48,8 @@ def admit_for(
         gpus=float(given["gpus_per_worker"]),
     )
     fit_chunks(admit, [link.facts.memory for link in fit])
-    if fit and not awaits_gpus and (error := refusal(admit, [(link.facts.memory, link.facts.gpus) for link in fit])):
+    here = {link.facts.address for link in links}
+    is_awaited = any(node.address not in here and not refusal(admit, [(node.memory, node.gpus)]) for node in gone)
+    if fit and not is_awaited and (error := refusal(admit, [(link.facts.memory, link.facts.gpus) for link in fit])):
         raise error
     return admit

@@ -305,9 +305,7 @@ class Cluster:
         if folder:
             folder.check_writable()  # before a generator is drawn or an item verified
         links = list(self._session.links.by_node.values())
-        gpus, awaited = given["gpus_per_worker"], set[str]()
-        if gpus and all(link.facts.gpus < gpus for link in links):  # a node that has them may be restarting
-            awaited = {node.address for node in self._session.links.lately_gone() if node.gpus >= gpus}
+        gpus = given["gpus_per_worker"]
         workers = max(sum(slots_of(link.facts.workers, link.facts.gpus, threads, gpus) for link in links), 1)
         memory = max((link.facts.memory for link in links), default=sys.maxsize)
         answering = list(links)
@@ -341,8 +339,9 @@ class Cluster:
         else:  # its workers may yet import something
             self._loop.post(self._session.builds.ask, links, added_folders())
         link_rate = self._session.link_rate or ASSUMED_LINK_RATE
-        admit = admit_for(packed, given, links, link_rate, awaits_gpus=bool(awaited))
-        policy = dataclasses.replace(policy, history=History(fit_addresses=awaited))
+        gone = self._session.links.lately_gone()
+        admit = admit_for(packed, given, links, link_rate, [node for node, _ in gone])
+        policy = dataclasses.replace(policy, history=History(away_since={node.address: at for node, at in gone}))
         admit.environment += b":%d" % self._session.builds.upgrades
         admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
         admit.kind = hash(kind_of_call(fn, None, 0))

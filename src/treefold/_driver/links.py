@@ -138,9 +138,9 @@ class Links:
     def connected(self) -> list[Link]:
         return [link for link in self.by_node.values() if link.control]
 
-    def lately_gone(self) -> list[Welcome]:
-        """The nodes that have gone within the last minute, and may be restarting. For any thread."""
-        return [facts for facts, at in self._gone if self._loop.time() < at + NO_NODES_S]
+    def lately_gone(self) -> list[tuple[Welcome, float]]:
+        """The nodes that have gone within the last minute, and may be restarting, and when. For any thread."""
+        return [(facts, at) for facts, at in self._gone if self._loop.time() < at + NO_NODES_S]
 
     def unanswered(self) -> dict[str, str]:
         """The addresses that are being dialled and lead to no node, each with the cause."""

@@ -16,7 +16,7 @@ from .. import ranges
 from ..messages import FailedAttempt, Probe, RetryPlan, Running, Stage, Status, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandInTable
-from ..timings import ABSENCE_S, BLOCKED_S, OUTAGE_S, RETRY_S
+from ..timings import ABSENCE_S, BLOCKED_S, NO_NODES_S, OUTAGE_S, RETRY_S
 from ..tree import Span
 from .history import History
 from .member import Member
@@ -46,7 +46,8 @@ class Attempts:
         self._count, self._first, self._replaces = count, stage.span[0] if stage else 0, replaces
         self._is_a_stage = stage is not None
         self._sound_elsewhere = [(-1, 0)] if stage and stage.sound_item is not None else []
-        self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster, history or History())
+        self._history = history or History()
+        self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster, self._history)
         self._items: dict[Span, WorkRecord] = {}
         """Until they succeed."""
         self._search = Search(roster)
@@ -79,6 +80,8 @@ class Attempts:
         """Those of them that are neither failing nor stuck."""
         self._missed: list[Member] = []
         """The silent nodes that a verdict waits for."""
+        self._restarting: set[str] = set()
+        """The addresses of nodes that have lately gone, where none is present yet."""
         self._has_hope = False
         self._witnesses: set[Member] = set()
         """Nodes that have yet to show that they can map an item."""
@@ -189,8 +192,9 @@ class Attempts:
         # A node that has succeeded where others failed is waited for, however long it is silent.
         hoped_for = {*self._available, *(member for member, record in self._records.items() if record.has_stood_in)}
         self._missed = [member for member in hoped_for if member.cause is Cause.SILENT and not member.is_failing]
+        self._restarting = self._history.lately_away(now) - {member.address for member in self._present}
         self._has_hope = bool(self._available or self._missed) or self._may_be_an_outage(now)
-        self._settle_suspects()
+        self._settle_suspects(now)
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
         for work in [*islice((w for w in self._items.values() if not ranges.contains(in_hand, w.span)), MOST_JUDGED)]:
             if not self.fatal and self._is_worth_retrying(work, now) and not self._awaits_a_success(work):
@@ -280,6 +284,8 @@ class Attempts:
             return True
         if self._recall_the_unasked(now) or self._awaits_another_node(work):
             return False
+        if not may_replace and self._awaits_a_restart(work, now):  # a suspect does that at the end
+            return False
         has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
         # A stage does not see the failures of the call's other stages.
@@ -330,11 +336,22 @@ class Attempts:
         are_suspect = all(self._records[member].fails_often(member, DOUBTFUL_SHARE) for member in failed_on)
         if any(not work.tries_on(member) and (are_suspect or member in self._available) for member in self._missed):
             return True
-        clean = sum(not self._has_a_past(member) for member in failed_on)
         is_busy = any(member.cause is Cause.WAITING and member not in failed_on for member in self._available)
-        is_awaited = is_busy and clean < min(self._retries + 1, 2) and len(failed_on) <= self._retries + 1
+        is_awaited = is_busy and self._lacks_agreement(work) and len(failed_on) <= self._retries + 1
         self._roster.needs_more_nodes |= is_awaited
         return is_awaited
+
+    def _lacks_agreement(self, work: WorkRecord) -> bool:
+        clean = {attempt.member for attempt in work.failures if not self._has_a_past(attempt.member)}
+        return len(clean) < min(self._retries + 1, 2)
+
+    def _may_be_tried_after_a_restart(self, work: WorkRecord) -> bool:
+        return bool(self._restarting - {attempt.member.address for attempt in work.attempts})
+
+    def _awaits_a_restart(self, work: WorkRecord, now: float) -> bool:
+        """A node that has not tried it gets one minute, unless two with a clean record agree on the item."""
+        is_in_time = now < work.attempts[-1].at + NO_NODES_S  # however often it restarts
+        return is_in_time and self._may_be_tried_after_a_restart(work) and self._lacks_agreement(work)
 
     def _awaits_proof(self) -> bool:
         """Whether some node may yet show that `fn` can succeed. A leaving one has only its running items."""
@@ -368,14 +385,15 @@ class Attempts:
         """Its failures no longer count against their nodes."""
         del self._items[work.span]
         self._suspects[work.span] = work, typical
-        if all(work.tries_on(m) or m.causes.keys() & _NEVER_TRIES for m in self._roster.members.values()):
+        have_all_tried = all(work.tries_on(m) or m.causes.keys() & _NEVER_TRIES for m in self._roster.members.values())
+        if have_all_tried and not self._may_be_tried_after_a_restart(work):
             self._replace([work.span])
         for member in {attempt.member for attempt in work.attempts}:
             record = self._records[member]
             record.recent = [attempt for attempt in record.recent if attempt not in work.attempts]
             record.review(member)
 
-    def _settle_suspects(self) -> None:
+    def _settle_suspects(self, now: float) -> None:
         """One that has failed on a node that has since proved at fault is first tried elsewhere.
 
         So is any, if a node has been away and so has had no chance to show such a fault.
@@ -384,7 +402,9 @@ class Attempts:
             return
         if ranges.size(ranges.union(self._done, self._suspects)) < self._count:
             return
-        if any(self._awaits_another_node(work) for work, _ in self._suspects.values()):
+        if any(
+            self._awaits_another_node(work) or self._awaits_a_restart(work, now) for work, _ in self._suspects.values()
+        ):
             return
         healers = sorted((m for m in self._roster.live if not m.is_failing), key=self._has_a_past)
         for span, (work, _) in list(self._suspects.items()):

@@ -29,6 +29,7 @@ TICK_S = 0.05
 """`decide` is due at least this often."""
 MOST_FRUITLESS_ROUNDS = 2  # after which a connection that is only ever reset counts as cut
 ASSUMED_LINK_RATE = 125e6
+_DEPARTURES = {Cause.LEAVING, Cause.LEFT}
 
 
 @dataclass(frozen=True)
@@ -139,6 +140,8 @@ class Coordinator:
         if member := self.members.get(node):
             if was_leaving and not (member.done or member.mapping):  # it may have told only another job
                 self._roster.mark(member, Cause.LEFT, now)
+            if Cause.GONE not in member.causes:
+                self._note_absence(member, now)
             self._health.gone(member, now)
 
     def lags(self, node: NodeId, seconds: float) -> None:
@@ -165,7 +168,10 @@ class Coordinator:
         self._roster.mark_while(member, Cause.WAITING, status.state == "waiting", now)
         self._health.heard(member, status, now)
         self.attempts.heard(member, status, now)
+        was_staying = _DEPARTURES.isdisjoint(member.causes)
         self._handover.heard(member, status, was_silent, now)
+        if was_staying and not _DEPARTURES.isdisjoint(member.causes):
+            self._note_absence(member, now)
         if not was_silent:
             self._relays.observe(member, status)
         for broken in status.broken:
@@ -309,8 +315,14 @@ class Coordinator:
     def _may_restart(self, now: float) -> bool:
         """Whether a node that could run the job has gone within the last minute, with none yet in its place."""
         newest = {member.address: member for member in self.members.values()}
-        gone = (member for member in newest.values() if member.cause is Cause.GONE)
-        return any(now < member.heard_at + NO_NODES_S for member in gone)
+        away = self._history.lately_away(now)
+        return any(address not in newest or Cause.GONE in newest[address].causes for address in away)
+
+    def _note_absence(self, member: Member, now: float) -> None:
+        if member.causes.keys() & {Cause.UNFIT, Cause.FAILED}:
+            self._history.away_since.pop(member.address, None)
+        else:
+            self._history.away_since[member.address] = now
 
     def _fit(self) -> list[Member]:
         """Or all, if none is. One that restarts is waited for, although nodes that sit the job out are up."""

@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from ..messages import NodeId
+from ..timings import NO_NODES_S
 from .kinds import Kind
 from .member import Member
 from .records import WAVES
@@ -17,6 +18,8 @@ class History:
     """That of the nodes whose values count."""
     fit_addresses: set[str] = field(default_factory=set)
     """Those at which a node could run the call. They are waited for while they restart."""
+    away_since: dict[str, float] = field(default_factory=dict)
+    """When the node at an address last went, or began to leave. That may have been before the call."""
     set_aside: dict[NodeId, tuple[float, str]] = field(default_factory=dict)
     """Until when stages begin without a node, and why. They recall it if they must."""
     hung_stages: Counter[NodeId] = field(default_factory=Counter)
@@ -50,6 +53,10 @@ class History:
             self.hung_stages[member.id] += 1
             if (again := self.hung_stages[member.id] - WAVES) >= 0 and not self.why_set_aside(member.id, now):
                 self.set_aside[member.id] = now + FIRST_PAUSE_S * 2 ** min(again, MOST_DOUBLINGS), own_failure
+
+    def lately_away(self, now: float) -> set[str]:
+        """The addresses whose nodes may be restarting, unless they are back."""
+        return {address for address, at in self.away_since.items() if now < at + NO_NODES_S}
 
     def why_set_aside(self, node: NodeId, now: float) -> str:
         until, why = self.set_aside.get(node, (now, ""))
