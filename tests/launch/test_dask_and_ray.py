@@ -4,9 +4,12 @@ import concurrent.futures
 import contextlib
 import functools
 import operator
+import os
 import secrets
+import signal
 import socket
 import sys
+import threading
 import time
 
 import numpy as np
@@ -16,6 +19,7 @@ import pytest
 import treefold
 from benchmarks.systems import fresh_site, on_dask, on_ray
 from testbed.driver import kept
+from tests.memory.gauge import wait_until
 from tests.nodes.test_connections import free_address
 from treefold._launch.group import NodeGroup
 from treefold._launch.hosted import NodeRequest, checked_request
@@ -141,9 +145,12 @@ def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system):
         assert logs and not [path for path in logs if KEY.encode() in path.read_bytes()]
 
 
+def firsts_of(client):
+    return [*{address.rpartition(":")[0]: address for address in sorted(client.nthreads(), reverse=True)}.values()]
+
+
 def occupy_the_first_worker_of_each_host():
-    client = kept()["client"]
-    firsts = {address.rpartition(":")[0]: address for address in sorted(client.nthreads(), reverse=True)}.values()
+    firsts = firsts_of(client := kept()["client"])
     kept()["tasks"] = [client.submit(time.sleep, 600, workers=[address], pure=False) for address in firsts]
     while sum(map(len, client.processing().values())) < len(firsts):
         time.sleep(0.01)
@@ -171,6 +178,43 @@ def test_dask_gives_what_is_free_to_one_caller_at_a_time():
 
         site.bed.pause(2)
         assert callers[0].run(open_cluster, system, workers=1, connect_timeout=10) == [1]
+
+
+def afflict_the_first_worker_of_each_host(trouble):
+    def pause(dask_worker):
+        dask_worker.memory_manager.memory_pause_fraction = 1e-9
+
+    def lose_treefold():
+        sys.modules["treefold._launch.dask"] = None
+
+    def die_once_a_hold_waits(dask_worker):
+        def watch():
+            while not any(str(key).startswith("treefold-") for key in [*dask_worker.state.tasks]):
+                time.sleep(0.01)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+        threading.Thread(target=watch, daemon=True).start()
+
+    client = kept()["client"]
+    workers = firsts_of(client)
+    if trouble == "killed":
+        kept()["tasks"] = [client.submit(time.sleep, 600, workers=[each], pure=False) for each in workers * 2]
+        wait_until(lambda: sum(map(len, client.processing().values())) == 4)
+    client.run({"paused": pause, "lacking": lose_treefold, "killed": die_once_a_hold_waits}[trouble], workers=workers)
+    if trouble == "paused":
+        wait_until(
+            lambda: all(client.run(lambda dask_worker: dask_worker.status.name == "paused", workers=workers).values())
+        )
+
+
+@pytest.mark.parametrize("trouble", ["paused", "lacking", "killed"])
+def test_a_dask_worker_in_trouble_costs_only_its_own_threads(trouble):
+    pytest.importorskip("distributed")
+    with fresh_site(3) as site:
+        (system := Dask()).start(site)
+        (caller := site.driver()).run(system.join)
+        caller.run(afflict_the_first_worker_of_each_host, trouble)
+        assert caller.run(open_cluster, system, workers=2 if trouble == "paused" else None) == [2, 2]
 
 
 def take_turns_from_two_threads(system):

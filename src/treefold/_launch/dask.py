@@ -12,7 +12,7 @@ import secrets
 import time
 from collections.abc import Callable, Hashable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from distributed import Client, Status, get_worker
 from distributed.comm import get_address_host
@@ -26,21 +26,30 @@ _POLL_S, _FIRST_TRY_S = 0.05, 1.0
 _RANDOM = random.SystemRandom()  # The global one is the user's, and two callers may have seeded it alike.
 _PREFIX = "treefold-"
 _PRIORITY = 10**9  # ahead of the tasks that are waiting already
+_STOPPED = Outcome(failure="it has stopped")
 
 _holding: dict[str, Outcome | None] = {}
 """In a Dask worker, by task. It is None while the node starts."""
 
 
+class _Worker(NamedTuple):
+    threads: int
+    memory_bytes: int
+    is_paused: bool
+    """As it was when first asked. Dask starts no task there, although it has none."""
+
+    def free_threads(self, tasks: int) -> int:
+        return 0 if self.is_paused else self.threads - tasks
+
+
 class _Machine:
     """Two callers that each kept some of its threads would wait for each other, so both start over."""
 
-    def __init__(self, client: Client, prefix: str, workers: dict[str, tuple[int, int]], request: NodeRequest) -> None:
+    def __init__(self, client: Client, prefix: str, workers: dict[str, _Worker], request: NodeRequest) -> None:
         self.name, self.workers = next(iter(workers)), workers
         self._client, self._keys = client, (f"{prefix}-{number}" for number in itertools.count())
         self._caller = prefix.rpartition("-")[0]
-        limits = [limit for _, limit in workers.values()]
-        host = LOOPBACK if self.name.startswith("inproc:") else get_address_host(self.name)
-        self._node = request.on(host, sum(count for count, _ in workers.values()), sum(limits) if all(limits) else 0)
+        self._request = request
         self._tasks: list[Any] = []
         self._patience_s, self._due_at = _FIRST_TRY_S, 0.0
         self.outcome = STILL_BUSY
@@ -63,9 +72,9 @@ class _Machine:
             self._tasks.pop().release()
 
     def _should_start_over(self, tasks_on: dict[str, Any]) -> bool:
-        """If another thread is free, or another caller is there. Otherwise queued tasks would only take its own."""
-        has_room = any(len(tasks_on.get(each, ())) < count for each, (count, _) in self.workers.items())
-        return has_room or bool(self.rivals(tasks_on))
+        """If a thread is free, a worker has gone or another caller is there. Otherwise queued tasks take its own."""
+        has_room = any(each.free_threads(len(tasks_on.get(at, ()))) > 0 for at, each in self.workers.items())
+        return has_room or not self.workers.keys() <= tasks_on.keys() or bool(self.rivals(tasks_on))
 
     def rivals(self, tasks_on: dict[str, Any]) -> set[str]:
         """The other callers that hold its threads, or wait for them."""
@@ -73,13 +82,18 @@ class _Machine:
         return {key.rsplit("-", 2)[0] for key in keys if key.startswith(_PREFIX) and not key.startswith(self._caller)}
 
     def _ask_for_threads(self, tasks_on: dict[str, Any]) -> None:
-        by_freedom = sorted(
-            (len(tasks_on.get(address, ())) + thread >= count, thread, address)
-            for address, (count, _) in self.workers.items()
-            for thread in range(count)
-        )
-        for *_, address in by_freedom[: self._node.workers]:
-            node = None if self._tasks else self._node
+        self.workers = {address: each for address, each in self.workers.items() if address in tasks_on}
+        if not self.workers:
+            self.outcome = _STOPPED
+            return
+        limits, threads = [each.memory_bytes for each in self.workers.values()], []
+        for address, each in self.workers.items():
+            free = each.free_threads(len(tasks_on[address]))
+            threads += [(thread >= free, each.is_paused, thread, address) for thread in range(each.threads)]
+        host = LOOPBACK if self.name.startswith("inproc:") else get_address_host(self.name)
+        request = self._request.on(host, len(threads), sum(limits) if all(limits) else 0)
+        for *_, address in sorted(threads)[: request.workers]:
+            node = None if self._tasks else request
             self._tasks += [
                 self._client.submit(_hold, node, key=next(self._keys), workers=[address], priority=_PRIORITY)
             ]
@@ -90,7 +104,8 @@ def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterat
     if not isinstance(client, Client) or client.asynchronous:
         raise TypeError(f"from_dask needs a distributed.Client that is not asynchronous, not {client!r}")
     prefix, everyone = f"{_PREFIX}{secrets.token_hex(8)}", [*client.nthreads()]
-    sizes = _ask_each(client, everyone, max(timeout_s, STOP_S), _describe)
+    answers = _ask_each(client, everyone, max(timeout_s, STOP_S), _describe, on_error="return")
+    sizes = {address: each for address, each in answers.items() if not isinstance(each, BaseException)}
     machines = [_Machine(client, f"{prefix}-{at}", each, request) for at, each in enumerate(_by_machine(sizes))]
     try:
         for holding in _polls(client, [*sizes], prefix, timeout_s, LAUNCH_S):
@@ -109,8 +124,11 @@ def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterat
         for machine in machines:
             if not machine.outcome.address:
                 machine.release()
-        silent = {address: Outcome(failure="it does not answer") for address in everyone if address not in sizes}
-        yield started_addresses("Dask", silent | {machine.name: machine.outcome for machine in machines})
+        left_out = {address: Outcome(failure="it does not answer") for address in everyone if address not in answers}
+        left_out |= {address: Outcome(failure=repr(each)) for address, each in answers.items() if address not in sizes}
+        left_out |= {address: _STOPPED for address in sizes if not any(address in each.workers for each in machines)}
+        outcomes = {next(iter(machine.workers), machine.name): machine.outcome for machine in machines}
+        yield started_addresses("Dask", left_out | outcomes)
     finally:
         for machine in machines:
             machine.release()
@@ -118,11 +136,11 @@ def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterat
             all(_polls(client, [*sizes], prefix, STOP_S))  # what cannot answer stops its node when it can
 
 
-def _by_machine(sizes: dict[str, Any]) -> list[dict[str, tuple[int, int]]]:
+def _by_machine(sizes: dict[str, Any]) -> list[dict[str, _Worker]]:
     """Each one's threads and memory. Two batch jobs on one machine stay apart, since each has its own cores."""
-    machines: dict[Hashable, dict[str, tuple[int, int]]] = {}
+    machines: dict[Hashable, dict[str, _Worker]] = {}
     for address, (confinement, size) in sorted(sizes.items()):
-        machines.setdefault((get_address_host(address), confinement), {})[address] = tuple(size)
+        machines.setdefault((get_address_host(address), confinement), {})[address] = _Worker(*size)
     return [*machines.values()]
 
 
@@ -143,12 +161,14 @@ def _polls(
         time.sleep(min(_POLL_S + waited_s / 4, _FIRST_TRY_S, limit_s - waited_s))
 
 
-def _ask_each(client: Client, workers: list[str], timeout_s: float, *call: Any) -> dict[str, Any]:
+def _ask_each(
+    client: Client, workers: list[str], timeout_s: float, *call: Any, on_error: str = "raise"
+) -> dict[str, Any]:
     """Of those that answer. One `client.run` for all would wait for a frozen worker until Dask gives it up."""
 
     async def ask(address: str) -> Any:
         with contextlib.suppress(OSError, KeyError):
-            return await asyncio.wait_for(client.run(*call, workers=[address]), timeout_s)
+            return await asyncio.wait_for(client.run(*call, workers=[address], on_error=on_error), timeout_s)
         return {}
 
     async def ask_all() -> dict[str, Any]:
@@ -157,9 +177,10 @@ def _ask_each(client: Client, workers: list[str], timeout_s: float, *call: Any) 
     return dict(client.sync(ask_all))
 
 
-def _describe(dask_worker: Any) -> tuple[str, tuple[int, int]]:
+def _describe(dask_worker: Any) -> tuple[str, tuple[int, int, bool]]:
     confinement = f"{sorted(own_cores())} {Path('/proc/self/cgroup').read_text()}"
-    return confinement, (dask_worker.state.nthreads, dask_worker.memory_manager.memory_limit or 0)
+    memory_bytes = dask_worker.memory_manager.memory_limit or 0
+    return confinement, (dask_worker.state.nthreads, memory_bytes, dask_worker.status == Status.paused)
 
 
 def _held(prefix: str) -> dict[str, tuple[str, ...] | None]:
