@@ -20,8 +20,10 @@ Its six cases now run twice, each with one exact expectation and no "or": items 
 
 **K39, restored earlier.** `striped_if_elementwise` has no excuse for a work array. Lists may be "gathered" as well as "whole": that way did not exist when the check was written, and neither is striped.
 
-**K40, not restored.** A node cannot tell a killed caller from a firewall's reset. To free the job in 10 s would throw away all that it had mapped whenever a reset lasts so long, and `test_sharing_a_node.py` requires the opposite.
-The 10 s still hold for every job that ended, and for any running item of a killed caller. The README lists the rest.
+**K40, replaced.** The old check was wrong to require that no node *lists* a killed caller's job after 10 s. A kill and a firewall's reset reach a node as the same event, `driver_closed`.
+So that check throws away all that a job has mapped whenever a reset lasts 10 s, which the manual and `test_a_lost_callers_job_stops_mapping_and_is_kept_for_as_long_as_it_took` forbid. No product passes both.
+What it stood for is that a dead caller frees the cluster, and that keeps the old limit: `test_ten_seconds_after_its_caller_is_lost_a_long_job_keeps_no_core_or_memory_from_another`
+has a job of a minute hold 7 of 10 GB, and 10 s later another must run on every core in that memory. The kept inputs go to disk. In the soak the 10 s still hold for every job that ended, and for any running item of a killed caller.
 
 **K41, replaced.** The flat 900 s was wrong: the manual forbids stopping an idle first item before 600 s, or its retry before 1,200 s. The simulator waits only for the rest of that allowance, only if it explains every late job,
 and clears the nodes' coming hangs only once one item has hung twice, where it did at the first.
@@ -34,7 +36,13 @@ Nodes with too few GPUs are still skipped for `OutOfMemory`, since they cannot r
 **K43, replaced.** No seed is hard-wired (760 had already stopped catching the plant). The other plants must show in the first 400 seeds, as before. Blame on sick nodes' word has four written-out scenarios,
 and each must pass without the plant and fail with it, where one seed of 400 used to do.
 
-**K44, not restored.** To stay under 1.2 results after a kill at 0.3, the driver has to keep the cells of the lost attempt beside those of the new one, which is a wrong answer if `fn` draws random numbers.
+**K44, replaced.** The old check was wrong. To stay under 1.2 results after a kill at 0.3, the driver has to keep the cells of the lost attempt beside those of the new one. Both checks were run on both products:
+
+| `Reduction._still_right` | The old check | `test_every_cell_holds_the_same_attempt_after_a_loss_in_mid_round` |
+|---|---|---|
+| Keeps every chunk, as it did then | Passes, with 1.01 results | Fails: the answer is no sum of any attempts |
+| As it is | Fails, with 1.36 | Passes |
+
 A deterministic `fn` could meet 1.2 if digests of the two attempts were compared, which is work on speed. Without that the least is 1.3, and the bound has the old 0.2 over the least. Where no piece is lost the old 1.2 holds for the result's bytes. That test cuts nodes from each other, so what the driver has to relay comes on top, as measured.
 
 **K46.**

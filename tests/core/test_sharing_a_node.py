@@ -10,7 +10,7 @@ from simulator.world import World
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.form import Form
 from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan, Stage
-from treefold._core.node.commands import EndWorker, Log, PauseWorker, Report, StartTask
+from treefold._core.node.commands import EndWorker, Log, PauseWorker, Report, Spill, StartTask
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.timings import ABSENCE_S, NO_NODES_S, RECONNECT_S
 
@@ -47,6 +47,8 @@ class Node:
                     case EndWorker(worker):
                         self.runs = [run for run in self.runs if run.worker != worker]
                         self.scheduler.worker_exited(worker, None, "ended", self.now)
+                    case Spill():
+                        self.scheduler.spilled()
                     case Log():
                         self.log.append(command)
             for job in self.scheduler.jobs:
@@ -216,6 +218,21 @@ def test_a_lost_callers_job_stops_mapping_and_is_kept_for_as_long_as_it_took():
     node.scheduler.driver_closed("user", node.now)
     node.now *= 2
     assert node.admitted() == set()
+
+
+@pytest.mark.parametrize("need", [{"model_bytes": 7 * GB}, {"item_bytes": 3 * GB}], ids=["inputs", "workers"])
+def test_ten_seconds_after_its_caller_is_lost_a_long_job_keeps_no_core_or_memory_from_another(need):
+    node = Node(2, memory=10 * GB)
+    node.submit("job", "user", model_bytes=7 * GB)
+    node.settle(waves=60)
+    node.scheduler.driver_closed("user", node.now)
+    node.now += 7
+    node.settle(waves=0)
+    assert node.scheduler.jobs["job"].folding.done()
+    node.submit("other", "other", **need)
+    node.decide()
+    node.now += 3
+    assert node.settle(waves=0) == {"other": 2}
 
 
 def test_a_lost_callers_inputs_stay_beside_the_caches_share_while_it_may_return():
