@@ -233,3 +233,10 @@ We suspect the node's loop, with thousands of scattered pieces. The same job on 
 
 **Item 0 ran on two nodes at once**, for 34 ms, with no fault on them or their driver: 1 of 25,339 items that were begun twice. Its `fn` returned a work array, so it was being checked, and item 20 of that job crashed its workers.
 The check of `fn` maps items again, and is the likely source. That call ended with the right error.
+
+## Requests and faults from the correctness round
+
+Every seed has resets in mid-page, a SIGTERM that reaches workers, rising priorities, Ctrl-C and a changed input of a checkpoint. From seed 1,000,000 on, so that lower ones keep their workloads,
+items write a file each or lines to a file that stays open, a node loses the mount of one item in five, and a cleaner empties `$TMPDIR`.
+
+The soak still cannot see a disk that refuses or loses writes, a damaged checkpoint, `speculate=True`, nodes of other kinds or at new addresses, launchers, or most kinds of user code. Each needs its own excuses in the checker, and has its own tests.

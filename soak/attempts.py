@@ -1,5 +1,6 @@
 """What a worker does around each item: it spills, takes its time, suffers its host's sickness, and records all that."""
 
+import errno
 import os
 import pickle
 import socket
@@ -15,6 +16,11 @@ PULSE_S = 0.05
 MOST_RECORDED_ITEMS = 5000
 
 
+def mark_of_a_lost_mount(folder, host):
+    """While it is there, one item in five fails on that host."""
+    return Path(folder, f"{host} lacks a mount")
+
+
 def attempt(folder, spec, fn, item):
     """A killed attempt records no end, so a long one keeps saying that it is alive. No `folder`: no record."""
     index, host = item[0] if isinstance(item, tuple) else item, socket.gethostname()
@@ -26,6 +32,8 @@ def attempt(folder, spec, fn, item):
             Recorder(Path(folder, f"attempts-{host}.jsonl"))("attempt", name=name, state=state)
         if folder and state != "ended":
             fail_if_sick(folder)
+            if index % 5 == 4 and mark_of_a_lost_mount(folder, host).is_symlink():
+                raise OSError(errno.ESTALE, os.strerror(errno.ESTALE))
 
     try:
         pulse("began")

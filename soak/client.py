@@ -24,7 +24,7 @@ from typing import Any
 import numpy as np
 
 import treefold
-from soak import jobs, work
+from soak import jobs, outputs, work
 from soak.attempts import attempt
 from soak.history import AFTERMATH_S
 from soak.record import Recorder, fingerprint
@@ -47,8 +47,9 @@ class Client:
         folder: str | None,
         saves: Path | None,
         file: Path | None,
+        outputs_top: Path | None,
     ) -> None:
-        self._file = file
+        self._file, self._outputs_top = file, outputs_top
         self._saves, self._draw = saves, jobs.draw_metered if metered else jobs.draw_saved if saves else jobs.draw
         self._cluster, self._record, self._metered, self._folder = cluster, record, metered, folder
         self._rng = random.Random(seed)
@@ -123,6 +124,8 @@ class Client:
         fn, op, items, initial, scratch, on_error = jobs.build(captured, self._model, self._records, **own)
         work.latest_seed = spec["seed"]
         fn = functools.partial(work.with_the_calls_global, spec["seed"], fn)
+        if folder := outputs.folder_for(self._outputs_top, spec):
+            fn = functools.partial(outputs.writing, folder, captured, fn)
         fn = functools.partial(attempt, self._folder, captured, fn)
         if spec["trouble"] == "too large":  # pages that are never written cost this process nothing
             ballast = [np.zeros(BALLAST_BYTES, np.uint8) for _ in range(self._largest_node_bytes // BALLAST_BYTES + 1)]
@@ -218,6 +221,8 @@ class Client:
             self._record("end", call=number, error=_describe(error))
         else:
             at, writable = time.time(), _is_writable(value)
+            if folder := outputs.folder_for(self._outputs_top, spec):
+                self._record("outputs", call=number, missing=outputs.missing(folder, spec))
             value, draws = work.without_draws(value) if spec["kind"] == "unseeded" else (value, 0)
             self._record("end", call=number, at=at, result=fingerprint(value), writable=writable, draws=draws)
 
@@ -257,6 +262,7 @@ def main() -> None:
         "--saves", type=Path, metavar="FOLDER", help="only jobs with a checkpoint there, after the one that a kill left"
     )
     parser.add_argument("--file", type=Path, help="with --saves: an input to write, in a folder that the nodes share")
+    parser.add_argument("--outputs", type=Path, metavar="FOLDER", help="a shared one, in which items write files")
     options = parser.parse_args()
     if options.saves:
         options.saves.mkdir(exist_ok=True)
@@ -266,7 +272,8 @@ def main() -> None:
     with treefold.Cluster(options.cluster, min_nodes=options.min_nodes) as cluster:
         deadline, stop = time.monotonic() + options.seconds, threading.Event()
         faulthandler.dump_traceback_later(options.seconds + options.grace, exit=True)
-        client = Client(cluster, record, options.seed, options.metered, options.attempts, options.saves, options.file)
+        places = options.attempts, options.saves, options.file, options.outputs
+        client = Client(cluster, record, options.seed, options.metered, *places)
         # A gap between ticks tells the checker that this process was not running.
         watchers = [_repeat(lambda: record("tick"), TICK_S, stop), _repeat(client.record_status, STATUS_S, stop)]
         client.resume()

@@ -3,13 +3,16 @@
 import contextlib
 import os
 import random
+import shutil
 import signal
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import psutil
 
+from soak.attempts import mark_of_a_lost_mount
 from soak.site import SAVING_HOST, Site
 from testbed.sickness import SICKNESSES
 
@@ -34,7 +37,7 @@ class Nemesis:
         self._site, self._bed, self._rng = site, site.bed, random.Random(seed)
         self._spare_nodes: list[int] = []
         self._spare_drivers: list[int] = []
-        self._kinds = list(only or KINDS)
+        self._kinds = list(only or (kind for kind in KINDS if site.is_wider or kind not in WIDER_KINDS))
         self._deck: list[str] = []
 
     def run(self) -> None:
@@ -175,6 +178,17 @@ class Nemesis:
         cures = [SICKNESSES[sickness](self._site.nodes, host, **details) for host in hosts]
         return Fault(hosts, lambda: [cure() for cure in cures], details=details)
 
+    def _lose_a_mount(self) -> Fault:
+        (host,) = self._nodes(1)
+        (mark := mark_of_a_lost_mount(self._site.folder, self._bed.hostname(host))).symlink_to("nowhere")
+        return Fault([host], mark.unlink)
+
+    def _clean_temporary_files(self) -> Fault:
+        """The nodes share one $TMPDIR."""
+        for entry in Path(self._site.scratch).iterdir():
+            shutil.rmtree(entry, ignore_errors=True)
+        return Fault([*self._site.nodes.hosts])
+
     def _keep_restarting(self) -> Fault:
         began, life_s = time.monotonic(), self._rng.choice([1, 2, 4])
         loop = self._sicken("restarting", most=2, life_s=life_s)
@@ -227,5 +241,7 @@ KINDS: dict[str, Callable[[Nemesis], Fault]] = {
     "driver killed": Nemesis._kill_driver,
     "saving driver killed": lambda self: self._kill_driver(SAVING_HOST),
 }
+WIDER_KINDS = {"one mount lost": Nemesis._lose_a_mount, "temporary files removed": Nemesis._clean_temporary_files}
+KINDS |= WIDER_KINDS
 if os.geteuid() == 0:  # Linux lets nobody else rewrite packets
     KINDS["corruption"] = Nemesis._corrupt

@@ -23,7 +23,12 @@ NOTICED_S = 3.0  # silence is suspected after at most 2.5 s
 LASTING_S = 8.0
 NODE_LOSSES = ("killed", "many killed", "powered off", "terminated", "drained", "paused", "isolated", *SICKNESSES)
 NODE_LOSSES += ("terminated with its workers",)
-WORKER_FAULTS = ("worker killed", *IN_FN)  # under these a node still answers
+WORKER_FAULTS = (
+    "worker killed",
+    "one mount lost",
+    "temporary files removed",
+    *IN_FN,
+)  # under these a node still answers
 STRIPED_KINDS = ("striped", "maximum", "container", "window", "unseeded")
 LEAST_UPDATES_A_SECOND = 3
 CODE_BYTES = 64 << 10  # fn and op, which differ from job to job
@@ -219,6 +224,12 @@ def saves_are_kept(history: History) -> Findings:
             resumed, notes = call.report["items_resumed"], call.report["checkpoint_notes"]
             yield _unless(resumed >= before, call, f"it resumed {resumed} items of {before} that were saved: {notes}")
         saved[job] = max(before, call.later.get("saved", {}).get("items", 0))
+
+
+def outputs_are_there(history: History) -> Findings:
+    for call in (call for call in history.calls if "outputs" in call.later):
+        missing = call.later["outputs"]["missing"]
+        yield _unless(not missing, call, f"its result came without the output of items {missing}")
 
 
 def drains_end(history: History) -> Findings:
@@ -480,6 +491,7 @@ PROMISES: list[Callable[[History], Findings]] = [
     crash_tried_twice,
     only_bad_items_replaced,
     saves_are_kept,
+    outputs_are_there,
     drains_end,
     refused_at_submit,
     timeout_bounds,

@@ -24,6 +24,8 @@ SEED_NODES = 2
 SAVING_HOST = 1  # the first also runs the metered jobs
 SMALL_BYTES = 250 * 10**6  # room for a few dense partials, so that those which wait go to disk
 SAMPLE_S = 0.05
+FIRST_WIDER_SEED = 1_000_000
+"""From here on items write files, and there are more kinds of fault. Lower seeds keep their workloads."""
 
 
 class Nodes(BedCluster):
@@ -38,7 +40,7 @@ class Nodes(BedCluster):
 
 class Site:
     def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: int, scratch: str) -> None:
-        self.bed, self.folder = bed, folder
+        self.bed, self.folder, self.scratch, self.is_wider = bed, folder, scratch, seed >= FIRST_WIDER_SEED
         self.record = Recorder(folder / "faults.jsonl")
         hosts = range(drivers, bed.hosts)
         options = {"workers": WORKERS, "memory": memory, "hosts": hosts, "tell_racks": bool(bed.rack_size)}
@@ -58,7 +60,7 @@ class Site:
         seed, addresses = next(self._seeds), ",".join(map(self.nodes.address, self.nodes.hosts[:SEED_NODES]))
         argv = [sys.executable, "-m", "soak.client", "--cluster", addresses, "--seed", seed, *self._options]
         argv += ["--seconds", max(self.seconds_left(), 0), "--record", self.folder / f"client{seed}.jsonl"]
-        argv += ["--attempts", self.folder]
+        argv += ["--attempts", self.folder, *["--outputs", self.folder / "outputs"] * self.is_wider]
         if host == SAVING_HOST:
             argv += ["--saves", self.folder / "saves", "--file", self.folder / "input.txt"]
         self.clients[host] = start_logged(self.bed, host, argv, self.folder / f"client{seed}.log", self.nodes.env)

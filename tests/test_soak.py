@@ -129,6 +129,7 @@ class SoundRecord:
         saving, self.resumed = self.call(saved=True, **tiny), self.call(saved=True, **tiny)
         self.add("saved", call=saving["call"]["call"], items=1)
         self.resumed["report"]["items_resumed"] = 1
+        self.outputs = self.add("outputs", call=self.plain["call"]["call"], missing=[])
         self.replaced = self.call(replaced="raises", bad_item=0, **tiny)
         self.replaced["report"]["bad_items"] = {"0": "BadShot"}
         for _ in range(16):
@@ -276,6 +277,7 @@ PLANTED = {
     "a good item replaced": ("only_bad_items_replaced", lambda r: r.plain["report"].update(bad_items={"3": "OSError"})),
     "a bad item not listed": ("only_bad_items_replaced", lambda r: r.replaced["report"].update(bad_items={})),
     "a save lost": ("saves_are_kept", lambda r: r.resumed["report"].update(items_resumed=0)),
+    "output lost": ("outputs_are_there", lambda r: r.outputs.update(missing=[3])),
     "a drain that fails": ("drains_end", lambda r: r.drain.update(statuses=[1, 0])),
     "two partials": ("one_partial", lambda r: r.plain["node"].update(partials=2)),
     "a partial sent twice": ("one_partial", lambda r: r.plain["node"].update(partial_bytes_sent=9000)),

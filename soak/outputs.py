@@ -1,0 +1,38 @@
+"""Files that a job's items write, and that have to be there when its result comes."""
+
+import functools
+import os
+import socket
+from pathlib import Path
+
+from soak.jobs import REFUSED_HABITS
+
+MOST_ITEMS = 200
+
+
+def folder_for(top, spec):
+    """A new one for two small jobs in three, or "". A call that is repeated gets the same."""
+    if not (top and spec["seed"] % 3 and spec["count"] <= MOST_ITEMS) or spec["habit"] in REFUSED_HABITS:
+        return ""
+    (folder := Path(top, str(spec["seed"]))).mkdir(parents=True, exist_ok=True)
+    return str(folder)
+
+
+@functools.cache
+def _kept_open(folder):
+    return open(f"{folder}/{socket.gethostname()} {os.getpid()}", "a")
+
+
+def writing(folder, spec, fn, item):
+    """To a file of the item's own, or to one that its worker never closes."""
+    value, index = fn(item), item[0] if isinstance(item, tuple) else item
+    if spec["seed"] % 3 == 1:
+        Path(folder, str(index)).write_text(f"{index}\n")
+    else:
+        _kept_open(folder).write(f"{index}\n")
+    return value
+
+
+def missing(folder, spec):
+    written = {int(word) for path in Path(folder).iterdir() for word in path.read_text().split()}
+    return sorted({*range(spec["count"])} - written - {spec["bad_item"]})
