@@ -1,5 +1,6 @@
 """A job's nodes are alike: the same arithmetic, and all with or all without the caller's working folder."""
 
+import concurrent.futures
 import contextlib
 import glob
 import inspect
@@ -9,6 +10,7 @@ import os
 import re
 import secrets
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
@@ -19,6 +21,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.memory.gauge import wait_until
 
 UMATH = sys.modules.get("numpy._core._multiarray_umath") or sys.modules["numpy.core._multiarray_umath"]
 DISPATCHED = [name for name in UMATH.__cpu_dispatch__ if UMATH.__cpu_features__[name]]
@@ -73,6 +76,32 @@ def test_other_kinds_sit_out_and_start_again_once_the_callers_kind_is_lost(unlik
 
         with pytest.warns(UserWarning, match="started again"):
             assert cluster.map_reduce(is_callers_kind, operator.or_, range(32), progress=lose_it) == {False}
+
+
+@pytest.mark.filterwarnings("ignore:.*(sat the job out|started again)")
+def test_a_checkpointed_call_waits_for_the_kind_that_it_lost_if_the_other_fails(without_folder, tmp_path_factory):
+    marks = tmp_path_factory.mktemp("marks")
+
+    def fn(item):
+        if not os.getcwd().endswith("line7"):
+            (marks / f"failed {os.getpid()}").touch()
+            raise FileNotFoundError("no gain")
+        if item == 20:
+            (marks / "begun").touch()
+            wait_until((marks / "go").exists)
+        return item
+
+    with nodes(without_folder, []) as (cluster, (_, alike)):
+        job = cluster.submit(fn, operator.add, range(40), checkpoint=marks / "saved")
+        wait_until((marks / "begun").exists)
+        alike.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: len([*marks.glob("failed *")]) >= 3)
+            concurrent.futures.wait([job], 5)  # the time for a wrong verdict
+        finally:
+            (marks / "go").touch()
+            alike.send_signal(signal.SIGCONT)
+        assert job.result() == 780
 
 
 def test_a_node_that_gets_the_folder_later_joins_in(without_folder):

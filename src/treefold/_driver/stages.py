@@ -180,6 +180,8 @@ class Stages:
             self._saver.put(OtherKind(kind.processor))
             self._done, self._resumed, self._put_off, self._is_resuming = [], [], {}, True
         self._history.kind, self._processor = kind, kind.processor
+        changed = (each.coordinator for each in self._jobs() if _kind_of(each) == kind)
+        self._history.lost_kind = next((each.kinds.lost for each in changed if each), None)
         for stage in [each for each in self._running if is_a_change or _kind_of(each) != kind]:
             self._give_up(stage)
         if self._merging and (is_a_change or _kind_of(self._merging) != kind):

@@ -130,6 +130,7 @@ class Attempts:
 
     def _enter(self, member: Member, failure: FailedAttempt, now: float, stalled_s: float = 0.0) -> None:
         self._is_due, record, span = True, self._records[member], failure.span
+        self._history.have_failed.add(member.id)
         record.review(member)
         record.failed_trials, record.trial_item = record.failed_trials + (record.trial_item == span), None
         attempt = Attempt(member, failure, now, span not in self._items, failure.work == "probe", stalled_s)
@@ -231,6 +232,7 @@ class Attempts:
                 if attempt.member is not winner and not 0 < attempt.stalled_s < now - attempt.at:
                     attempt.is_sound = self._records[winner].has_stood_in = True
                     self._records[attempt.member].against.append(attempt)
+                    self._history.were_at_fault.add(attempt.member.id)
 
     def _judge_nodes(self, now: float) -> None:
         """Nothing is gained by giving up on a node, and on its pieces, until another has run out of work."""
@@ -245,7 +247,8 @@ class Attempts:
         roster.recall_if_needed(now)
 
     def _has_a_past(self, member: Member) -> bool:
-        return member in self._records and bool(self._records[member].against)
+        in_the_call = self._is_a_stage and not member.recalls and member.id in self._history.were_at_fault
+        return in_the_call or (member in self._records and bool(self._records[member].against))
 
     def _is_void(self, attempt: Attempt) -> bool:
         return attempt.is_void or attempt.spell in self._records[attempt.member].void_spells
@@ -420,8 +423,19 @@ class Attempts:
                     attempt.is_void = True
                 self._items[span], work.is_reopened, work.runner = self._suspects.pop(span)[0], True, healer
                 self._roster.give(healer, span)
+        if self._is_a_stage and not self._items:
+            self._spend_a_spare_try(healers)
         if not self._items:
             self._replace(list(self._suspects))
+
+    def _spend_a_spare_try(self, healers: list[Member]) -> None:
+        """On a node where nothing has failed. A success there shows the others' fault to the whole call."""
+        history = self._history
+        healer = next((member for member in healers if member.id not in history.have_failed), None)
+        if healer and history.spare_tries and self._suspects:
+            work, _ = self._suspects.pop(span := min(self._suspects))
+            self._items[span], work.runner, history.spare_tries = work, healer, history.spare_tries - 1
+            self._roster.give(healer, span)
 
     def _replace(self, suspects: list[Span]) -> None:
         """They are handed out as any other items are."""

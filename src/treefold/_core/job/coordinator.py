@@ -74,7 +74,7 @@ class Coordinator:
         self.members, self.reassessed = roster.members, roster.reassessed
         self._history = policy.history or History()
         self._fit_earlier = {*self._history.fit_addresses}
-        self.kinds = Kinds(roster, now, self._history.kind)
+        self.kinds = Kinds(roster, now, self._history.kind, self._history.lost_kind)
         self._health = Health(roster, admit.beat_s, now)
         self.attempts = Attempts(
             admit.count, policy.retries, roster, admit.stage, replaces=policy.replaces, history=self._history
@@ -230,7 +230,9 @@ class Coordinator:
         kinds, members = self.kinds, self.members.values()
         has_returned = any(member.work.returned for member in members if Cause.UNLIKE not in member.causes)
         is_continued = self.admit.stage and self.admit.stage.items_before  # another kind would void the saved work
-        if has_returned or is_continued or not self._retries or fatal.failure.work != "item":
+        if has_returned or not self._retries or fatal.failure.work != "item":
+            return False
+        if is_continued and not kinds.may_return(now):
             return False
         if kinds.try_another(now):
             self.attempts.fatal = None

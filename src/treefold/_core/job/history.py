@@ -10,12 +10,15 @@ from .member import Member
 from .records import WAVES
 
 FIRST_PAUSE_S, MOST_DOUBLINGS = 60.0, 4
+MOST_SPARE_TRIES = 8
 
 
 @dataclass
 class History:
     kind: Kind | None = None
     """That of the nodes whose values count."""
+    lost_kind: tuple[Kind, float] | None = None
+    """The one before it, and when the call gave up its nodes, if it had not failed there."""
     fit_addresses: set[str] = field(default_factory=set)
     """Those at which a node could run the call. They are waited for while they restart."""
     away_since: dict[str, float] = field(default_factory=dict)
@@ -24,6 +27,12 @@ class History:
     """Until when stages begin without a node, and why. They recall it if they must."""
     hung_stages: Counter[NodeId] = field(default_factory=Counter)
     """Those in a row in which a node has mapped nothing, and has hung where others succeeded."""
+    have_failed: set[NodeId] = field(default_factory=set)
+    """Those on which an attempt has."""
+    were_at_fault: set[NodeId] = field(default_factory=set)
+    """Those of them whose item then succeeded elsewhere."""
+    spare_tries: int = MOST_SPARE_TRIES
+    """A stage ends too soon for other items to show that the nodes on which one has failed share a fault."""
     longest_item_s: float = 0.0
     longest_task_s: float = 0.0
     supplied: set[NodeId] = field(default_factory=set)

@@ -24,14 +24,14 @@ class Kind(NamedTuple):
 class Kinds:
     """Only live nodes' pieces count, so nothing of one kind reaches the result once another has taken over."""
 
-    def __init__(self, roster: Roster, now: float, chosen: Kind | None = None) -> None:
-        """`chosen` is that of the call's earlier stages."""
+    def __init__(self, roster: Roster, now: float, chosen: Kind | None, lost: tuple[Kind, float] | None) -> None:
+        """`chosen` and `lost` are those of the call's earlier stages."""
         self._roster, self._answered_at = roster, now
         self._of: dict[NodeId, Kind | None] = {}
         self._chosen = chosen
         self._is_mixed = False
         self._replaced: Kind | None = None
-        self._replaced_at = now
+        self._lost = lost
         self._failed: set[Kind | None] = set()
         """The kinds on which `fn` returned for no item."""
 
@@ -85,7 +85,12 @@ class Kinds:
 
     def may_return(self, now: float) -> bool:
         """Whether the job has just lost the nodes of an earlier kind, on which it has not failed."""
-        return self._replaced not in (None, *self._failed) and now < self._replaced_at + NO_NODES_S
+        return self.lost is not None and now < self.lost[1] + NO_NODES_S
+
+    @property
+    def lost(self) -> tuple[Kind, float] | None:
+        """That kind, and when."""
+        return self._lost if self._lost and self._lost[0] not in self._failed else None
 
     @property
     def chosen(self) -> Kind | None:
@@ -110,7 +115,7 @@ class Kinds:
         if slots:
             best = max(slots, key=lambda kind: (kind.has_folder, kind.has_callers_processor, slots[kind], kind))
             self._replaced, self._chosen = self._chosen, best
-            self._answered_at = self._replaced_at = now
+            self._answered_at, self._lost = now, (self._replaced, now) if self._replaced else None
 
 
 def _how_to_match(processors: set[str]) -> str:
