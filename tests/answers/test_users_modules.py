@@ -317,6 +317,9 @@ def use(i):
     "msgspec": "# needs: msgspec\nimport msgspec\n"
     "thing = msgspec.json.Decoder(dict[str, int], strict=False), msgspec.msgpack.Encoder(order='sorted')\n"
     """use = lambda i: thing[1].encode(thing[0].decode('{"z": "1", "x": 2}'))""",
+    "rich's console": "# needs: rich\nimport rich.console, rich.theme\n"
+    "thing = rich.console.Console(theme=rich.theme.Theme({'shot': 'red'}))\n"
+    "use = lambda i: thing.print(i) or thing.log(i) or str(thing.get_style('shot'))",
     "JAX device": "# needs: jax\nimport jax\nthing = jax.devices('cpu')[0]\n"
     "use = lambda i: int(jax.device_put(i, thing))",
     "cffi": """
@@ -627,6 +630,44 @@ def test_what_cannot_be_pickled_and_has_no_state_is_made_again(check, program):
 @table(WITH_STATE)
 def test_what_cannot_be_pickled_never_comes_from_the_workers_import(check, program):
     check.refused(program, treefold.NotSerializable, "`survey.thing`")
+
+
+@table(
+    {
+        "socket": "# file: link.py\nimport socket\nend = socket.socket()\nend.close()\n# main\nimport link, socket\n"
+        "fn = lambda i: socket.SocketType.fileno(link.end)"
+    }
+)
+def test_compiled_code_that_rejects_its_stand_in_names_the_cause(check, program):
+    check.refused(program, TypeError, "cannot be pickled. Make that object inside fn")
+
+
+VALIDATED = """
+# needs: pydantic
+# file: physics.py
+import pydantic
+GAIN, unused = 1, (each for each in ())
+class Shot(pydantic.BaseModel):
+    depth: float
+@pydantic.validate_call({})
+def shoot(number: pydantic.PositiveInt, shot: "Shot" = Shot(depth=2)) -> float:
+    return number * GAIN * int(shot.depth)
+# main
+import physics, pydantic
+physics.GAIN = 10
+@pydantic.validate_call({})
+def fn(i: int):
+    try:
+        return [repr(physics.shoot(str(i))), physics.shoot(1, dict(depth="3"))]
+    except pydantic.ValidationError:
+        return ["not positive"]
+"""
+VALIDATIONS = {"plain": "", "of the result": "validate_return=True", "deferred": "config={'defer_build': True}"}
+
+
+@table({name: VALIDATED.format(how, how) for name, how in VALIDATIONS.items()})
+def test_a_function_whose_calls_pydantic_validates(check, program):
+    check.same(program)
 
 
 @table(NOT_REMADE)

@@ -46,6 +46,7 @@ from treefold._libraries.open_files import (
     reopen_netcdf,
     reopen_segy,
 )
+from treefold._libraries.pydantic import reduce_validated_call
 from treefold._libraries.row import Library, Recipe
 from treefold._libraries.toolz import reduce_curry
 from treefold._libraries.torch import (
@@ -232,6 +233,12 @@ TABLE = {
     "sympy": Library(forget=lambda sympy: sympy.core.cache.clear_cache(), measures=measures_of_expression),
     "shapely": Library(measures=measures_of_shape),
     "toolz": Library(base_reducers={"curry": reduce_curry}),
+    "pydantic": Library(reducers={"ValidateCallWrapper": reduce_validated_call}),
+    "rich": Library(
+        # Beside its themes, a thread has only the text that it is about to print.
+        reducers={"ConsoleThreadLocals": lambda local: (type(local), (local.theme_stack,))},
+        lazy_fields={"LogRender": ["_last_time"]},
+    ),
     "absl": Library(reducers={"FlagValues": reduce_flags}),
     "absl.flags": Library(get_flags, set_flags),
     "linecache": Library(forget=_forget_lines),

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from treefold._environment import STARTED_AT_NS
+from treefold._libraries.pydantic import VALIDATORS
 from treefold._pack.model_defaults import is_plain
 from treefold._pack.packages import top_of
 from treefold._python.containers import attributes
@@ -20,7 +21,6 @@ from treefold._python.objects import ATOMS
 
 _Details = dict[str, tuple[list[Any], dict[Any, Any]]]
 """By field: its default in a list, if that travels, and the entries of its metadata that do."""
-_VALIDATORS = ("annotated_types", "pydantic", "attr")
 _DEEPEST = 12
 _IN_A_GROUP = re.compile(r"(\((?:\?:|\?P<\w+>)?|^)((?:\\.|[^()\\])+)(?=\)|$)")
 """In a pattern: an opening bracket and all that it holds, if that has no group of its own."""
@@ -99,7 +99,7 @@ def _parts_of(rule: Any) -> list[tuple[str, Any]]:
         return []
     if type(rule).__name__ == "FieldInfo":  # Its description changes no value.
         return [("", rule.metadata)]
-    if top_of(str(type(rule).__module__)) in _VALIDATORS:
+    if top_of(str(type(rule).__module__)) in VALIDATORS:
         fields = attributes(rule) | {"_original_options": None}  # attrs keeps the program's list for its messages.
         return [(f"{name}=", part) for name, part in fields.items() if part is not None]
     return [("", part) for part in (rule if type(rule) in (list, tuple, set, frozenset) else typing.get_args(rule))]

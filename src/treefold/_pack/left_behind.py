@@ -165,6 +165,8 @@ class Unavailable:
         raise NotSerializable(self._message)
 
 
+# Compiled code that checks an argument's type asks it nothing, and raises a `TypeError` with this name.
+Unavailable.__name__ = "a stand-in for a global that cannot be pickled. Make that object inside fn"
 _OPERATORS = "add sub mul matmul truediv floordiv mod pow and or xor"
 _PROTOCOLS = (
     "call getitem setitem iter next len bool contains enter exit str format fspath index float neg eq ne lt le gt ge"

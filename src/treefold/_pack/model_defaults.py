@@ -1,10 +1,10 @@
 """The defaults of a module's pydantic model, which a worker's import compiles into validators."""
 
-import importlib
 import pathlib
 import uuid
 from typing import Any
 
+from treefold._libraries.pydantic import rebuild
 from treefold._pack.packages import is_importable, is_user_module
 from treefold._python.objects import ATOMS, walk
 
@@ -42,10 +42,7 @@ def set_defaults(kind: type, callers: dict[str, Any]) -> None:
     holders = [each for each in held if kind in held[each] and each is not kind and is_importable(each)]
     # A model copies the schemas of those that it holds, so they come first.
     for each in (kind, *sorted(holders, key=lambda each: len(held[each]))):
-        if hasattr(each, "model_rebuild"):
-            each.model_rebuild(force=True)
-        else:
-            importlib.import_module("pydantic.dataclasses").rebuild_dataclass(each, force=True)
+        rebuild(each)
 
 
 def classes_in_schema(kind: type) -> list[type]:
