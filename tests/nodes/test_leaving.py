@@ -298,6 +298,13 @@ def test_a_job_goes_on_beside_a_node_that_comes_back_with_another_protocol(site,
         wait_until(lambda: "of treefold's protocol" in caplog.text)
 
 
+def test_a_node_is_drained_by_any_of_its_names(site):
+    address = site.start()
+    names = (address.replace("127.0.0.1", name) for name in ("localhost", "LOCALHOST"))
+    assert site.drain(",".join([address, *names])).wait() == 0
+    assert site.nodes[address].wait() == 0
+
+
 def test_nothing_is_drained_if_a_node_is_misnamed(site):
     stopped, address = site.start(), site.start()
     site.nodes[stopped].terminate()

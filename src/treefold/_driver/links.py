@@ -48,6 +48,8 @@ class Link:
     heard_at: float = 0.0
     silent: bool = False
     """A job has given up waiting for it, and nothing has come since."""
+    names: set[str] = field(default_factory=set)
+    """All the addresses at which it has answered."""
     is_leaving: bool = False
     last_output: int = 0
     unconfirmed_bytes: int = 0
@@ -275,6 +277,7 @@ class Links:
                 self._start_dialling(link.dialled)
             self._forget_nodes_at(address, but=facts.node)
             link = self.by_node.setdefault(facts.node, Link(address, facts))
+            link.names.add(address)
             self._left_out.pop(facts.node, None)
             has_moved = link.wants_redial.is_set() and link.dialled != facts.address
             if link.dialled == address or has_moved:

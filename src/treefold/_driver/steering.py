@@ -31,7 +31,8 @@ async def cancel(session: Session, id_or_name: str) -> dict[str, Any]:
 
 async def drain(links: Links, addresses: list[str]) -> None:
     """Returns once these nodes have stopped. If one cannot be reached, none is told."""
-    known = {name: link for link in links.connected() for name in (link.dialled, link.facts.address, link.reached)}
+    answered = links.by_node.values()  # A dial by a second name breaks a node's connection for a moment.
+    known = {name: link for link in answered for name in (*link.names, link.facts.address, link.reached)}
     if missing := [address for address in addresses if address not in known]:
         causes = "; ".join(f"{address}: {links.errors.get(address, 'name it as status does')}" for address in missing)
         raise ClusterUnreachable(f"no node was drained, since some do not answer. {causes}")
