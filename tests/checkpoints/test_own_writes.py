@@ -116,9 +116,17 @@ def test_a_save_whose_rows_were_lost_is_not_used_after_a_second_restart(tmp_path
 
 
 @pytest.mark.parametrize("is_zeroed_again", [True, False])
-def test_a_volume_that_workers_keep_open_ends_with_all_traces(tmp_path, is_zeroed_again):
+@pytest.mark.parametrize(
+    "write",
+    [
+        'os.pwrite(kept_open("cube", "r+b").fileno(), b"1", i)',
+        'os.pwrite(cube := os.open("cube", os.O_WRONLY), b"1", i); os.close(cube)',
+    ],
+    ids=["kept open", "only for writing"],
+)
+def test_a_volume_that_items_fill_ends_with_all_traces(tmp_path, write, is_zeroed_again):
     start = f'if {is_zeroed_again} or not os.path.exists("cube"): pathlib.Path("cube").write_bytes(bytes(96))'
-    again = run(*interrupted(start, 'os.pwrite(kept_open("cube", "r+b").fileno(), b"1", i)', tmp_path))
+    again = run(*interrupted(start, write, tmp_path))
     assert (tmp_path / "project/cube").read_bytes() == b"1" * 96
     assert again.stdout == f"{not is_zeroed_again}\n", again.stderr
 

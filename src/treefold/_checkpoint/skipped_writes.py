@@ -86,7 +86,8 @@ class SkippedWrites:
         needed = []
         for path, now in changed.items():
             is_lost = now == {MISSING} and fates.is_used(path)
-            is_kept_up = _is_shared(left[path]) and UPDATED not in left[path] and (now != {MISSING} or is_a_log(path))
+            is_a_status = APPENDED not in left[path] and now != {MISSING}
+            is_kept_up = _is_shared(left[path]) and UPDATED not in left[path] and (is_a_status or is_a_log(path))
             is_written_again = is_kept_up and not is_finished
             is_wrong = fates.is_final(path) and _is_from_earlier(path, now) and not is_written_again
             needed += [path] * (is_lost or is_wrong or script.skips_no_writes or (READ, path) in fates.known)
