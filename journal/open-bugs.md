@@ -48,6 +48,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
+| `drain_beside_another_kind_loses_work` | `Kinds` takes a leaving node for gone, so the job [changes its kind at once](bugs/restart-beside-another-kind-failed-the-job.md). | Give it a minute to find an heir of its kind. To wait for ever would hang a job that the other kind can finish. Not tried. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
 | `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | None. [`setdefault` is mended](bugs/default-followed-one-workers-first-item.md), and two other cures were weighed there. |
 | `rows_in_a_log_are_lost` | A [log is spared](bugs/table-lost-the-saved-items-rows.md), or a requeued job that empties it would never finish. | Keep a copy of it in the checkpoint. Weighed, not built: logs can be large or on the nodes, and the script may hold the file open. |
