@@ -851,6 +851,22 @@ def test_a_variable_that_a_library_found_unset(run, monkeypatch):
     assert run(body, LOGNAME="ada", **OWN_NODE) == (63, 0)
 
 
+@pytest.mark.parametrize(("instructions", "resumed"), [("1", 18), ("0", 0)])
+def test_a_library_that_only_workers_import_counts_with_its_instructions(run, tmp_path, instructions, resumed):
+    pytest.importorskip("numba")
+    text("solver.py", "import numba")(tmp_path, 1)
+    body = """
+        fn, first = lambda i: __import__("solver") and 1, treefold.map_reduce
+        def after_a_round(*arguments, **options):
+            first(fn, op, range(9, 18), **options)
+            resumed = treefold.last_report().items_resumed
+            return first(*arguments, **options) + resumed
+        treefold.map_reduce = after_a_round
+    """
+    assert run(body, NUMBA_ENABLE_AVX="1", **OWN_NODE) == (9, 0)
+    assert sum(run(body, NUMBA_ENABLE_AVX=instructions, **OWN_NODE)) == 9 + resumed, run.said
+
+
 def test_a_library_that_only_a_child_imports(run, tmp_path):
     body = "fn = lambda i: int(subprocess.check_output([sys.executable, '-c', 'import rocks; print(rocks.GAIN)']))"
     site, results = tmp_path / "site-packages", []

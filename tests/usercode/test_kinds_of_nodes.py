@@ -146,6 +146,23 @@ def test_the_bits_of_libm_and_torch_do_not_depend_on_the_node(library):
         assert library == "libm" or [node.outcome for node in cluster.last_report.nodes] == ["ok", "ok"]
 
 
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_nodes_that_differ_in_a_library_that_the_job_does_not_name_are_not_mixed(tmp_path, is_saved):
+    pytest.importorskip("numba")
+
+    def fn(item):
+        __import__("abmun"[::-1])
+        (tmp_path / f"worker{os.getpid()}").touch()
+        while len([*tmp_path.glob("worker*")]) < 2:
+            time.sleep(0.01)
+        return item
+
+    options = {"checkpoint": tmp_path / "saved"} if is_saved else {}
+    refusal = pytest.raises(treefold.EnvironmentMismatch, match="numba computes with different")
+    with nodes(["env", "NUMBA_ENABLE_AVX=0"], []) as (cluster, _), refusal:
+        cluster.map_reduce(fn, operator.add, range(16), timeout=120, **options)
+
+
 def test_where_no_node_has_the_folder_a_relative_path_names_it(without_folder):
     with nodes(without_folder) as (cluster, _):
         assert cluster.map_reduce(abs, operator.add, range(4)) == 6

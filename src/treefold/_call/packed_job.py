@@ -18,6 +18,7 @@ from treefold._call.common import shared_objects
 from treefold._call.copies import Copies, cut_into_blocks
 from treefold._call.findings import SharedContainers, holds_a_generator
 from treefold._call.globals_at_submit import GlobalsAtSubmit
+from treefold._call.instructions import LateInstructions
 from treefold._call.iterators import as_sequence
 from treefold._call.last_step import LastStep
 from treefold._call.pages import ItemPages
@@ -124,7 +125,9 @@ class PackedJob:
             roots["captured"] = []
         self.imported = (late or LateGlobals()).packages
         late = late if late and not self._needs_copies else LateGlobals()
-        parts = [shipment.add(roots), *late.send_ahead(shipment, memory)]
+        parts, named = [shipment.add(roots)], {*shipment.reach.modules}
+        parts += late.send_ahead(shipment, memory)
+        of_earlier_calls = shipment.reach.modules - named
         self._pages = ItemPages(items, shipment, common, workers, memory, self._needs_copies)
         parts += self._pages.parts
         self._common = common
@@ -172,8 +175,12 @@ class PackedJob:
         """About how much each worker allocates to load the job."""
         self.folder = os.fsencode(current_folder() or "/")
         """The caller's working folder. Nodes that lack it sit out if another has it."""
-        self.libraries = frozenset([*self.requirements, *[GPU] * bool(options["gpus_per_worker"])])
+        foreseen = self.requirements
+        if options["checkpoint"] is not None:  # A later run may resume the earlier calls, and so learn nothing of them.
+            foreseen = by_distribution(self._answers.calls_builds.callers(shipment.reach.modules - of_earlier_calls))
+        self.libraries = frozenset([*foreseen, *[GPU] * bool(options["gpus_per_worker"])])
         """Those that its nodes' kind covers."""
+        self.instructions = LateInstructions(self.libraries)
         self.processor = for_a_job(processor(), dispatch(), self.libraries)
         """Nodes that have it go before others."""
 

@@ -18,6 +18,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._call.copies import Copies
+from treefold._call.instructions import split_facts
 from treefold._call.packed_job import PackedJob
 from treefold._checkpoint.contents import StatesOnNodes
 from treefold._checkpoint.data_files import DataFiles, FileList
@@ -204,11 +205,12 @@ class CheckpointedJob(PackedJob):
     def facts(self) -> dict[str, str]:
         with self._answers.lock:
             self.identity.update()
-            return self.identity.facts
+            return self.identity.facts | self.instructions.facts()
 
     def differences(self, facts: dict[str, str]) -> list[str]:
+        instructions, facts = split_facts(facts)
         with self._answers.lock:
-            return self.identity.differences(facts)
+            return self.identity.differences(facts) + self.instructions.differences(instructions)
 
     def digest_of_items(self, span: Span, like: str = "") -> str:
         """Items are digested in runs, which is far quicker than one by one. The text says how, for a later job."""
@@ -248,6 +250,8 @@ class CheckpointedJob(PackedJob):
         self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path, is_finished: bool
     ) -> None:
         self._earlier_bad_items |= bad_items
+        instructions, facts = split_facts(facts)
+        self.instructions.adopt(instructions)
         self.identity.adopt(facts)
         self._data_files.adopt(files, entry, is_finished=is_finished)
         builds = {key.removeprefix("library "): facts[key] for key in facts if key.startswith("library ")}

@@ -2,12 +2,10 @@
 
 import asyncio
 import os
-from collections.abc import Iterable
 
 from .._core.messages import NodeId
 from .._core.timings import HANDSHAKE_S, QUESTION_S
-from .._errors import EnvironmentMismatch
-from .._machine import canonical, core_versions
+from .._machine import core_versions
 from .._pack.packages import differences
 from .._waiting import seconds_until
 from .._wire.protocol import AskVersions, Versions, checksum_of
@@ -16,17 +14,6 @@ from .links import Link
 
 def mismatches(link: Link, requirements: dict[str, str]) -> str:
     return differences(core_versions() | requirements, link.facts.versions)
-
-
-def check_kinds(nodes: list[Link], foreseen: frozenset[str], used: Iterable[str]) -> None:
-    """The job's kind of node has covered only the libraries that were `foreseen`."""
-    kinds = {link.processor_for(foreseen) for link in nodes}
-    for name in sorted({*map(canonical, used)} - foreseen):
-        if len({link.processor_for(foreseen | {name}) for link in nodes}) > len(kinds):
-            raise EnvironmentMismatch(
-                f"the job ran on nodes where {name} computes with different instructions. Import it at the top of "
-                "your script and name it in fn, so that the job keeps to one kind of node."
-            )
 
 
 class NodeBuilds:

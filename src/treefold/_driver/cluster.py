@@ -363,7 +363,8 @@ class Cluster:
                 else contextlib.nullcontext(sink) as preflight.sink,
                 preflight.waiting_for("the nodes to check the checkpoint's inputs", packed.count, len(links)),
             ):
-                saver = Saver.resuming(folder, packed, {link.processor_for(packed.libraries) for link in links})
+                packed.instructions.nodes = [(it.processor_for(packed.libraries), it.facts.dispatch) for it in links]
+                saver = Saver.resuming(folder, packed, {processor for processor, _ in packed.instructions.nodes})
                 call.unless_launched = saver.work.close
             save_before_signals(self._session, job)
             self._launch_in_stages(call, packed, saver, admit, updates, policy)

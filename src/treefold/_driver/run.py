@@ -33,7 +33,7 @@ from .._wire.protocol import AskStamp, Elsewhere, PullAnswer, PullChunks, PullPa
 from .._wire.streams import saying_later, send_value
 from . import reporting
 from .answer_relays import AnswerRelays
-from .builds import check_kinds, mismatches
+from .builds import mismatches
 from .chunking import serve_chunks
 from .collector import Collector
 from .job import Job, describe_error, fail
@@ -264,8 +264,8 @@ class Run:
     def _check_kinds(self, packed: PackedJob) -> None:
         """A late page or global, or a worker's import, may have added to the libraries that the job began with."""
         if not self._libraries.issuperset(used := packed.requirements.keys() | packed.imported.copy()):
-            members = [each for each in list(self.coordinator.members.values()) if each.work.items]
-            check_kinds([self._known_links[each.id] for each in members], self._libraries, used)
+            links = [self._known_links[each.id] for each in list(self.coordinator.members.values()) if each.work.items]
+            packed.instructions.check([(it.processor_for(self._libraries), it.facts.dispatch) for it in links], used)
 
     def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
