@@ -39,7 +39,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `import_begins_in_another_folder` | Nothing records the folder in which the caller's import began. Only [a `chdir` into the present folder](bugs/import-failed-on-its-link-or-folder.md) is skipped. | Note it in the caller's audit hook, for modules that are imported after treefold. Not tried. |
 | `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
 | `cache_fill_draws_in_a_thread` | Only the task's own thread [sets the item's seed aside](bugs/cache-fill-moved-a-seeded-items-draws.md) for a fill. [numba's generators](bugs/cache-fill-drew-in-a-kernel.md) are covered there too. | None. The generator is one for all threads, so the item's own draws during the fill look the same. |
-| `entry_that_no_item_shares_is_refused` | A worker sees fills and not hits, so it cannot tell `f"shot{i}"` from `i % 3`, nor know that a list has no item twice. | Weighed, not built: the caller could compare workers' keys, and a worker count its hits. [To allow them all](bugs/seeded-items-cache-was-refused.md) gives wrong answers. |
+| `entry_that_no_item_shares_is_refused` | A worker sees fills and not hits, so it cannot tell `f"shot{i}"` from `i % 3`, nor know that a list has no item twice. | Weighed, not built: the caller could compare workers' keys, and a worker count its hits. [To allow them all](bugs/seeded-items-cache-was-refused.md) gives wrong answers. A fill that keeps nothing of a numba kernel's draws is refused too, since it is not tried under other seeds. |
 | `unused_or_constant_variable_is_refused` | Nothing shows which variables a program reads. A worker may merge without having mapped, and `op` would then lack the variable. | None for programs. For `op`, send what items leave to the other workers. |
 | `cache_fills_are_slow` | Each fill reads a seeded generator's whole state twice. Each mutable value of cachetools is marked. | Not tried: count the draws of `random`, and mark only values that outlive their item. |
 | `modules_file_lock_is_refused` | Only [listed kinds](bugs/advice-dropped-a-file-lock.md) of unpicklable objects are made again. | A recipe in `_pack/stateless.py` for each kind, with all its options. Not tried. |

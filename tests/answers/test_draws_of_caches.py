@@ -60,6 +60,15 @@ RIGHT = {
     "between a kernel's draws": program("return 1", "seed(i); return [draw(), holder.made(-i), draw()]") + NUMBA,
     "seeds a kernel first": program("seed(7); return draw()", "return [holder.made(), seed(i), draw()]") + NUMBA,
     "the item's entry in a kernel": program("return draw()", "seed(i); return [holder.made(i), draw()]") + NUMBA,
+    "a kernel's draws in scratch": program("return draw()", "seed(i); return [holder.made(str(i)), draw()]")
+    + NUMBA
+    + "options = {'scratch': True}",
+    "while another thread's kernel draws": program(
+        "return key[1].submit(draw).result()",
+        "with ThreadPoolExecutor(1) as pool: return [pool.submit(seed, i).result(), holder.made(str(i), pool)]",
+    )
+    + NUMBA
+    + "from concurrent.futures import ThreadPoolExecutor",
     "seeds a kernel and calls another": NUMBA
     + "inner, outer = functools.cache(lambda: draw()), functools.cache(lambda: seed(7) or inner())\n"
     + "fn = lambda i: [outer()]",

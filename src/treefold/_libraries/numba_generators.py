@@ -9,7 +9,6 @@ has to shuffle it. To shuffle a state that this item has not seeded is then an u
 import contextlib
 import ctypes
 import importlib
-import itertools
 import sys
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -22,7 +21,6 @@ _FIELDS = """
 _CODE = f"""
 %State = type {{i32, [624 x i32], i32, double, i32}}
 @item = global i32 2
-@seeder = global i32 0
 declare void @numbas_rnd_init(%State*, i32)
 declare void @numbas_rnd_shuffle(%State*)
 
@@ -30,7 +28,6 @@ define void @rnd_init(%State* %state, i32 %seed) {{
     call void @numbas_rnd_init(%State* %state, i32 %seed)
     {_FIELDS}
     store i32 %item, i32* %stamp_at
-    store volatile i32 %item, i32* @seeder
     ret void
 }}
 
@@ -88,7 +85,17 @@ done:
 }}
 """
 _REPLACED = ("rnd_init", "rnd_shuffle", *(f"get_{kind}_random_state" for kind in _NAMES))
-_LAST_ITEM = 2**31 - 1
+_LAST_ITEM, _NO_ITEM = 2**31 - 1, -1
+
+
+class _State(ctypes.Structure):
+    _fields_ = (
+        ("index", ctypes.c_int32),
+        ("words", ctypes.c_uint32 * 624),
+        ("has_gauss", ctypes.c_int32),
+        ("gauss", ctypes.c_double),
+        ("stamp", ctypes.c_int32),
+    )
 
 
 class NumbasGenerators:
@@ -98,6 +105,7 @@ class NumbasGenerators:
         helpers, llvm = sys.modules["numba._helperlib"].c_helpers, importlib.import_module("llvmlite.binding")
         llvm.initialize_native_target()
         llvm.initialize_native_asmprinter()
+        self._getters = [ctypes.CFUNCTYPE(ctypes.c_void_p)(helpers[f"get_{kind}_random_state"]) for kind in _NAMES]
         for name in _REPLACED:
             llvm.add_symbol(f"numbas_{name}", helpers[name])
         code = llvm.parse_assembly(_CODE + "".join(_CODE_OF_EACH.replace("KIND", kind) for kind in _NAMES))
@@ -107,26 +115,32 @@ class NumbasGenerators:
         for name in _REPLACED:
             helpers[name] = self._engine.get_function_address(name)
             llvm.add_symbol(f"numba_{name}", helpers[name])
-        self._item, self._seeder, self._numbers = self._variable("item"), self._variable("seeder"), itertools.count(1)
+        self._item = self._variable("item")
         self._drawn = {name: self._variable(f"drawn_{kind}") for kind, name in _NAMES.items()}
 
     def _variable(self, name: str) -> ctypes.c_int32:
         return ctypes.c_int32.from_address(self._engine.get_global_value_address(name))
 
     def begin_item(self) -> None:
-        self._item.value = 2 + next(self._numbers) % (_LAST_ITEM - 1)
+        self._item.value = self._item.value + 1 if self._item.value < _LAST_ITEM else 2
 
     @contextlib.contextmanager
     def apart(self, on_use: Callable[[], object]) -> Iterator[None]:
-        """A state that is not used meanwhile keeps the item's number, and so its seed."""
-        item, seeder, drawn = self._item.value, self._seeder.value, self.drawn()
-        self.begin_item()
+        """A state that is not used meanwhile gets the item's number back, and so its seed."""
+        item, states = self._item.value, [_State.from_address(get()) for get in self._getters]
+        drawn, seeded = self.drawn(), [each for each in states if each.stamp == item]
+        for each in seeded:
+            each.stamp = _NO_ITEM
         try:
             yield
         finally:
-            self._item.value = item
-            if self._seeder.value != seeder or self.drawn() != drawn:
+            if self.drawn() != drawn or any(each.stamp == item for each in states):
                 on_use()
+            for each in states:
+                if each.stamp == item:
+                    each.stamp = _NO_ITEM
+                elif each.stamp == _NO_ITEM and each in seeded:
+                    each.stamp = item
 
     def drawn(self) -> set[str]:
         return {name for name, flag in self._drawn.items() if flag.value}

@@ -53,7 +53,10 @@ class CompiledGenerators(Protocol):
         """No earlier seed counts from now on."""
 
     def apart(self, on_use: Callable[[], object]) -> AbstractContextManager[None]:
-        """No seed serves into or out of the block. At its end it calls `on_use` if that has seeded or drawn."""
+        """No seed of this thread's serves into or out of the block. It calls `on_use` if that has seeded or drawn.
+
+        A draw from such a seed gives other numbers, so it must lead to a refusal.
+        """
 
     def drawn(self) -> set[str]:
         """Those that have had an unseeded draw, by the name of the module that a user draws from."""

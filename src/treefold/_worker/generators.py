@@ -192,7 +192,8 @@ def filling(cache: str, arguments: Sequence[Any]) -> Iterator[Callable[[Any, Cal
     outer, excusable = (_counting.excusable, _counting.is_in_a_sole_entry), innocent.copy()
     try:
         with _inside_another_fill() as report, contextlib.ExitStack() as stack:
-            for own in () if is_the_items or _counting.is_in_a_sole_entry else compiled.values():
+            is_watched = _counting.item is not None  # If not, nothing would refuse the draws that `apart` alters.
+            for own in compiled.values() if is_watched and not (is_the_items or _counting.is_in_a_sole_entry) else ():
                 stack.enter_context(own.apart(lambda: moving_fills.add(cache)))
             _counting.excusable, _counting.is_in_a_sole_entry = outer[0] or excusable, not arguments
             yield examine
