@@ -6,10 +6,23 @@ import treefold
 
 PROGRAM = """
 # file: cfg.py
+import functools, sys
 GAIN, STEPS = 1, {{}}
 def register(kind):
     STEPS[kind.__name__] = kind
     return kind
+_is_ready, _table = False, None
+def prepare():
+    global _is_ready, _table
+    if not _is_ready:
+        _is_ready = True
+    if _table is None:
+        _table = [1, 2]
+    return _table
+scales = [1]
+@functools.cache
+def get(name):
+    return getattr(sys.modules[__name__], name)
 # file: plugin.py
 import cfg
 {top}
@@ -51,6 +64,12 @@ def program(top="", bottom="", load="importlib.import_module(name).Step()", name
         "from a package": program(name="steps.agc")
         + "# file: steps/__init__.py\n# file: steps/agc.py\nfrom plugin import Step\n# main\nimport steps.agc",
         "it registers itself": program(bottom="cfg.register(Step)"),
+        "it sets up on first use": program(top="cfg.prepare()"),
+        "it fills the job's cache": program(
+            top="cfg.get('scales')",
+            load="importlib.import_module(name).Step(); step.scale = cfg.get('selacs'[::-1].lower())[0]",
+        )
+        + "cfg.scales = [5]\nprogram = lambda run, first=program: (cfg.get.cache_clear(), first(run))",
         "it takes all names": program(top="from cfg import *", bottom="register(Step)"),
     }
 )

@@ -128,6 +128,7 @@ def test_what_the_callers_import_has_done_is_skipped(cluster, module, name):
 RENEWALS = {
     "unlink": "os.unlink('latest'); os.symlink('first', 'latest')",
     "pathlib": "(link := pathlib.Path('latest')).unlink(missing_ok=True); link.symlink_to('first', True)",
+    "keep the last": "os.rename('latest', 'previous'); os.symlink('first', 'latest')",
     "replace": "os.symlink('first', new := f'new {os.getpid()}'); os.replace(new, 'latest')",
 }
 
@@ -137,10 +138,36 @@ def test_a_link_that_the_import_renews_stays_as_the_caller_has_it(cluster, modul
     os.mkdir("first")
     os.symlink("earlier", "latest")
     loaded = module(RENEWALS[name])
+    Path("previous").unlink(missing_ok=True)
     os.unlink("latest")
     os.symlink("later", "latest")
     assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
     assert {path.name: os.readlink(path) for path in Path().iterdir() if path.is_symlink()} == {"latest": "later"}
+
+
+def test_an_import_hears_of_a_link_that_it_has_not_removed(cluster, module):
+    loaded = module("try: os.symlink('x', 'data')\nexcept FileExistsError: pass\nelse: os.mkdir(str(os.getpid()))")
+    assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
+    assert [each for each in os.listdir() if each.isdigit()] == [str(os.getpid())]
+
+
+def test_an_import_owns_its_link_though_another_worker_has_just_had_that_name(tmp_path, monkeypatch):
+    monkeypatch.setattr(import_guard, "is_precious", lambda path, _: os.path.lexists(path))
+    monkeypatch.setattr(import_guard, "_is_a_librarys_call", lambda: False)
+    guard, link = import_guard.Guard(str(tmp_path)), tmp_path / "latest.tmp"
+    guard.is_callers = True
+    link.symlink_to("theirs")
+
+    def symlink(*paths):
+        try:
+            os.symlink(*paths)
+        except FileExistsError:
+            link.unlink()
+            raise
+
+    import_guard._symlink(guard, symlink, "ours", link)
+    assert os.readlink(link) == "ours"
+    assert not guard.is_precious(str(link))
 
 
 def test_an_import_enters_the_folder_that_the_caller_is_in_already(cluster, module):

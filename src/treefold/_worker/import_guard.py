@@ -10,10 +10,12 @@ import filecmp
 import functools
 import mmap
 import os
+import stat
 import subprocess
 import sys
 import tempfile
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -34,6 +36,7 @@ _REMEDY = 'Each worker imports it again, so do that in a function, or under `if 
 _PATH_EVENTS = {"os.remove": ((0, 1),), "os.rename": ((0, 2), (1, 3)), "os.truncate": ((0, None),)}
 """Which arguments are a path, and the descriptor of its folder."""
 _EVENTS = frozenset({"open", *_PATH_EVENTS})
+_LIFE_OF_A_TEMPORARY_LINK_S = 2.0
 
 _guards: weakref.WeakKeyDictionary[threading.Thread, "Guard"] = weakref.WeakKeyDictionary()
 """Of the threads that are importing, and of those that an import has started."""
@@ -89,6 +92,8 @@ class Guard:
         self.refusal: JobError | None = None
         self.held: list[str] = []
         """What the import has asked to write to, and can only read."""
+        self.left_in_place: set[str] = set()
+        """What it has asked to remove or rename, in vain."""
         self.has_tracer = False
         self._unwritable: set[int] = set()
         caches = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
@@ -106,8 +111,11 @@ class Guard:
 
     def note_made(self, path: str) -> None:
         if not os.path.lexists(path):
-            self._made.add(path)
-            tracing.tell_if_traced("spare", path)  # Another worker may make it first.
+            self.own(path)  # Another worker may make it first.
+
+    def own(self, path: str) -> None:
+        self._made.add(path)
+        tracing.tell_if_traced("spare", path)
 
     def trace_this_thread(self, is_on: bool) -> None:
         try:
@@ -347,7 +355,9 @@ def _open(guard: Guard, _: Any, *arguments: Any, **options: Any) -> int:
 
 
 def _remove(guard: Guard, remove: Callable[..., None], path: Any, *, dir_fd: int | None = None) -> None:
-    if not guard.is_precious(_full_path(path, dir_fd)):
+    if guard.is_precious(full := _full_path(path, dir_fd)):
+        guard.left_in_place.add(full)
+    else:
         remove(path, dir_fd=dir_fd)
 
 
@@ -366,13 +376,30 @@ def _mkdir(
 
 
 def _symlink(guard: Guard, symlink: Callable[..., None], src: Any, dst: Any, *rest: Any, **options: Any) -> None:
-    """The removal of the old link has been skipped, or another worker has just made this one."""
-    guard.note_made(link := _full_path(dst, options.get("dir_fd")))
+    """Skipped if the old link's removal was. A new link may be another worker's, which is about to rename it."""
+    link = _full_path(dst, options.get("dir_fd"))
+    for tries_left in reversed(range(1000)):
+        try:
+            symlink(src, dst, *rest, **options)
+        except FileExistsError:
+            if not guard.is_callers or _is_a_librarys_call():
+                raise
+            if os.path.islink(link) and any(f"{link}/".startswith(f"{each}/") for each in guard.left_in_place):
+                return
+            if not (tries_left and _may_be_temporary(link)):
+                raise
+            time.sleep(0.01)
+        else:
+            guard.own(link)
+            return
+
+
+def _may_be_temporary(link: str) -> bool:
     try:
-        symlink(src, dst, *rest, **options)
-    except FileExistsError:
-        if not guard.is_callers or not os.path.islink(link) or _is_a_librarys_call():
-            raise
+        status = os.lstat(link)
+    except FileNotFoundError:
+        return True
+    return stat.S_ISLNK(status.st_mode) and abs(time.time() - status.st_ctime) < _LIFE_OF_A_TEMPORARY_LINK_S
 
 
 def _chdir(guard: Guard, chdir: Callable[..., None], path: Any) -> None:
@@ -392,6 +419,8 @@ def _rename(guard: Guard, rename: Callable[..., None], src: Any, dst: Any, **fol
         rename(src, dst, **folders)
     elif os.path.isfile(old) or os.path.islink(old):
         os.remove(old)
+    else:
+        guard.left_in_place.add(old)
 
 
 def _start(guard: Guard, start: Callable[..., Any], *arguments: Any, **options: Any) -> Any:

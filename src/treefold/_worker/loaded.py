@@ -52,7 +52,7 @@ from treefold._worker.handles import Handles
 from treefold._worker.importer import finder
 from treefold._worker.inputs import FileRange, Inputs
 from treefold._worker.made_up import MadeUpNames
-from treefold._worker.namespaces import Namespaces
+from treefold._worker.namespaces import Namespaces, is_in_an_import
 from treefold._worker.page_overlaps import shared_among
 from treefold._worker.page_writes import PageWrites
 from treefold._worker.reducers import Reducers
@@ -361,6 +361,10 @@ class LoadedJob(Originals):
             if name in (None, each) and each not in self.namespace(space):
                 raise NotSerializable(f"a forked child used `{label(space, each)}`. {_FORKED}")
         parts, names = self._ask_once("globals", space, name) or (0, [])
+        while name and is_in_an_import() and self._parts < parts:
+            if name in self.namespace(space):
+                return  # The parts that other workers have asked for since may need the module that is being imported.
+            self._load_later_parts(self._parts + 1)
         self._load_later_parts(parts)
         held = self.namespace(space) if len(names) > 1 else {}
         for each in filter(held.__contains__, names):  # This puts them into the caller's order.

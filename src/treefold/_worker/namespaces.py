@@ -24,7 +24,7 @@ from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_library_module, is_
 from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, label
 from treefold._pack.variables import Variables
 from treefold._python.containers import attributes
-from treefold._python.frames import callers, callers_globals, running_globals
+from treefold._python.frames import callers, callers_globals, running_code, running_globals
 from treefold._python.mentions import counted_in, mentions, nested_code, parts_read
 from treefold._python.objects import ATOMS, walk
 from treefold._values.sameness import are_same
@@ -60,7 +60,7 @@ class _Module(types.ModuleType):
     @property
     def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
         held = globals_of(self)
-        if Namespaces.current and _is_in_an_import() and held.get("__name__") in imported.keys() - _importing.keys():
+        if _import_keeps_its_own() and held.get("__name__") in imported.keys() - _importing.keys():
             return imported[held["__name__"]] | held  # For `import *`, which would fetch what is yet to be made.
         if not ".".join(next(callers())).startswith(_WANT_NO_VALUES):
             _missing(self, None)
@@ -91,7 +91,8 @@ def _missing(module: types.ModuleType, name: str | None) -> Any:
         space = job.space_of(module) if job else held["__name__"]
         as_imported = imported.get(space, {})
         is_sent = not (name or "").startswith("__") or name in as_imported
-        if job and not job.is_loading and is_sent and not (name in as_imported and _is_in_an_import()):
+        is_the_imports = name in as_imported and _import_keeps_its_own(name, as_imported[name or ""])
+        if job and not job.is_loading and is_sent and not is_the_imports:
             job.fetch(space, name)
             as_imported = {}
         elif job and not _importing and name and name not in held and _is_data(name, as_imported.get(name, _missing)):
@@ -168,8 +169,20 @@ def importing(module: types.ModuleType) -> Iterator[None]:
                 job.enter()
 
 
-def _is_in_an_import() -> bool:
+def is_in_an_import() -> bool:
     return threading.get_ident() in _importing.values()
+
+
+def _import_keeps_its_own(name: str | None = None, value: Any = ABSENT) -> bool:
+    """Whether this thread is importing beside the job, and is to find its own value of a global.
+
+    Not so in a function of the job's, whose cache would keep it, nor in one that would set the global on first use.
+    """
+    if not (job := Namespaces.current) or not is_in_an_import():
+        return False
+    calls = itertools.takewhile(lambda code: code.co_name != "<module>", (code for _, code in running_code()))
+    is_unset = value is None or value is False
+    return not any(code in job.codes or (is_unset and name in mentions(code).filled) for code in calls)
 
 
 def _has_other_threads() -> bool:
@@ -208,6 +221,8 @@ class Namespaces:
     ) -> None:
         self.fetch, self.on_new_variables = fetch, on_new_variables
         self.is_loading = self.has_loaded = False
+        self.codes: set[types.CodeType] = set()
+        """Of its functions."""
         self._unnamed: dict[int, types.ModuleType] = {}
         self._globals: dict[str, dict[str, Any]] = {}
         self._members: dict[int, tuple[Any, dict[str, Any]]] = {}
@@ -289,6 +304,7 @@ class Namespaces:
 
     def function(self, code: types.CodeType, held: dict[str, Any], closure: Any) -> types.FunctionType:
         """One of the job's. It and those that it defines get Python's own builtins, unless it calls `eval` or such."""
+        self.codes.add(code)
         as_imported = imported.get(space := held.get("__name__", ""), {})
         if self.is_loading and as_imported and globals_of(self.module(space)) is held:  # A `__reduce__` may name it.
             for name in (as_imported.keys() & mentions(code).globals) - held.keys():
