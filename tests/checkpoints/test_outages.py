@@ -6,8 +6,10 @@ import os
 import time
 
 import psutil
+import pytest
 
 import treefold
+from tests.memory.gauge import wait_until
 
 
 def test_an_outage_that_strikes_one_item_of_a_stage_earns_no_stand_in(tmp_path):
@@ -39,3 +41,27 @@ def test_a_fault_that_most_nodes_share_earns_no_stand_in(tmp_path):
     with treefold.Cluster.local(5, 1, "1GB") as cluster:
         options = {"on_error": lambda *_: 0, "checkpoint": tmp_path / "saved"}
         assert cluster.map_reduce(fn, operator.add, range(320), **options) == 320
+
+
+@pytest.mark.filterwarnings("ignore:on_error gave")
+@pytest.mark.parametrize(("nodes", "memory", "flaky"), [(4, "10MB", None), (3, "1.2GB", 1)], ids=["core", "memory"])
+def test_a_bad_item_does_not_wait_for_a_node_that_another_job_has(tmp_path, nodes, memory, flaky):
+    def occupy(_):
+        (tmp_path / "begun").touch()
+        time.sleep(3600)
+
+    def fn(item):
+        if item == flaky and not (tmp_path / "failed").exists():
+            (tmp_path / "failed").touch()
+            raise OSError("stale file handle")
+        if item == 190:
+            raise FileNotFoundError(item)
+        time.sleep(0.02)
+        return 1
+
+    with treefold.Cluster.local(nodes, 1, "2GB") as cluster:
+        other = cluster.submit(occupy, operator.add, [0], memory_per_item=memory, speculate=False)
+        wait_until((tmp_path / "begun").exists)
+        options = {"on_error": lambda *_: 0, "checkpoint": tmp_path / "saved", "memory_per_item": memory}
+        assert cluster.map_reduce(fn, operator.add, range(200), timeout=100, **options) == 199
+        other.cancel()

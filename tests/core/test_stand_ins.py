@@ -63,10 +63,8 @@ def test_only_the_stand_ins_of_a_values_own_makers_count():
     assert table.errors_in(makers) == {1: "first", 6: "second"}
 
 
-@pytest.mark.parametrize("on_error", [None, {}], ids=["plain", "on_error"])
-@pytest.mark.parametrize("kind", ["pause", "kill", "terminate"])
-@pytest.mark.parametrize("delay_s", [0.1, 1.5])
-def test_a_verdict_waits_for_a_node_that_has_just_gone_silent_or_restarts(monkeypatch, on_error, kind, delay_s):
+@pytest.fixture
+def host0_lacks_a_disk(monkeypatch):
     compute = Workers._compute
 
     def lack_a_disk(workers, worker, spec, operands):
@@ -79,9 +77,25 @@ def test_a_verdict_waits_for_a_node_that_has_just_gone_silent_or_restarts(monkey
             compute(workers, worker, spec, operands)
 
     monkeypatch.setattr(Workers, "_compute", lack_a_disk)
+
+
+@pytest.mark.usefixtures("host0_lacks_a_disk")
+@pytest.mark.parametrize("on_error", [None, {}], ids=["plain", "on_error"])
+@pytest.mark.parametrize("kind", ["pause", "kill", "terminate"])
+@pytest.mark.parametrize("delay_s", [0.1, 1.5])
+def test_a_verdict_waits_for_a_node_that_has_just_gone_silent_or_restarts(on_error, kind, delay_s):
     away = Fault(kind, "map", delay_s, 8, (1,), 0, notice_s=30)
     world, _ = play(healthy_job(2, 1, 40, 0.1, "even"), away, on_error=on_error, partial_bytes=8)
     assert world.ended["job0"].bad_items == set()
+
+
+@pytest.mark.usefixtures("host0_lacks_a_disk")
+@pytest.mark.parametrize("item_s", [0.5, 4.0])
+def test_a_second_restart_is_awaited_as_the_first_is(item_s):
+    for step in range(12, 44):
+        kills = (Fault("kill", "map", at * item_s, 4, (1,), 0) for at in (3, step))
+        world, _ = play(healthy_job(2, 1, 40, item_s, "even"), *kills, on_error={}, partial_bytes=8)
+        assert world.ended["job0"].bad_items == set()
 
 
 @pytest.mark.parametrize("job", [{"bad_item": ("errs", 15)}, {"on_error": {15: "errs"}}], ids=["plain", "on_error"])

@@ -66,6 +66,12 @@ class Attempts:
         self._replaced: Ranges = []
         self._suspects: dict[Span, tuple[WorkRecord, Attempt]] = {}
         """Items that are to be replaced at the end, each with its typical failure."""
+        self._settling_since = inf
+        """When only suspects were left."""
+        self._spare_tries: dict[Span, Attempt] = {}
+        """The suspects that are out on one."""
+        self._too_busy: set[Member] = set()
+        """To begin a spare try."""
         self.stand_ins = StandInTable()
         self._outage = 0, inf
         """The items for which `fn` had returned when every node began to fail, and when that was."""
@@ -195,6 +201,7 @@ class Attempts:
         self._missed = [member for member in hoped_for if member.cause is Cause.SILENT and not member.is_failing]
         self._restarting = self._history.lately_away(now) - {member.address for member in self._present}
         self._has_hope = bool(self._available or self._missed) or self._may_be_an_outage(now)
+        self._take_back_spare_tries()
         self._settle_suspects(now)
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
         for work in [*islice((w for w in self._items.values() if not ranges.contains(in_hand, w.span)), MOST_JUDGED)]:
@@ -221,6 +228,7 @@ class Attempts:
     def _close_sound_items(self, now: float) -> None:
         for span in [span for span in self._items if ranges.contains(self._done, span)]:
             work = self._items.pop(span)
+            self._spare_tries.pop(span, None)
             candidates = [work.runner, *self._roster.holding] if work.runner else self._roster.holding
             winner = next(member for member in candidates if ranges.contains(member.done, span))
             self._roster.has_loose_items = True
@@ -232,7 +240,7 @@ class Attempts:
                 if attempt.member is not winner and not 0 < attempt.stalled_s < now - attempt.at:
                     attempt.is_sound = self._records[winner].has_stood_in = True
                     self._records[attempt.member].against.append(attempt)
-                    self._history.were_at_fault.add(attempt.member.id)
+                    self._history.faults[attempt.member.id] += len(work.attempts)
 
     def _judge_nodes(self, now: float) -> None:
         """Nothing is gained by giving up on a node, and on its pieces, until another has run out of work."""
@@ -247,7 +255,7 @@ class Attempts:
         roster.recall_if_needed(now)
 
     def _has_a_past(self, member: Member) -> bool:
-        in_the_call = self._is_a_stage and not member.recalls and member.id in self._history.were_at_fault
+        in_the_call = self._is_a_stage and not member.recalls and self._history.was_at_fault(member.id)
         return in_the_call or (member in self._records and bool(self._records[member].against))
 
     def _is_void(self, attempt: Attempt) -> bool:
@@ -287,7 +295,7 @@ class Attempts:
             return True
         if self._recall_the_unasked(now) or self._awaits_another_node(work):
             return False
-        if not may_replace and self._awaits_a_restart(work, now):  # a suspect does that at the end
+        if not may_replace and self._awaits_a_restart(work, work.attempts[-1].at, now):  # a suspect does that at the end
             return False
         has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
@@ -351,9 +359,9 @@ class Attempts:
     def _may_be_tried_after_a_restart(self, work: WorkRecord) -> bool:
         return bool(self._restarting - {attempt.member.address for attempt in work.attempts})
 
-    def _awaits_a_restart(self, work: WorkRecord, now: float) -> bool:
+    def _awaits_a_restart(self, work: WorkRecord, since: float, now: float) -> bool:
         """A node that has not tried it gets one minute, unless two with a clean record agree on the item."""
-        is_in_time = now < work.attempts[-1].at + NO_NODES_S  # however often it restarts
+        is_in_time = now < since + NO_NODES_S  # however often it restarts
         return is_in_time and self._may_be_tried_after_a_restart(work) and self._lacks_agreement(work)
 
     def _awaits_proof(self) -> bool:
@@ -387,6 +395,7 @@ class Attempts:
     def _suspect(self, work: WorkRecord, typical: Attempt) -> None:
         """Its failures no longer count against their nodes."""
         del self._items[work.span]
+        self._spare_tries.pop(work.span, None)
         self._suspects[work.span] = work, typical
         have_all_tried = all(work.tries_on(m) or m.causes.keys() & _NEVER_TRIES for m in self._roster.members.values())
         if have_all_tried and not self._may_be_tried_after_a_restart(work):
@@ -405,10 +414,13 @@ class Attempts:
             return
         if ranges.size(ranges.union(self._done, self._suspects)) < self._count:
             return
-        if any(
-            self._awaits_another_node(work) or self._awaits_a_restart(work, now) for work, _ in self._suspects.values()
-        ):
+        since = self._settling_since = min(self._settling_since, now)
+        works = (work for work, _ in self._suspects.values())
+        if any(self._awaits_another_node(work) or self._awaits_a_restart(work, since, now) for work in works):
             return
+        self._settling_since = inf
+        if any(work.may_reopen and self._lacks_agreement(work) for work, _ in self._suspects.values()):
+            self._roster.recall([m for m in self._roster.set_aside() if m.cause is Cause.RESTARTING], now)
         healers = sorted((m for m in self._roster.live if not m.is_failing), key=self._has_a_past)
         for span, (work, _) in list(self._suspects.items()):
             doubted = [attempt for attempt in work.attempts if attempt.is_void or self._has_a_past(attempt.member)]
@@ -418,10 +430,11 @@ class Attempts:
             )
             if ranges.contains(self._done, span):  # a spare copy has succeeded
                 del self._suspects[span]
-            elif healer and not work.is_reopened:
+            elif healer and work.may_reopen:
                 for attempt in doubted:
                     attempt.is_void = True
-                self._items[span], work.is_reopened, work.runner = self._suspects.pop(span)[0], True, healer
+                self._items[span], work.runner = self._suspects.pop(span)[0], healer
+                work.reopened_for.append(healer)
                 self._roster.give(healer, span)
         if self._is_a_stage and not self._items:
             self._spend_a_spare_try(healers)
@@ -431,11 +444,20 @@ class Attempts:
     def _spend_a_spare_try(self, healers: list[Member]) -> None:
         """On a node where nothing has failed. A success there shows the others' fault to the whole call."""
         history = self._history
-        healer = next((member for member in healers if member.id not in history.have_failed), None)
+        healer = next((m for m in healers if m.id not in history.have_failed and m not in self._too_busy), None)
         if healer and history.spare_tries and self._suspects:
-            work, _ = self._suspects.pop(span := min(self._suspects))
+            span = min(self._suspects)
+            work, self._spare_tries[span] = self._suspects.pop(span)
             self._items[span], work.runner, history.spare_tries = work, healer, history.spare_tries - 1
             self._roster.give(healer, span)
+
+    def _take_back_spare_tries(self) -> None:
+        """The item has had all the tries that it is owed, so it does not wait for other jobs to end."""
+        for span in list(self._spare_tries):
+            if (runner := self._items[span].runner) and runner.is_blocked(self._history.spare_patience_s):
+                self._too_busy.add(runner)
+                self._roster.take(runner, [span])
+                self._suspects[span] = self._items.pop(span), self._spare_tries.pop(span)
 
     def _replace(self, suspects: list[Span]) -> None:
         """They are handed out as any other items are."""

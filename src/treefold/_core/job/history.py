@@ -10,7 +10,7 @@ from .member import Member
 from .records import WAVES
 
 FIRST_PAUSE_S, MOST_DOUBLINGS = 60.0, 4
-MOST_SPARE_TRIES = 8
+MOST_SPARE_TRIES, LEAST_SPARE_PATIENCE_S = 8, 10.0
 
 
 @dataclass
@@ -29,8 +29,8 @@ class History:
     """Those in a row in which a node has mapped nothing, and has hung where others succeeded."""
     have_failed: set[NodeId] = field(default_factory=set)
     """Those on which an attempt has."""
-    were_at_fault: set[NodeId] = field(default_factory=set)
-    """Those of them whose item then succeeded elsewhere."""
+    faults: Counter[NodeId] = field(default_factory=Counter)
+    """For each, how often the items failed, there or anywhere, that failed there and then succeeded elsewhere."""
     spare_tries: int = MOST_SPARE_TRIES
     """A stage ends too soon for other items to show that the nodes on which one has failed share a fault."""
     longest_item_s: float = 0.0
@@ -62,6 +62,15 @@ class History:
             self.hung_stages[member.id] += 1
             if (again := self.hung_stages[member.id] - WAVES) >= 0 and not self.why_set_aside(member.id, now):
                 self.set_aside[member.id] = now + FIRST_PAUSE_S * 2 ** min(again, MOST_DOUBLINGS), own_failure
+
+    def was_at_fault(self, node: NodeId) -> bool:
+        """One passing error says nothing of later stages. A fault that is repeated or shared does."""
+        return self.faults[node] > 1
+
+    @property
+    def spare_patience_s(self) -> float:
+        """How long a spare try waits for a core, which the call's other stages may have."""
+        return max(LEAST_SPARE_PATIENCE_S, 2 * self.longest_task_s)
 
     def lately_away(self, now: float) -> set[str]:
         """The addresses whose nodes may be restarting, unless they are back."""

@@ -16,6 +16,8 @@ SICK_SHARE = 0.25
 """Of its attempts, for a node that fails only now and then."""
 DOUBTFUL_SHARE = 0.01
 """From this on, its word alone is no verdict while a node that has stood in for it is silent."""
+MOST_REOPENINGS = 4
+"""Of one item, since it may be what kills the nodes."""
 
 
 class Verdict(NamedTuple):
@@ -72,13 +74,18 @@ class WorkRecord:
     span: Span
     attempts: list[Attempt] = field(default_factory=list)
     runner: Member | None = None
-    is_reopened: bool = False
+    reopened_for: list[Member] = field(default_factory=list)
     was_confirmed: bool = False
     """Whether a failure was, when it was last handed out."""
 
     @property
     def failures(self) -> list[Attempt]:
         return [attempt for attempt in self.attempts if attempt.failure.kind != "stalled"]
+
+    @property
+    def may_reopen(self) -> bool:
+        """Once, but a node that was lost before it tried the item does not count."""
+        return len(self.reopened_for) < MOST_REOPENINGS and not any(map(self.tries_on, self.reopened_for))
 
     def tries_on(self, member: Member) -> int:
         return sum(attempt.member is member for attempt in self.attempts)
