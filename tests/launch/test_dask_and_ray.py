@@ -217,6 +217,31 @@ def test_a_dask_worker_in_trouble_costs_only_its_own_threads(trouble):
         assert caller.run(open_cluster, system, workers=2 if trouble == "paused" else None) == [2, 2]
 
 
+def resume_the_paused_once_holds_wait_elsewhere():
+    def resume(dask_worker):
+        dask_worker.memory_manager.memory_pause_fraction = 0.99
+
+    def watch():
+        wait_until(lambda: sum(map(len, client.processing().values())) > len(kept()["tasks"]))
+        client.run(resume)
+
+    client = kept()["client"]
+    others = {*client.nthreads()} - {*firsts_of(client)}
+    kept()["tasks"] = [client.submit(time.sleep, 600, workers=[each], pure=False) for each in [*others] * 2]
+    wait_until(lambda: sum(map(len, client.processing().values())) == len(kept()["tasks"]))
+    threading.Thread(target=watch, daemon=True).start()
+
+
+def test_a_dask_worker_is_used_once_its_pause_is_over():
+    pytest.importorskip("distributed")
+    with fresh_site(3) as site:
+        (system := Dask()).start(site)
+        (caller := site.driver()).run(system.join)
+        caller.run(afflict_the_first_worker_of_each_host, "paused")
+        caller.run(resume_the_paused_once_holds_wait_elsewhere)
+        assert caller.run(open_cluster, system, workers=1) == [1, 1]
+
+
 def take_turns_from_two_threads(system):
     """Each asks for another machine first, and is slow to ask for the second."""
     machines = sorted(kept()["ray"].nodes(), key=operator.itemgetter("NodeID"))

@@ -36,7 +36,7 @@ class _Worker(NamedTuple):
     threads: int
     memory_bytes: int
     is_paused: bool
-    """As it was when first asked. Dask starts no task there, although it has none."""
+    """It was when first asked, and has been since. Dask starts no task there, although it has none."""
 
     def free_threads(self, tasks: int) -> int:
         return 0 if self.is_paused else self.threads - tasks
@@ -60,6 +60,7 @@ class _Machine:
         elif self._tasks and all(task.key in holding for task in self._tasks):
             self.outcome = holding[self._tasks[0].key] or STILL_BUSY
         elif (now := time.monotonic()) >= self._due_at and self._tasks:
+            self._note_resumed()
             if self._should_start_over(busy()):
                 self.release()
             self._due_at = now + _RANDOM.uniform(0, _FIRST_TRY_S)
@@ -70,6 +71,11 @@ class _Machine:
     def release(self) -> None:
         while self._tasks:
             self._tasks.pop().release()
+
+    def _note_resumed(self) -> None:
+        paused = [address for address, each in self.workers.items() if each.is_paused]
+        for address, is_paused in _ask_each(self._client, paused, QUESTION_S, _is_paused).items():
+            self.workers[address] = self.workers[address]._replace(is_paused=is_paused)
 
     def _should_start_over(self, tasks_on: dict[str, Any]) -> bool:
         """If a thread is free, a worker has gone or another caller is there. Otherwise queued tasks take its own."""
@@ -180,7 +186,11 @@ def _ask_each(
 def _describe(dask_worker: Any) -> tuple[str, tuple[int, int, bool]]:
     confinement = f"{sorted(own_cores())} {Path('/proc/self/cgroup').read_text()}"
     memory_bytes = dask_worker.memory_manager.memory_limit or 0
-    return confinement, (dask_worker.state.nthreads, memory_bytes, dask_worker.status == Status.paused)
+    return confinement, (dask_worker.state.nthreads, memory_bytes, _is_paused(dask_worker))
+
+
+def _is_paused(dask_worker: Any) -> bool:
+    return bool(dask_worker.status == Status.paused)
 
 
 def _held(prefix: str) -> dict[str, tuple[str, ...] | None]:
