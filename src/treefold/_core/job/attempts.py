@@ -295,7 +295,7 @@ class Attempts:
             return True
         if self._recall_the_unasked(now) or self._awaits_another_node(work):
             return False
-        if not may_replace and self._awaits_a_restart(work, work.attempts[-1].at, now):  # a suspect does that at the end
+        if not may_replace and self._awaits_a_restart(work, work.attempts[-1].at, now):  # a suspect does at the end
             return False
         has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
