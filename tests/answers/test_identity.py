@@ -278,7 +278,20 @@ def test_an_op_that_changes_what_it_looks_up_is_refused(check, program):
     check.refused(program, treefold.ImpureFunction, "also a key of `DEAD`")
 
 
-@table({"a right operand": SHOT + "DEAD = {shots[1]}" + SKIPS_THE_DEAD + NUMBERS_OF_THE_RESULT})
+NAMES_ONLY = """
+class Names(dict):
+    def __contains__(self, key):
+        return super().__contains__(key.lower())
+DEAD = Names()
+""" + SKIPS_THE_DEAD.replace("each not in", "'All' not in")
+
+
+@table(
+    {
+        "a right operand": SHOT + "DEAD = {shots[1]}" + SKIPS_THE_DEAD + NUMBERS_OF_THE_RESULT,
+        "a table of names": SHOT + NAMES_ONLY + NUMBERS_OF_THE_RESULT,
+    }
+)
 def test_it_may_look_up_what_it_leaves_alone(check, program):
     check.same(program)
 

@@ -1,6 +1,8 @@
 """Programs that use large libraries. Each is a script in a process of its own, since it changes their settings."""
 
 import os
+import subprocess
+import sys
 import textwrap
 
 import pytest
@@ -297,3 +299,43 @@ def test_a_setting_from_the_callers_shell(script):
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
 def test_bits_do_not_depend_on_a_nodes_cores(tmp_path, program):
     run_script(program, tmp_path, {})
+
+
+LABELS_ITS_SLICES = """
+# needs: xarray
+import xarray
+def made():
+    return xarray.Dataset({"amplitude": ("x", np.ones(4))})
+def labels(whole):
+    near, far = whole.isel(x=slice(2)), whole.isel(x=slice(2, None))
+    near.attrs["gain"], far.attrs["gain"] = 1, 10
+    assert near.attrs == {"gain": 1}
+    return [far.attrs["gain"]]
+"""
+
+
+@table(
+    {
+        "captured": LABELS_ITS_SLICES + "survey = made()\nfn = lambda i: labels(survey)",
+        "cached": LABELS_ITS_SLICES + "survey = functools.cache(made)\nfn = lambda i: labels(survey())",
+        "items": LABELS_ITS_SLICES + "fn, items = labels, [made() for _ in range(8)]",
+    }
+)
+def test_slices_of_a_dataset_have_their_own_attrs(script, program):
+    script(program)
+
+
+MAY_READ_ITS_ATTRS = """
+import operator, os, sys, treefold, xarray
+survey = xarray.Dataset({"amplitude": ("x", [1, 2])})
+assert not (sys.argv[1] == "read" and survey.attrs)
+with treefold.Cluster.local(workers=1) as cluster:
+    print(cluster.map_reduce(lambda i: [len(survey), os.getpid()], operator.add, range(2), checkpoint="saved"))
+"""
+
+
+def test_a_read_of_a_datasets_attrs_does_not_cost_its_checkpoint(tmp_path):
+    pytest.importorskip("xarray")
+    (tmp_path / "job.py").write_text(MAY_READ_ITS_ATTRS)
+    first, second = (subprocess.check_output([sys.executable, "job.py", how], cwd=tmp_path) for how in ("not", "read"))
+    assert first == second

@@ -58,6 +58,7 @@ from treefold._libraries.torch import (
     set_torch_in_thread,
     torchs_generator,
 )
+from treefold._libraries.xarray_datasets import essence_of_dataset, reduce_dataset
 from treefold._libraries.xarray_files import close_xarrays_files, essence_of_file_manager, reduce_file_manager
 
 _PLAIN = Library()
@@ -282,8 +283,8 @@ TABLE = {
     "xarray": Library(
         lambda xr: dict(xr.get_options()),
         lambda xr, options: xr.core.options.OPTIONS.update(options),
-        reducers={"CachingFileManager": reduce_file_manager},
-        essences={"CachingFileManager": essence_of_file_manager}
+        reducers={"CachingFileManager": reduce_file_manager, "Dataset": reduce_dataset},
+        essences={"CachingFileManager": essence_of_file_manager, "Dataset": essence_of_dataset}
         | dict.fromkeys(("SerializableLock", "CombinedLock"), type),
         lazy={"MemoryCachedArray": unread_xarray_data, "CachingFileManager": never_written},
         users_fields=dict.fromkeys(("Dataset", "DataArray", "DataTree", "Variable"), ("_attrs", "_encoding", "_name")),

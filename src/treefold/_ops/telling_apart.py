@@ -49,7 +49,8 @@ class TellingApart:
     def _refuse_changed_keys(self, changed: list[Any]) -> None:
         keys = [each for each in changed if compares_by_identity(each) and isinstance(each, Hashable)]
         for name, table in tables_named_by(self._op) if keys else ():
-            for each in filter(table.__contains__, keys):
+            base: Any = next(each for each in (dict, set, frozenset) if issubclass(type(table), each))
+            for each in (key for key in keys if base.__contains__(table, key)):  # A subclass's may take only strings.
                 raise ImpureFunction(
                     f"op changes a `{type(each).__name__}` that is also a key of `{name}`. What op changes is a copy, "
                     "which it would not find there. Return a new object, or look it up in fn."

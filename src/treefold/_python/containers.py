@@ -10,6 +10,8 @@ from typing import Any, Literal
 
 import numpy as np
 
+from treefold._libraries.xarray_datasets import is_a_dataset, slots_of_dataset
+
 Kind = Literal["sequence", "mapping", "dataclass"]
 Skeleton = tuple[type, Sequence[Any], list["Skeleton"]] | str | None
 """A container's class, keys and children, or a word for a leaf."""
@@ -138,5 +140,7 @@ def put(container: Any, key: Any, child: Any) -> None:
 
 def attributes(value: Any) -> dict[str, Any]:
     """What an object holds in its `__dict__` and its slots."""
+    if is_a_dataset(type(value)):
+        return slots_of_dataset(value)
     state: Any = object.__getstate__(value)
     return {**(state[0] or {}), **state[1]} if type(state) is tuple else dict(state or {})
