@@ -225,6 +225,7 @@ def test_ten_seconds_after_its_caller_is_lost_a_long_job_keeps_no_core_or_memory
     node = Node(2, memory=10 * GB)
     node.submit("job", "user", model_bytes=7 * GB)
     node.settle(waves=60)
+    node.scheduler.heard("user", Ping(["job"]), node.now)  # or its silence alone would free the memory
     node.scheduler.driver_closed("user", node.now)
     node.now += 7
     node.settle(waves=0)

@@ -164,6 +164,25 @@ def test_a_job_waits_for_the_only_node_that_suits_it_while_that_restarts(monkeyp
             assert job.result() == 6
 
 
+@pytest.mark.parametrize("need", [{"gpus_per_worker": 1}, {"memory_per_item": "1.5GB"}], ids=["gpu", "memory"])
+def test_a_verdict_does_not_wait_for_a_lost_node_that_could_not_run_the_job(monkeypatch, need):
+    key = secrets.token_hex(32)
+
+    def node(devices):
+        monkeypatch.setenv("CUDA_VISIBLE_DEVICES", devices)
+        return contextlib.closing(NodeGroup(local_launches(1, 1, "3GB" if devices else "1GB", "0"), key))
+
+    with (
+        node("") as plain,
+        node("3") as fit,
+        treefold.Cluster([plain.address, fit.address], min_nodes=2, key=key) as cluster,
+    ):
+        os.kill(*plain.pids, signal.SIGKILL)
+        wait_until(lambda: len(cluster._session.links.by_node) == 1)
+        with pytest.raises(FileNotFoundError):
+            cluster.map_reduce(os.path.getsize, operator.add, ["/", "/no/such/shot"], timeout=50, **need)
+
+
 def test_nodes_without_a_gpu_sit_out(start, tmp_path):
     cluster = start("", "3")
     assert what_workers_see(cluster, tmp_path, 1, gpus_per_worker=1) == ["3"]

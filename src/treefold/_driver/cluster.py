@@ -24,6 +24,7 @@ from .._core.job.coordinator import ASSUMED_LINK_RATE, Coordinator
 from .._core.job.costs import ItemTimes
 from .._core.job.history import History
 from .._core.job.policy import Policy
+from .._core.job.refusals import refusal
 from .._core.messages import Admit, Names
 from .._core.node.gpus import slots_of
 from .._core.timings import SEEDS_REFUSE_S
@@ -341,7 +342,8 @@ class Cluster:
         link_rate = self._session.link_rate or ASSUMED_LINK_RATE
         gone = self._session.links.lately_gone()
         admit = admit_for(packed, given, links, link_rate, [node for node, _ in gone])
-        policy = dataclasses.replace(policy, history=History(away_since={node.address: at for node, at in gone}))
+        away_since = {node.address: at for node, at in gone if not refusal(admit, [(node.memory, node.gpus)])}
+        policy = dataclasses.replace(policy, history=History(away_since=away_since))
         admit.environment += b":%d" % self._session.builds.upgrades
         admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
         admit.kind = hash(kind_of_call(fn, None, 0))
