@@ -201,6 +201,18 @@ REFUSED = {
             "object": ("types.SimpleNamespace(gain=1)", "setattr(target, 'gain', gain)", "settings.gain"),
         }.items()
     },
+    **{
+        f"large array that {change} overwrites for one late item": f"""
+            gains = np.ones(2000)
+            def read():
+                for i in range(2000):
+                    gain = 5 if i == 1500 else 1
+                    {change}
+                    yield i
+            fn, items = lambda i: gains[0], read()
+        """
+        for change in ("np.copyto(gains, gain)", "gains.fill(gain)", "np.multiply(gain, 1, out=gains)")
+    },
     "lazy chunks": """
         def chunks(rest):
             for first in rest:

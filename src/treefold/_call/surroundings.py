@@ -22,7 +22,7 @@ from treefold._pack.packages import is_library_module
 from treefold._pack.reach import label
 from treefold._pack.settings import capture_settings, capture_variables
 from treefold._pack.variables import Variables, changes, leaves, take_marks
-from treefold._python.mentions import mentions
+from treefold._python.mentions import mentions, overwritten_in
 from treefold._python.objects import ATOMS, HEAP_TYPE
 
 PICKLING_COST = 32
@@ -43,6 +43,7 @@ class Surroundings:
         self._code, self._iterators, self._shipment = code, iterators, Shipment()
         self._assigned_anywhere = {name for each in iterators for name in mentions(each).assigned}
         self._set_by_iterator = {name.removesuffix("[") for name in self._assigned_anywhere}
+        self._assigned_anywhere |= {f"{name}[" for each in iterators for name in overwritten_in(each)}
         self._check_bytes, self._checks, self._check_at = _LEAST_CHECK_BYTES, 0, 0
         self._known_code: set[Any] = set()
         self._add(code)

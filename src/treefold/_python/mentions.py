@@ -10,6 +10,8 @@ import types
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
+_OVERWRITE_THE_FIRST = ("copyto", "putmask", "fill_diagonal", "readinto")
+
 
 class Mentions(NamedTuple):
     names: frozenset[str]
@@ -82,6 +84,22 @@ def arguments_of(code: types.CodeType, name: str) -> Iterator[dis.Instruction]:
             call = None
         else:
             yield step
+
+
+@functools.lru_cache(maxsize=1024)
+def overwritten_in(code: types.CodeType) -> frozenset[str]:
+    """The globals and outer variables that it hands to a call which overwrites an array, as in `a.fill(0)`."""
+    found = set[str]().union(*map(overwritten_in, nested_code(code)))
+    steps = [each for each in dis.get_instructions(code) if each.opname not in ("EXTENDED_ARG", "PUSH_NULL")]
+    for before, step, after in zip(steps, steps[1:], steps[2:], strict=False):
+        if step.opname in ("LOAD_GLOBAL", "LOAD_DEREF"):
+            is_the_owner = after.opname in ("LOAD_ATTR", "LOAD_METHOD") and after.argval == "fill"
+            is_called = before.opcode in dis.hasname and before.argval in _OVERWRITE_THE_FIRST
+            keywords = code.co_consts[after.arg or 0] if after.opname in ("KW_NAMES", "LOAD_CONST") else ()
+            is_the_output = type(keywords) is tuple and keywords[-1:] == ("out",)
+            if is_the_owner or is_the_output or (is_called and after.opname not in ("LOAD_ATTR", "LOAD_METHOD")):
+                found.add(step.argval)
+    return frozenset(found)
 
 
 def effects_of(function: Any) -> tuple[bool, list[Any]]:

@@ -11,12 +11,16 @@ import treefold
 CONTROL = "--control" in sys.argv
 
 
+def override(target, value):
+    np.copyto(target, value)
+
+
 def program(run):
     gain = np.ones(2000)
 
     def read():
         for i in range(2000):
-            np.copyto(gain, 5 if i == (3 if CONTROL else 1500) else 1)
+            override(gain, 5 if i == (3 if CONTROL else 1500) else 1)
             yield i
 
     return run(lambda _: gain[0], operator.add, read())
