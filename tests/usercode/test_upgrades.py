@@ -328,3 +328,30 @@ def test_a_library_in_use_is_found_after_its_folder_has_left_the_path(start_node
         assert cluster.map_reduce(lambda _: wavelib.BUILD, max, range(2)) == 1
     with treefold.Cluster(start_node(tmp_path / "site").address) as cluster:
         assert cluster.map_reduce(lambda _: wavelib.BUILD, max, range(2)) == 1
+
+
+@pytest.mark.filterwarnings("ignore:.*sat the job out")
+@pytest.mark.parametrize("how", ["-c", "-m", "script", "in a block"])
+def test_what_only_a_child_python_imports_has_one_build(start_node, tmp_path, how):
+    for version in 1, 2:
+        install_files(tmp_path / str(version), "wavelib", version, {"wavelib.py": f"print({version})"})
+    addresses = [start_node(tmp_path / str(version)).address for version in (1, 2)]
+    (tmp_path / "begun").mkdir()
+    (script := tmp_path / "solve.py").write_text("from wavelib import *")
+    words = {
+        "-c": ["-c", "import os, wavelib"],
+        "-m": ["-m", "wavelib"],
+        "script": ["-u", str(script)],
+        "in a block": ["-c", "if print(0): import wavelib"],
+    }[how]
+    command = " ;".join([sys.executable, *words])  # A string that is only its name would be compared anyway.
+
+    def fn(_):
+        os.makedirs(tmp_path / "begun" / str(os.getpid()), exist_ok=True)
+        while len(os.listdir(tmp_path / "begun")) < 2:
+            time.sleep(0.01)
+        return {subprocess.check_output(command.split(" ;")): {os.getpid()}}
+
+    with treefold.Cluster(addresses, min_nodes=2) as cluster:
+        found = cluster.map_reduce(fn, lambda a, b: {k: a.get(k, set()) | b.get(k, set()) for k in a | b}, range(2))
+    assert [len(workers) for workers in found.values()] == [2 if how == "in a block" else 1]

@@ -11,6 +11,7 @@ import numpy as np
 from treefold._machine import ALWAYS_COMPARED, Installs, build_in, canonical, installs, is_same_build
 from treefold._pack.packages import OTHER_SOFTWARE, Builds, differences, installed, is_installed
 from treefold._python.contexts import around_users_code
+from treefold._worker import child_imports
 from treefold._worker.looks import OtherFiles
 
 known_modules = set(sys.stdlib_module_names)
@@ -125,7 +126,15 @@ class BuildCheck:
         if os.getpid() == self._pid:
             self._difference = self._difference or ", ".join(_mixed.values()) or self._what_has_come()
             _note_what_was_done_without()
+            self._note_childrens_imports()
             self.check(_done_without, has_failed=has_failed)
+
+    def _note_childrens_imports(self) -> None:
+        if new := child_imports.take() - self._agreed.keys():
+            installed.look_again()
+            if tops := {top for top in new if top.isidentifier() and builds_of(top) and is_installed(top)}:
+                self._named |= tops
+                self._counts = 0, 0
 
     def check(self, done_without: Collection[str] = (), *, has_failed: bool = False) -> None:
         if not self._difference and self._counts != (counts := (len(sys.modules), len(done_without))):

@@ -1,4 +1,4 @@
-"""Two nodes have other builds of a package that only a child Python imports. With --control they have the same."""
+"""Two nodes have other builds of a package that a child Python imports in a function. --control: the same build."""
 
 import collections
 import contextlib
@@ -16,7 +16,8 @@ import treefold
 
 def fn(_):
     time.sleep(0.2)
-    return collections.Counter([subprocess.check_output([sys.executable, "-c", "import wavelib; print(wavelib.V)"])])
+    child = "def main(): import wavelib; print(wavelib.V)\nmain()"
+    return collections.Counter([subprocess.check_output([sys.executable, "-c", child])])
 
 
 os.environ["TREEFOLD_KEY"] = secrets.token_hex(32)
