@@ -47,3 +47,27 @@ def test_each_of_a_loggers_files_gets_each_record_once(cluster, write_module, tm
     for handler, path in zip(logging.getLogger(name).handlers, paths, strict=True):
         handler.close()
         assert sorted(re.findall(r"shot\d", path.read_text())) == [f"shot{k}" for k in range(4)]
+
+
+@pytest.mark.parametrize("value", ["shot", "numpy.int64(shot)", "dict(shot=shot)"])
+def test_a_filter_that_runs_in_the_caller_has_the_items_context(cluster, write_module, tmp_path, value):
+    name, path = f"logs_{tmp_path.name}", tmp_path / "shots.log"
+    text = f"""
+        import contextvars, itertools, logging.handlers, numpy
+        SHOT, log, lines = contextvars.ContextVar("shot", default=-1), logging.getLogger(__name__), itertools.count()
+        log.handlers = [handler := logging.handlers.RotatingFileHandler("{path}")]
+        handler.setFormatter(logging.Formatter("%(line)d %(shot)s"))
+        handler.addFilter(lambda record: vars(record).update(line=next(lines), shot=SHOT.get()) or True)
+        def label(shot):
+            return {value}
+        def shoot(shot):
+            token = SHOT.set(label(shot))
+            log.error("dead trace")
+            SHOT.reset(token)
+            return shot
+    """
+    write_module(f"{name}.py", text)
+    cluster.map_reduce((module := importlib.import_module(name)).shoot, operator.add, range(4))
+    module.handler.close()
+    lines, shots = zip(*(line.split(" ", 1) for line in path.read_text().splitlines()), strict=True)
+    assert (lines, sorted(shots)) == ((*"0123",), [str(module.label(shot)) for shot in range(4)])

@@ -14,13 +14,14 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from treefold._appending import append_with
-from treefold._report import loguru_files
+from treefold._report import log_contexts, loguru_files
 from treefold._report.progress import bars_hidden
 
 _FOLD_WINDOW_S = 10.0
 _MAX_REMEMBERED_LINES = 1000
 _DISABLED_UP_TO = "logging.disable()"  # carried among the loggers' levels, under a name that no logger has
 _WRITTEN_TO = "treefold_written_to"  # where handlers have written a record in the worker already, by their loggers
+_CONTEXT = "treefold_context"  # the item's context variables, for the filters of the handlers left to the caller
 _NO_EXTRAS = {*vars(logging.LogRecord("", 0, "", 0, "", None, None)), "message", "asctime", _WRITTEN_TO}
 
 _Emit = Callable[[str, str], None]
@@ -97,7 +98,7 @@ def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:
 def _handle_record(fields: dict[str, Any], origin: str, suffix: str) -> None:
     record = logging.makeLogRecord({**fields, "msg": f"[{origin}] {fields['msg']}{suffix}", "node": origin})
     logger, written_to = logging.getLogger(record.name), vars(record).pop(_WRITTEN_TO, None)
-    with bars_hidden():
+    with bars_hidden(), log_contexts.in_force(vars(record).pop(_CONTEXT, "[]")):
         if not written_to:
             logger.handle(record)
         elif logger.filter(record):
@@ -139,6 +140,8 @@ class _Forwarder(logging.Handler):
             fields.update(msg=record.getMessage(), args=None, exc_info=None)
             del fields["relativeCreated"]  # it counts from the start of this process, not the caller's
             fields[_WRITTEN_TO] = [*filter(None, (_target_of(*each) for each in _handlers_of(record)))]
+            if _left_to_the_caller:
+                fields[_CONTEXT] = log_contexts.capture()
             if record.exc_info:
                 fields["exc_text"] = logging.Formatter().formatException(record.exc_info)
             self._send(json.dumps(fields).encode())

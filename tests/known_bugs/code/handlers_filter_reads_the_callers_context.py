@@ -1,4 +1,4 @@
-"""A filter on a module's rotating log adds the shot from a context variable. --control: the log only appends."""
+"""A filter on a module's rotating log adds the shot from an object in its context. --control: the log only appends."""
 
 import importlib
 import operator
@@ -11,17 +11,17 @@ import treefold
 folder = tempfile.TemporaryDirectory()
 sys.path.insert(0, folder.name)
 pathlib.Path(folder.name, "shots.py").write_text(f"""
-import contextvars, logging.handlers
-SHOT, log = contextvars.ContextVar("shot", default=-1), logging.getLogger("shots")
+import contextvars, logging.handlers, types
+SHOT, log = contextvars.ContextVar("shot", default=None), logging.getLogger("shots")
 kind = logging.{"FileHandler" if "--control" in sys.argv else "handlers.RotatingFileHandler"}
 log.addHandler(handler := kind(__file__ + ".log"))
 handler.setFormatter(logging.Formatter("%(shot)d"))
 def add_shot(record):
-    record.shot = SHOT.get()
+    record.shot = getattr(SHOT.get(), "number", -1)
     return True
 handler.addFilter(add_shot)
 def shoot(i):
-    token = SHOT.set(i)
+    token = SHOT.set(types.SimpleNamespace(number=i))
     log.error("dead trace in %d", i)
     SHOT.reset(token)
     return i
