@@ -19,20 +19,20 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. The tracer does not stop at `utimensat`, and a renamed file that is gone cannot be compared as the task ends. | [Plain `touch` and `mv` are mended](bugs/touched-stale-file-passed-for-the-jobs.md). For the rest the tracer would have to stop at more calls, and digest each old file before a rename. |
-| `childs_build_is_not_compared` | Only the worker's own imports are seen, and a fork cannot ask the caller. | Three cures were weighed, and none built. Comparing all packages once `fn` starts a Python refuses nodes that differ in what nobody uses. Reading the child's command misses indirect imports, and its Python may be another. A `sitecustomize` hides the site's own, and `-I` skips it. |
+| `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
 | `op_changes_what_it_compares` | An object that `op` changes has to be a copy. It is [refused](bugs/op-changed-its-own-key.md) only as a key of a set or dict that `op` names. | None for a list, an attribute or `is`. An `op` that names the list of all shots, or a model that holds them, need not look one up. |
 | `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Tried: paths of any length through lists, tuples and dicts. That mended the script, but any `is` in the job's code sets off the search, and each item that is found adds to every page. With 500,000 captured tuples, a right job on 100 other items went from 0.3 s to 3.8 s, and one on those tuples from 41 s to 156 s, so it was taken out. Each page would have to name its own paths. |
-| `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | Weighed, not built. A larger limit for the arrays that are read after every item only moves the size at which it shows. To make the arrays read-only during the drawing misses views that were made before, and fails an iterator that rewrites equal values. Protecting their pages would fail a `readinto`, and whatever else lies in those pages. |
+| `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | [Mended where the iterator's code names the array that it overwrites](bugs/late-overwrite-of-a-large-array.md). Reading 8 MB after each of 2,000 items took a job from 1.4 s to 5.7 s, so it is not done for arrays that are only handed to a helper. Read-only flags miss older views, and protected pages would fail a `readinto`. |
 | `list_that_two_librarys_objects_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md) and [`UserDict`](bugs/list-in-two-user-dicts-was-changed.md). To open all would take a library's own cache for a write. |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
 | `kernels_that_call_each_other_see_a_later_array` | A [cycle is compiled again](bugs/kernels-that-call-each-other-were-stale.md) only if no kernel in it has a closure. A stencil's versions are not listed. | Cycles with several versions are now covered. Give the copies cells of their own. |
 | `alias_inside_a_library_is_ignored` | An alias [counts](bugs/alias-inside-a-library-was-ignored.md) only if running code assigns it with `=`, and its name is another. | None. Libraries rebind their own functions on first use, so to compare them all would refuse right programs. |
 | `fn_leaves_a_list_in_a_library` | Of a library's globals, only [counts](bugs/count-in-a-library-was-not-noticed.md) are watched. | None. To watch all that the job's code reads and assigns would refuse shims, and a `sys.argv` for each item. |
-| `librarys_cache_serves_a_later_job` | Only libraries with a `forget` are emptied, and [emptying all was rejected](bugs/libraries-caches-outlived-the-job.md). | A row for each library, as `filecmp` now has. Or a new worker for each job, at the cost of its imports. |
+| `librarys_cache_serves_a_later_job` | Only libraries with a `forget` are emptied, and [emptying all was rejected](bugs/libraries-caches-outlived-the-job.md). | Tried: a row that calls `ZoneInfo.clear_cache()`. It mended the script and made a right program wrong: an installed package's date kept the old zone object, so from the second job on, a difference across a change of the clocks was 23 hours for the loop's 24. It was taken out. Only zones whose files have changed may be dropped, and `zoneinfo` does not list its keys. A new worker for each job would cost about 0.4 s where a warm job takes 0.03 s. |
 | `task_changes_what_its_own_cache_holds` | A cache that `setup` or `fn` made tells nobody of a fill, so its value is first marked at the task's end. So it is with libraries other than [cachetools](bugs/first-change-to-a-cachetools-value.md). | Listen to every cache that a worker makes, which slows the fills of each. |
-| `compiled_code_shares_a_cached_work_file` | `made_up` goes by Python's audit events. | Weighed, not built: the tracer would slow every job that has a cached label, and an open for reading and writing is also how HDF5 makes an output. |
-| `program_writes_an_output_under_a_cached_path` | A file with a name that the caller's folder has may be the program's work file. | Weighed, not built: to make the file first with no time of access, as for Python's writes, stops programs that do not overwrite. To do so only after `>` refuses `solver > out.txt`. |
+| `compiled_code_shares_a_cached_work_file` | `made_up` goes by Python's audit events. | Tried: after each task, list likely folders for names with the label, and report to the driver a file that Python has not opened and whose mtime has moved. It refused the script, but also a right job whose items write one output at their own offsets, and it missed a work file one folder deeper. To ask also for a later time of access was no better, since the other worker's write hides that. It was taken out. The tracer would slow every job that has a cached label. |
+| `program_writes_an_output_under_a_cached_path` | A file with a name that the caller's folder has may be the program's work file. | Tried: refuse a file that a command names, that was missing, and whose time of access is no later than its mtime after the task. It refused the script, and 2 of 4 right programs: `solver > out.txt` for chatter, which makes the very calls of the script, and a shell that reads its work file within the same tick of the clock. It was taken out. To make the file first stops programs that do not overwrite. |
 | `setstate_reads_the_global_that_holds_it` | The global is assigned only when its object has loaded. Only the [fields and entries that the method names](bugs/setstate-read-its-own-global.md) are compared. | None. To compare all of it would refuse an object that enters itself in a registry. |
 | `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members, and a library's own registry [shows nothing](bugs/subclass-of-a-librarys-class-was-the-imports.md). | To send every class with a library's base would send, or refuse, models that the job never uses. |
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. It [travels](bugs/type-passed-over-a-large-global.md) only if that function names its class, and not after `submit`. | To send it for any `type` would slow a job that lists its numeric settings. |
@@ -44,14 +44,14 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `unused_or_constant_variable_is_refused` | Nothing shows which variables a program reads. A worker may merge without having mapped, and `op` would then lack the variable. | None for programs. For `op`, send what items leave to the other workers. |
 | `cache_fills_are_slow` | Each fill reads a seeded generator's whole state twice. Each mutable value of cachetools is marked. | Not tried: count the draws of `random`, and mark only values that outlive their item. |
 | `modules_file_lock_is_refused` | Only [listed kinds](bugs/advice-dropped-a-file-lock.md) of unpicklable objects are made again. | A recipe in `_pack/stateless.py` for each kind, with all its options. Not tried. |
-| `handlers_filter_reads_the_callers_context` | The caller writes a log that only one process can have, and its handler runs the filter. | Run the filter in the worker too, and have the caller skip it. Not tried. |
+| `handlers_filter_reads_the_callers_context` | The caller writes a log that only one process can have, and its handler runs the filter. [Only plain values](bugs/filter-read-the-callers-context.md) of the item's context go with a record. | Pickle other values, where records are only JSON today. To run the filter in the worker would give each worker its own count in a filter that numbers or limits lines. |
 | `patch_is_refused_for_a_shared_name` | Nothing can stand in for a ufunc, so its name in the job's code counts as a use. | [Another module's name](bugs/patch-refused-another-modules-name.md) is told apart. Nothing shows what a local variable will hold. |
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
 | `drain_beside_another_kind_loses_work` | `Kinds` takes a leaving node for gone, so the job [changes its kind at once](bugs/restart-beside-another-kind-failed-the-job.md). | Give it a minute to find an heir of its kind. To wait for ever would hang a job that the other kind can finish. Not tried. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
-| `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | None. [`setdefault` is mended](bugs/default-followed-one-workers-first-item.md), and two other cures were weighed there. |
+| `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | [`setdefault`](bugs/default-followed-one-workers-first-item.md) and [a block that stores a local variable](bugs/guarded-local-followed-the-first-item.md) are mended. For a computed value, comparing the locals would refuse a right `str(i // 100)`. |
 | `rows_in_a_log_are_lost` | A [log is spared](bugs/table-lost-the-saved-items-rows.md), or a requeued job that empties it would never finish. | Keep a copy of it in the checkpoint. Weighed, not built: logs can be large or on the nodes, and the script may hold the file open. |
 | `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
 | `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
