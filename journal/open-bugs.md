@@ -38,6 +38,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. It [travels](bugs/type-passed-over-a-large-global.md) only if that function names its class, and not after `submit`. | To send it for any `type` would slow a job that lists its numeric settings. |
 | `import_begins_in_another_folder` | Nothing records the folder in which the caller's import began. Only [a `chdir` into the present folder](bugs/import-failed-on-its-link-or-folder.md) is skipped. | Note it in the caller's audit hook, for modules that are imported after treefold. Not tried. |
 | `late_import_registers_twice` | The job's globals [stay in place for other threads](bugs/late-import-gave-threads-the-imports-globals.md), so the import meets the caller's registry. | None. Nothing shows that an idle thread will stay so, and to take the globals out gave wrong answers. |
+| `own_handler_keeps_records_from_the_caller` | `dictConfig` removes the forwarder, and [with it back](bugs/console-config-kept-records-from-the-caller.md) such a handler would run twice. | Leave the handler to the caller, as beside a rotating file. Weighed, not built: one that feeds loguru or a tracer would lose the item's context. |
 | `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
 | `cache_fill_draws_in_a_thread` | Only the task's own thread [sets the item's seed aside](bugs/cache-fill-moved-a-seeded-items-draws.md) for a fill. [numba's generators](bugs/cache-fill-drew-in-a-kernel.md) are covered there too. | None. The generator is one for all threads, so the item's own draws during the fill look the same. |
 | `entry_that_no_item_shares_is_refused` | A worker sees fills and not hits, so it cannot tell `f"shot{i}"` from `i % 3`, nor know that a list has no item twice. | Weighed, not built: the caller could compare workers' keys, and a worker count its hits. [To allow them all](bugs/seeded-items-cache-was-refused.md) gives wrong answers. A fill that keeps nothing of a numba kernel's draws is refused too, since it is not tried under other seeds. |

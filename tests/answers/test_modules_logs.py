@@ -47,6 +47,35 @@ handlers = {{"file": {{"class": "logging.handlers.RotatingFileHandler", "filenam
 logging.config.dictConfig({{"version": 1, "handlers": handlers, "loggers": {{"{}": {{"handlers": ["file"]}}}}}})
 logger = logging.getLogger("survey")
 """
+OWN_HANDLER = """
+import logging.config
+class Store(logging.Handler):
+    def emit(self, record):
+        with open("shots.log", "a") as file:
+            file.write(record.getMessage() + "\\n")
+handlers = {{"own": {{"()": Store}}, "file": {{"class": "logging.handlers.RotatingFileHandler", "filename": "r.log"}}}}
+logging.config.dictConfig({{"version": 1, "handlers": handlers, "root": {{"handlers": {}}}}})
+logger = logging.getLogger("survey")
+"""
+CONSOLE = """
+import logging.config
+handlers = {"console": {"class": "logging.StreamHandler"}}
+logging.config.dictConfig({"version": 1, "handlers": handlers, "root": {"handlers": ["console"]}})
+logger = logging.getLogger("survey")
+"""
+EARLIER_LOGGER = """
+import logging
+logger, muted = logging.getLogger("survey"), logging.getLogger("muted")
+import logs
+# file: logs.py
+import logging.config
+logging.getLogger("muted")
+handlers = {"file": {"class": "logging.FileHandler", "filename": "shots.log"}}
+logging.config.dictConfig({"version": 1, "handlers": handlers, "root": {"handlers": ["file"]}})
+# main
+import logs
+# file: survey.py
+"""
 FORCED = """
 import logging
 logging.basicConfig(filename="shots.log", filemode="{}", force=True)
@@ -66,6 +95,13 @@ PROGRAMS = {f"loguru {name}": PROGRAM.format(set_up=LOGURU.format(sink), finish=
     "dictConfig": PROGRAM.format(set_up=DICT_CONFIG.format(""), finish=""),
     "dictConfig, then force": PROGRAM.format(
         set_up=DICT_CONFIG.format("survey") + "logging.basicConfig(force=True)", finish=""
+    ),
+    "own handler": PROGRAM.format(set_up=OWN_HANDLER.format(["own"]), finish=""),
+    "own handler beside a file": PROGRAM.format(set_up=OWN_HANDLER.format(["own", "file"]), finish=""),
+    "console, and the script's file": PROGRAM.format(set_up=CONSOLE, finish="")
+    + "survey.logging.root.addHandler(survey.logging.FileHandler('shots.log'))",
+    "another order of imports": PROGRAM.format(set_up=EARLIER_LOGGER, finish="").replace(
+        "    return i\n", "    muted.warning('shot0;')\n    return i\n"
     ),
     "force": PROGRAM.format(set_up=FORCED.format("w"), finish=""),
     "force, append": PROGRAM.format(set_up=FORCED.format("a"), finish=""),

@@ -20,6 +20,7 @@ from treefold._report.progress import bars_hidden
 _FOLD_WINDOW_S = 10.0
 _MAX_REMEMBERED_LINES = 1000
 _DISABLED_UP_TO = "logging.disable()"  # carried among the loggers' levels, under a name that no logger has
+_DISABLED = "disabled logger "  # carried in the same way, before a logger's name
 _WRITTEN_TO = "treefold_written_to"  # where handlers have written a record in the worker already, by their loggers
 _CONTEXT = "treefold_context"  # the item's context variables, for the filters of the handlers left to the caller
 _NO_EXTRAS = {*vars(logging.LogRecord("", 0, "", 0, "", None, None)), "message", "asctime", _WRITTEN_TO}
@@ -153,6 +154,8 @@ _forwarders: list[_Forwarder] = []
 """A worker has one."""
 _left_to_the_caller: set[logging.Logger] = set()
 """Those from which it has dropped a handler."""
+_put_back: set[logging.Logger] = set()
+"""Those that it has given the forwarder after an import."""
 
 
 def _plain(value: object) -> object:
@@ -193,16 +196,45 @@ def leave_files_to_the_caller(before: list[tuple[logging.Logger, logging.Handler
 
     The caller has the same ones, and gets the records. Those in `before` are not the import's, and stay.
     """
-    for logger, handler in all_handlers():
-        if _is_for_one_process(handler) and (logger, handler) not in before:
+    added = [each for each in all_handlers() if each not in before]
+    for logger, handler in added:
+        if _is_for_one_process(handler):
             logger.removeHandler(handler)
             _left_to_the_caller.add(logger)
     for forwarder in _forwarders:
         loguru_files.leave_to_the_caller(_applied_levels, forwarder.emit)
-        for logger in _left_to_the_caller.copy():  # `dictConfig` removes the forwarder with the other handlers.
-            while logger.propagate and logger.parent:
-                logger = logger.parent
-            logger.addHandler(forwarder)
+        # `dictConfig` removes the forwarder with the other handlers.
+        _put_back.update(top for top in map(_top_of, _left_to_the_caller.copy()) if forwarder not in top.handlers)
+        for logger, handler in added:
+            if _top_of(logger) in _put_back and _would_run_twice(logger, handler):
+                logger.removeHandler(handler)
+        was_removed = forwarder not in logging.root.handlers and (not before or (logging.root, forwarder) in before)
+        others = (each for each in all_handlers() if _top_of(each[0]) is logging.root)
+        if was_removed and not any(_would_run_twice(*each) for each in others):
+            _put_back.add(logging.root)
+        for top in _put_back.copy():
+            top.addHandler(forwarder)
+    if not before:
+        _enable_the_callers_loggers()
+
+
+def _top_of(logger: logging.Logger) -> logging.Logger:
+    """The last one that its records reach."""
+    while logger.propagate and logger.parent:
+        logger = logger.parent
+    return logger
+
+
+def _would_run_twice(logger: logging.Logger, handler: logging.Handler) -> bool:
+    """Whether the caller cannot tell that it has had a record already."""
+    return not isinstance(handler, logging.NullHandler | _Forwarder) and _target_of(logger.name, handler) is None
+
+
+def _enable_the_callers_loggers() -> None:
+    """`dictConfig` disables the loggers that exist, and a worker may import in another order than the caller did."""
+    for name, logger in logging.root.manager.loggerDict.copy().items():
+        if isinstance(logger, logging.Logger) and _DISABLED + name not in _applied_levels:
+            logger.disabled = False
 
 
 def _is_for_one_process(handler: logging.Handler) -> bool:
@@ -228,6 +260,8 @@ def logging_levels() -> dict[str, int]:
     for name, logger in logging.root.manager.loggerDict.copy().items():
         if isinstance(logger, logging.Logger) and logger.level != logging.NOTSET:
             levels[name] = logger.level
+        if isinstance(logger, logging.Logger) and logger.disabled:
+            levels[_DISABLED + name] = logging.NOTSET
     return levels
 
 
