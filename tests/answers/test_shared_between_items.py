@@ -37,6 +37,16 @@ CHANGED = {
         """
         for kind, held in {"UserDict": "{0: each}", "UserList": "[each]", "ChainMap": "{0: each}"}.items()
     },
+    **{
+        f"list in two of a subclass of {base}": f"""
+            class Gather({base}):
+                pass
+            lists = [[] for _ in range(20_000)]
+            lists[15_001] = lists[7]
+            fn, items = lambda shot: shot[0].append(1) or 0, [Gather([each]) for each in lists]
+        """
+        for base in ("list", "collections.deque")
+    },
     "list in two arrays of objects": """
         items = [np.array([None, []], object) for _ in range(600)]
         items[598][1] = items[3][1]

@@ -194,6 +194,11 @@ WRITES = {
         "`<lambda>` has cached",
         None,
     ),
+    "generator that is drained": (
+        "shots = functools.cache(lambda: (i for i in range(8)))\nfn = lambda i: len([*shots()])",
+        "`<lambda>` has cached",
+        None,
+    ),
     "position in an archive": (
         "import tarfile\nwith tarfile.open('shots.tar', 'w') as made:\n"
         "    for i in range(999):\n        made.addfile(tarfile.TarInfo(str(i)))\n"

@@ -15,7 +15,8 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.data_frames import columns_of_objects, is_a_pandas_table
-from treefold._pack.lazy_fields import cached_properties
+from treefold._pack.lazy_fields import PICKLING_HOOKS, cached_properties
+from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot
 from treefold._pack.variables import is_a_generator, is_plain_user_class
 from treefold._python.containers import attributes
@@ -23,7 +24,8 @@ from treefold._python.objects import ATOMS, CONSTANTS, shows_all_its_state
 from treefold._values.arrays import Array
 
 WITH_ATTRIBUTES = (collections.OrderedDict, collections.Counter)
-_UNKEYED = (list, collections.deque, set, bytearray)
+_ORDERED: tuple[Any, ...] = (list, collections.deque)
+_UNKEYED = (*_ORDERED, set, bytearray)
 _WRAPPERS = (collections.UserDict, collections.UserList, collections.ChainMap)
 _FORM = operator.attrgetter("shape", "strides", "dtype", "flags.writeable")
 _flatten = itertools.chain.from_iterable
@@ -137,12 +139,23 @@ def hide_nothing(kind: Any, group: list[Any]) -> bool:
     return is_plain and not (_has_slots(kind) or cached_properties(kind))
 
 
+def _is_a_users_list(kind: Any) -> bool:
+    """A subclass of `list` or `deque` that is all the user's, and has no pickling of its own."""
+    own = (each for each in kind.__mro__[:-1] if each not in _ORDERED)
+    hooks = (*PICKLING_HOOKS, "__iter__")
+    return issubclass(kind, _ORDERED) and not any(
+        is_library_module(each.__module__) or vars(each).keys() & hooks for each in own
+    )
+
+
 def _users_parts(kind: Any, group: list[Any]) -> Iterable[Iterable[Any]]:
-    """Of the libraries' objects whose copies have them in the same order."""
+    """Of the opaque objects whose copies have them in the same order."""
     if kind is functools.partial:
         return ((*each.args, *each.keywords.values()) for each in group)
     if kind in _WRAPPERS:
         return ([vars(each)] for each in group)
+    if _is_a_users_list(kind):
+        return map(next(each for each in _ORDERED if issubclass(kind, each)).__iter__, group)
     if kind is np.ndarray:
         return (each.flat for each in group if each.dtype.kind == "O")
     return _flatten(map(columns_of_objects, group)) if is_a_pandas_table(kind) else ()
@@ -191,7 +204,7 @@ class Containers(list[Any]):
             return _flatten(map(dict.values, self._add(group)))
         if kind in _UNKEYED or is_a_generator(kind):
             new = self._add(group)
-            return _flatten(new) if kind in (list, collections.deque) else ()
+            return _flatten(new) if kind in _ORDERED else ()
         if not (kind is types.SimpleNamespace or is_plain_user_class(kind)):
             self.opaque += () if issubclass(kind, (*CONSTANTS, frozenset)) else group
             return _flatten(_users_parts(kind, _unseen(group, self._opened)))

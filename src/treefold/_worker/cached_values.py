@@ -6,6 +6,8 @@ import sys
 import types
 import weakref
 from collections.abc import Callable
+from inspect import getgeneratorstate
+from types import GeneratorType
 from typing import Any, ClassVar, NamedTuple
 
 from treefold._libraries import lazy as lazy_objects
@@ -36,7 +38,7 @@ class CachedValues:
 
     def __init__(self, lazy: LazyFields, mark: Callable[[Any, bool], object]) -> None:
         """`mark` is also told whether it sees the value for the first time."""
-        self._lazy, self._mark = lazy, mark
+        self._lazy, self._mark_of_state = lazy, mark
         self._of_functions: dict[int, dict[int, _Entry]] = {}
         """By the ids of the cache and the value."""
         self._of_properties: dict[tuple[int, str], _Entry] = {}
@@ -100,6 +102,10 @@ class CachedValues:
         if not (_is_plain(value) or id(value) in self._of_functions[id(cache)]):
             name = f"what `{getattr(cache, '__name__', 'a function')}` has cached"
             self._of_functions[id(cache)][id(value)] = _Entry(name, value, self._mark(value, True))
+
+    def _mark(self, value: Any, is_new: bool) -> object:
+        """A generator has no pickle, but it shows whether it has been started or drained."""
+        return self._mark_of_state(value, is_new), type(value) is GeneratorType and getgeneratorstate(value)
 
     def _check(self, entry: _Entry | None) -> None:
         if entry and entry.name not in self._changed and self._mark(entry.value, False) != entry.mark:
