@@ -41,7 +41,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `own_handler_keeps_records_from_the_caller` | `dictConfig` removes the forwarder, and [with it back](bugs/console-config-kept-records-from-the-caller.md) such a handler would run twice. | Leave the handler to the caller, as beside a rotating file. Weighed, not built: one that feeds loguru or a tracer would lose the item's context. |
 | `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
 | `cache_fill_draws_in_a_thread` | Only the task's own thread [sets the item's seed aside](bugs/cache-fill-moved-a-seeded-items-draws.md) for a fill. [numba's generators](bugs/cache-fill-drew-in-a-kernel.md) are covered there too. | None. The generator is one for all threads, so the item's own draws during the fill look the same. |
-| `entry_that_no_item_shares_is_refused` | A worker sees fills and not hits, so it cannot tell `f"shot{i}"` from `i % 3`, nor know that a list has no item twice. | Weighed, not built: the caller could compare workers' keys, and a worker count its hits. [To allow them all](bugs/seeded-items-cache-was-refused.md) gives wrong answers. A fill that keeps nothing of a numba kernel's draws is refused too, since it is not tried under other seeds. |
+| `entry_that_no_item_shares_is_refused` | A worker sees fills and not hits, so it cannot tell `f"shot{i}"` from `i % 3`, nor know that a list has no item twice. | Weighed, not built: the caller could compare workers' keys, and a worker count its hits. [To allow them all](bugs/seeded-items-cache-was-refused.md) gives wrong answers. |
 | `unused_or_constant_variable_is_refused` | Nothing shows which variables a program reads. A worker may merge without having mapped, and `op` would then lack the variable. | None for programs. For `op`, send what items leave to the other workers. |
 | `cache_fills_are_slow` | Each fill reads a seeded generator's whole state twice. Each mutable value of cachetools is marked. | Not tried: count the draws of `random`, and mark only values that outlive their item. |
 | `modules_file_lock_is_refused` | Only [listed kinds](bugs/advice-dropped-a-file-lock.md) of unpicklable objects are made again. | A recipe in `_pack/stateless.py` for each kind, with all its options. Not tried. |
@@ -60,3 +60,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `op_whose_class_can_read_hdf5_is_refused` | A compiled library's writes have to be [foreseen](bugs/op-near-files-was-not-tried.md), and `File` in any special method counts. So does pyarrow, if a value names a file. | Read the mode from the call. Not built: a wrong guess runs `op`'s writes twice, while the refusal names `check_op=False`. |
 | `generator_inside_a_cached_value_is_drained_again` | A generator has no pickle, so a mark takes it not to change. | [A cached value that is itself one](bugs/cached-generator-was-drained-again.md) is now refused. Not extended to those inside a value, since a library's object may advance one of its own on a read. Its frame's locals need not show a step. |
 | `loser_that_has_written_its_batch_is_waited_for` | The writer's list is shorter and the file has not grown, since zlib holds the rows, so they count as [on their way](bugs/batch-in-a-local-was-lost.md). A tester saw `JobError` after 69 s, and three runs that still waited at 100 s or more. The delay is not traced: the worker's retries may count as work. | Compare the compressor's `tell()` too. Not tried. The rule stays, since rows were lost without it. |
+| `fill_that_keeps_no_kernels_draw_is_refused` | A fill is tried under other seeds only for the generators that Python code watches, and [not for numba's](bugs/cache-fill-drew-in-a-kernel.md). | Seed numba's states for those trials too. Not tried. |
+| `op_that_only_counts_a_table_is_refused` | [The check of changed keys](bugs/op-changed-its-own-key.md) knows which tables `op` names, and not what it asks of them. | Skip a table that the code passes only to `len`. Not tried. |
+| `load_of_a_cached_dataset_is_refused` | Not traced. `load()` replaces each variable's lazy data, which seems to count as a write. | Not tried. |
+| `op_that_reads_a_keys_cached_property_is_refused` | Not traced. Filling the property seems to count as a change by `op`, so the item stays a copy that the set lacks. | Not tried. |
