@@ -18,7 +18,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `rounds_that_the_script_reads_are_redone` | A round's files have to be written again for the script, and that overwrites the next round's. | Keep a copy of what the script has read. Not tried. |
 | `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
-| `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. The tracer does not stop at `utimensat`, and a renamed file that is gone cannot be compared as the task ends. | [Plain `touch` and `mv` are mended](bugs/touched-stale-file-passed-for-the-jobs.md). For the rest the tracer would have to stop at more calls, and digest each old file before a rename. |
+| `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. The tracer does not stop at `utimensat`, and a file that is written or gone, or whose folder has moved too, cannot be compared as the task ends. Of a touched file it keeps only a checksum of the first MiB. | [Plain `touch` and `mv` are mended](bugs/touched-stale-file-passed-for-the-jobs.md), [before or after the read](bugs/moved-stale-input-was-used.md). For the rest the tracer would have to stop at more calls, and digest each old file before a rename. |
+| `renamed_folder_refuses_an_equal_copy` | The caller is asked for a file by the name that the program used, which only the node has. | Translate the name through the task's renames and links. Not tried. To skip such files would use a stale one. |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
 | `op_changes_what_it_compares` | An object that `op` changes has to be a copy. It is [refused](bugs/op-changed-its-own-key.md) only as a key of a set or dict that `op` names. | None for a list, an attribute or `is`. An `op` that names the list of all shots, or a model that holds them, need not look one up. |

@@ -192,6 +192,13 @@ WITH_NEW_TIMES = {
     "touch, and Python reads": lambda _: os.system("touch statics/0.txt") or int(np.loadtxt("statics/0.txt")),
     "mv": lambda _: by_shell("mv statics/0.txt input; cat input"),
     "mv, and back": lambda _: by_shell("mv statics/0.txt input; cat input; mv input statics/0.txt"),
+    "read, then mv": lambda _: by_shell("cat statics/0.txt; mv statics/0.txt done"),
+    "read, then touch": lambda _: by_shell("cat statics/0.txt; touch statics/0.txt"),
+    "mv into a folder": lambda _: by_shell("mkdir work; mv statics/0.txt work/; cat work/0.txt"),
+    "mv onto a file": lambda _: by_shell("mv statics/0.txt survey.ini; cat survey.ini"),
+    "mv, and Fortran reads": lambda _: by_shell("mv statics/0.txt fort.11; cat <>fort.11"),
+    "touch, and Fortran reads": lambda _: by_shell("touch statics/0.txt; cat <>statics/0.txt"),
+    "touch, and a link": lambda _: by_shell("touch statics/0.txt; ln -s statics/0.txt input; cat input"),
 }
 OF_AN_OLD_OUTPUT = [
     "touch old0; echo 100",
@@ -220,6 +227,29 @@ def test_a_program_may_touch_or_rename_an_old_output_that_it_does_not_read(folde
         (folder / f"old{number}").write_text("9" if number in (1, 3, 4) else "8")
     with nodes(wrapper) as (cluster, _):
         assert cluster.map_reduce(by_shell, operator.add, OF_AN_OLD_OUTPUT) == 600
+
+
+IN_PLACE = "printf 7 | dd bs=1 seek=1500000 status=none 1<>"
+OF_A_FILE_THAT_IS_THEN_WRITTEN = [
+    "touch F; cat F; ln F F.link; echo 1 >>F.link",  # As for another item's write, the tracer does not see the name.
+    "touch F; cat F; ln F F.link; printf 777 >F.link",
+    "mv F F.in; cat F.in; printf 777 1<>F.in",
+    f"touch F.big; {IN_PLACE}F.big; echo 100",
+    f"mv F.big F.in; {IN_PLACE}F.in; touch F.in; echo 100",
+    "mv F.d F.e; cat F.e/0.txt; mv F.e/0.txt F.done",
+]
+
+
+def test_a_true_copy_may_write_a_file_that_a_program_has_touched_or_renamed(folder):
+    wrapper, copy = with_the_copy(folder)
+    commands = [each.replace("F", f"file{number}") for number, each in enumerate(OF_A_FILE_THAT_IS_THEN_WRITTEN)]
+    for number in range(len(commands)):
+        for top in (folder, copy):
+            (top / f"file{number}").write_text("100")
+            (top / f"file{number}.big").write_bytes(bytes(2_000_000))
+            shutil.copytree(top / "statics", top / f"file{number}.d")
+    with nodes(wrapper) as (cluster, _):
+        assert cluster.map_reduce(by_shell, operator.add, commands) == 600
 
 
 UNSEEN_BY_PYTHON = [

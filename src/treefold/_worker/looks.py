@@ -27,7 +27,7 @@ from treefold._pack.working_folder import Found, Look, Standpoint, find, standpo
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, glob_under_way
 from treefold._worker import tracing, untraced_programs
-from treefold._worker.unseen_looks import UnseenLook, UnseenLooks
+from treefold._worker.unseen_looks import Retimed, UnseenLook, UnseenLooks
 from treefold._worker.untraced_programs import is_shown
 
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
@@ -167,8 +167,8 @@ class Looks:
             for each in batch:
                 if each.look == "made":
                     self._made.add(each.path)
-                elif each.original:
-                    self._difference = self._difference or self._check_retimed(each)
+                elif each.retimed:
+                    self._difference = self._difference or self._check_retimed(each.path, each.retimed)
                 elif not self._difference and (each.is_relative or self._for_the_caller(each.path)[1]):
                     self._difference = self._check_unseen(each)
 
@@ -178,14 +178,16 @@ class Looks:
         matches = pickle.loads(pattern) if pattern else bool
         return "" if is_its_own else self._check(path, path, cast("Look", look), True, lambda: True, lambda: matches)
 
-    def _check_retimed(self, file: UnseenLook) -> str:
+    def _check_retimed(self, path: str, file: Retimed) -> str:
         """On a shared disk the caller has it under its new name, and else under the old."""
         is_a_librarys = _is_a_librarys(file.original.removeprefix(self._folder), may_be_hidden=True)
         if is_a_librarys or not self._for_the_caller(file.original)[1] or file.changed_at > self._began_at:
             return ""
-        for theirs in (file.original, file.path) * 2:  # Other items may be changing it.
+        for theirs in (file.original, path) * 2:  # Other items may be changing it.
+            if not file.is_unwritten_at(path):
+                return ""
             expected: Found = self._ask("find", theirs, "digest", secrets.token_hex(8))[0]
-            found = find(file.path, "digest")
+            found = find(path, "digest")
             if found == expected or found.kind != "a file" or expected.kind == "no permission":
                 return ""
         return self._describe(file.original, "has other contents on this node")

@@ -6,7 +6,9 @@ They are those of forks, other programs and compiled code.
 import contextlib
 import os
 import stat
+import zlib
 from collections.abc import Sequence
+from pathlib import PurePath
 from typing import NamedTuple
 
 from treefold._worker.system_calls import flags_of_an_open, path_in, path_of, text_at, width_of_a_path
@@ -14,6 +16,22 @@ from treefold._worker.system_calls import flags_of_an_open, path_in, path_of, te
 _AT_SYMLINK_NOFOLLOW = 0x100
 _BATCH_BYTES = 1 << 15
 _OF_TOUCH = os.O_WRONLY | os.O_CREAT | os.O_NOCTTY | os.O_NONBLOCK
+_HEAD_BYTES = 1 << 20
+
+
+class Retimed(NamedTuple):
+    """A file that the task has touched or renamed, so that its times no longer show whether the job has written it."""
+
+    original: str
+    """Its name until then."""
+    changed_at: float
+    """Its ctime until then."""
+    marks: tuple[int, ...]
+    is_read: bool
+    is_touched: bool = False
+
+    def is_unwritten_at(self, path: str) -> bool:
+        return _marks_of(path, is_touched=self.is_touched) == self.marks
 
 
 class UnseenLook(NamedTuple):
@@ -24,16 +42,7 @@ class UnseenLook(NamedTuple):
     """To the working folder."""
     pattern: bytes = b""
     """The pickled test of the names that a listing is for."""
-    original: str = ""
-    """The name that the file had before the task touched or renamed it, and so gave it new times."""
-    changed_at: float = 0.0
-    """Its ctime until then."""
-
-
-class _Retimed(NamedTuple):
-    original: str
-    status: os.stat_result
-    is_read: bool = False
+    retimed: Retimed | None = None
 
 
 class UnseenLooks:
@@ -46,8 +55,9 @@ class UnseenLooks:
         self._settled: set[tuple[int, str, str]] = set()
         self._changed: set[str] = set()
         self._made: set[str] = set()
-        self._retimed: dict[str, _Retimed] = {}
-        """By their present names, the files that the task has touched or renamed, and has not written."""
+        self._read: set[str] = set()
+        self._retimed: dict[str, Retimed] = {}
+        """By all the names that they may have, since a rename may fail."""
         self._has_made_a_link = False
         self._last_named: dict[int, tuple[str, str]] = {}
 
@@ -55,21 +65,21 @@ class UnseenLooks:
         """Python has seen this look, which the thread is about to make."""
         self._settled.update((thread, path, each) for path in paths for each in (look, "stat", "lstat"))
         if left_to_check:
-            self._looks[left_to_check] = None
+            self._keep(left_to_check)
 
     def take(self) -> list[UnseenLook]:
         """The task has ended. It gives some at a time. What the task has changed can no longer be compared."""
         self._folder, batch, nbytes = "", [], 0
         while self._retimed:
-            path, (original, before, is_read) = self._retimed.popitem()
-            with contextlib.suppress(OSError):
-                if is_read and os.path.samestat(before, os.lstat(path)):  # A rename may fail.
-                    self._looks[UnseenLook(path, "read", original=original, changed_at=before.st_ctime)] = None
+            path, file = self._retimed.popitem()
+            if file.is_read:
+                self._looks[UnseenLook(path, "read", retimed=file)] = None
         while (self._made or self._looks) and nbytes < _BATCH_BYTES:
             each = UnseenLook(self._made.pop(), "made") if self._made else self._looks.popitem()[0]
-            if each.look == "made" or each.original or os.path.normpath(each.path) not in self._changed:
+            if each.look == "made" or each.retimed or os.path.normpath(each.path) not in self._changed:
                 batch.append(each)
-                nbytes += 3 * len(os.fsencode(each.path + each.original)) + len(each.pattern) + 32
+                nbytes += 3 * len(os.fsencode(each.path)) + len(each.pattern) + 32
+                nbytes += 3 * len(os.fsencode(each.retimed.original)) + 96 if each.retimed else 0
         return batch
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
@@ -84,34 +94,48 @@ class UnseenLooks:
             file = self._as_it_was(path_in(thread, old)) if is_a_rename else None
             self._named(thread, old, "changed" if is_a_rename else "read")
             self._named(thread, new, "made")
-            self._note_retimed(path_in(thread, new), file)
+            if file:
+                self._retimed.update({os.path.normpath(path_in(thread, name)): file for name in (old, new)})
         elif call.startswith("symlink"):
             self._has_made_a_link = True
             self._named(thread, arguments[1 : 1 + width], "made")
         elif look := _look_of(thread, call, arguments):
             flags = flags_of_an_open(thread, call, arguments) if call.startswith("open") and look != "made" else 0
-            file = self._as_it_was(path_in(thread, arguments[:width])) if flags & _OF_TOUCH == _OF_TOUCH else None
+            file = self._as_touched(path_in(thread, arguments[:width])) if flags & _OF_TOUCH == _OF_TOUCH else None
             self._named(thread, arguments[:width], look)
-            if file or flags & os.O_RDWR:
-                self._note_retimed(path_in(thread, arguments[:width]), file)
+            if file:
+                self._retimed[os.path.normpath(path_in(thread, arguments[:width]))] = file
+            elif flags & os.O_RDWR:
+                self._forget_if_a_write_could_hide(os.path.normpath(path_in(thread, arguments[:width])))
 
     def executed(self, thread: int) -> None: ...
 
     def lose_sight(self, why: str) -> None: ...
 
-    def _as_it_was(self, path: str) -> _Retimed | None:
+    def _as_it_was(self, path: str) -> Retimed | None:
         """Unless it is empty, or the task's own."""
-        if (plain := os.path.normpath(path)) not in self._changed:
-            with contextlib.suppress(OSError):
-                if stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_size:
-                    return _Retimed(plain, status)
-        return self._retimed.get(plain)
+        if file := self._retimed.get(plain := os.path.normpath(path)):
+            return file if file.is_unwritten_at(path) else None
+        if plain in self._changed or plain.startswith(self._not_ours) or not (marks := _marks_of(path)):
+            return None
+        # The caller does not know it by a name that leads through the task's own link, or a folder that it has renamed.
+        is_read = plain in self._read and self._changed.isdisjoint(map(str, PurePath(plain).parents))
+        with contextlib.suppress(OSError):
+            return Retimed(plain, os.lstat(path).st_ctime, marks, is_read)
+        return None
 
-    def _note_retimed(self, path: str, file: _Retimed | None) -> None:
-        if file:
-            self._retimed[os.path.normpath(path)] = file
-        else:
-            self._retimed.pop(os.path.normpath(path), None)
+    def _as_touched(self, path: str) -> Retimed | None:
+        marks = _marks_of(path, is_touched=True)  # First, so that another item's write meanwhile shows in the ctime.
+        file = self._as_it_was(path) if marks else None
+        return file and file._replace(marks=marks, is_touched=True)
+
+    def _forget_if_a_write_could_hide(self, path: str) -> None:
+        if (file := self._retimed.get(path)) and file.is_touched and file.marks[0] > _HEAD_BYTES:
+            del self._retimed[path]
+
+    def _note_a_read_of_the_retimed(self, path: str) -> None:
+        if path in self._retimed:
+            self._retimed[path] = self._retimed[path]._replace(is_read=True)
 
     def _named(self, thread: int, arguments: Sequence[int], look: str) -> None:
         path = path_in(thread, arguments)
@@ -121,8 +145,8 @@ class UnseenLooks:
             self._note_what_is_behind(plain, os.path.realpath(path))
         if look in ("made", "changed"):
             self._retimed.pop(plain, None)
-        elif look == "read" and plain in self._retimed:
-            self._retimed[plain] = self._retimed[plain]._replace(is_read=True)
+        elif look == "read":
+            self._note_a_read_of_the_retimed(plain)
         if not path or plain.startswith(self._not_ours):
             return
         if look in ("made", "asked for"):
@@ -136,12 +160,18 @@ class UnseenLooks:
     def _note_what_is_behind(self, path: str, real: str) -> None:
         """The task's own link is not compared, even by Python, but what it leads to must be."""
         if real != path and real.startswith(f"{self._folder}/"):
-            self._looks[UnseenLook(real, "read")] = None
+            self._keep(UnseenLook(real, "read"))
+            self._note_a_read_of_the_retimed(real)
 
     def _note(self, thread: int, look: UnseenLook) -> None:
         plain = os.path.normpath(look.path)
         if not plain.startswith(self._not_ours) and (thread, plain, look.look) not in self._settled:
-            self._looks[look] = None
+            self._keep(look)
+
+    def _keep(self, look: UnseenLook) -> None:
+        self._looks[look] = None
+        if look.look == "read":
+            self._read.add(os.path.normpath(look.path))
 
     def _is_importing(self, thread: int, folder: str) -> bool:
         """Another Python's import system asks for a folder's time and then lists it, with all its logs and outputs."""
@@ -150,6 +180,16 @@ class UnseenLooks:
             is_a_python = os.path.basename(os.readlink(f"/proc/{thread}/exe")).startswith("python")
             return is_a_python and before == last and os.path.realpath(last) == folder
         return False
+
+
+def _marks_of(path: str, *, is_touched: bool = False) -> tuple[int, ...]:
+    """What a write would change, beginning with the size. There are none unless it is a file that holds data."""
+    with contextlib.suppress(OSError):
+        if stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_size:
+            with open(path, "rb") as file:
+                head = zlib.crc32(file.read(_HEAD_BYTES))
+            return status.st_size, status.st_ino, head, 0 if is_touched else status.st_mtime_ns
+    return ()
 
 
 def _look_of(thread: int, call: str, arguments: Sequence[int]) -> str:
