@@ -4,6 +4,7 @@ import configparser
 import contextlib
 import ctypes
 import glob
+import math
 import multiprocessing
 import operator
 import os
@@ -14,6 +15,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -160,6 +162,15 @@ def test_what_a_link_of_fns_leads_to_is_checked(folder, parent):
         for fn in fns:
             with pytest.raises(treefold.EnvironmentMismatch, match="other contents"):
                 cluster.map_reduce(fn, max, range(1))
+
+
+def test_a_link_of_fns_is_its_own_however_late_the_caller_tells_the_jobs_age(folder):
+    def fn(_):
+        with mock.patch("treefold._worker.looks.Looks._began_at", math.inf):
+            return through_a_link(np.loadtxt, ".")
+
+    with nodes(with_the_copy(folder)[0]) as (cluster, _):
+        assert cluster.map_reduce(fn, operator.add, range(4)) == 400
 
 
 def hard_linked(link):

@@ -360,6 +360,8 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
             Looks.notice_made(path)
     elif event == "os.mkdir":
         Looks.notice_made(arguments[0])
+    elif event == "os.symlink" and arguments[2] == -1:
+        Looks.notice_made(arguments[1])
     elif event in ("os.link", "os.rename", "os.utime"):  # Afterwards the file would pass for the job's own.
         if arguments[3 if event == "os.utime" else 2] == -1 and _holds_data(arguments[0]):
             Looks.notice(arguments[0], "read")
@@ -367,7 +369,7 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
             Looks.notice_made(arguments[1])
     elif event in ("os.listdir", "os.scandir"):
         Looks.notice(arguments[0], "list")
-    elif event in untraced_programs.EVENTS:
+    if event in untraced_programs.EVENTS:  # A link is among them.
         Looks.notice_program(event, arguments)
 
 
