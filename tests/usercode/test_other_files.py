@@ -263,6 +263,15 @@ def test_a_true_copy_may_write_a_file_that_a_program_has_touched_or_renamed(fold
         assert cluster.map_reduce(by_shell, operator.add, commands) == 600
 
 
+def test_a_program_may_rename_its_new_output_however_late_the_caller_tells_the_jobs_age(folder):
+    def fn(_):
+        vars(sys.modules["treefold._worker.looks"].Looks._in_force)["_began_at"] = math.inf
+        return os.system("printf 1 1<>fort.20; mv fort.20 output")
+
+    with nodes(with_the_copy(folder)[0]) as (cluster, _):
+        assert cluster.map_reduce(fn, max, range(1)) == 0
+
+
 UNSEEN_BY_PYTHON = [
     lambda: int(in_a_pool("fork", Path("statics/0.txt").read_text)),
     lambda: 100 * len(in_a_pool("fork", glob.glob, "*.ini")),

@@ -106,7 +106,7 @@ class UnseenLooks:
             if file:
                 self._retimed[os.path.normpath(path_in(thread, arguments[:width]))] = file
             elif flags & os.O_RDWR:
-                self._forget_if_a_write_could_hide(os.path.normpath(path_in(thread, arguments[:width])))
+                self._opened_for_update(os.path.normpath(path_in(thread, arguments[:width])))
 
     def executed(self, thread: int) -> None: ...
 
@@ -129,9 +129,11 @@ class UnseenLooks:
         file = self._as_it_was(path) if marks else None
         return file and file._replace(marks=marks, is_touched=True)
 
-    def _forget_if_a_write_could_hide(self, path: str) -> None:
+    def _opened_for_update(self, path: str) -> None:
+        if not os.path.lexists(path):  # Fortran makes its outputs so.
+            self._read.discard(path)
         if (file := self._retimed.get(path)) and file.is_touched and file.marks[0] > _HEAD_BYTES:
-            del self._retimed[path]
+            del self._retimed[path]  # A write might not show.
 
     def _note_a_read_of_the_retimed(self, path: str) -> None:
         if path in self._retimed:
