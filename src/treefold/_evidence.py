@@ -218,7 +218,8 @@ def state_of(how: str, name: str) -> str:
         return _state_of_plug_ins(name)
     with contextlib.suppress(OSError, ValueError):
         if how in ("link", OUTPUTS_LINK):
-            return os.path.realpath(name)
+            is_cleared = os.path.realpath(name) == os.path.normpath(name) and not os.path.exists(os.path.dirname(name))
+            return MISSING if how == OUTPUTS_LINK and is_cleared else os.path.realpath(name)
         if how == DENIED:
             return f"rights {_rights_to(name)}"
         if how == FOLDERS_TIME:

@@ -692,6 +692,26 @@ RESTARTS = {
         "call(abs); result = len(os.listdir('out'))",
         (0, 2),
     ),
+    "work files that a recursive glob finds for removal": (
+        "call(functools.partial(write, 1), False); [*map(os.remove, glob.glob('out/**/*', recursive=True))]\n"
+        "call(lambda i: write(2, f'2_{i}'), False); [*map(os.remove, sorted(pathlib.Path('out').rglob('2_*')))]\n"
+        "call(abs); result = len(os.listdir('out'))",
+        (0, 3),
+    ),
+    "outputs behind a link in a run folder that the script clears": (
+        "shutil.rmtree('runs', ignore_errors=True); os.mkdir('runs')\n"
+        "def link(): os.mkdir(own := f'runs/{os.getpid()}'); os.symlink('../../out', f'{own}/to')\n"
+        "call(lambda i: write(1, f'../runs/{os.getpid()}/to/{i}'), setup=link); result = total()",
+        (32, 1),
+    ),
+    "folders that the script renames unless it has done so": (
+        "for k in (1, 2, 3):\n"
+        "    os.makedirs('out', exist_ok=True); call(lambda i: write(k, f'{k}_{i}'), k == 3)\n"
+        "    if not os.path.exists(f'round{k}'):\n"
+        "        shutil.move('out', f'round{k}')\n"
+        "result = max(len(os.listdir(f'round{k}')) for k in (1, 2, 3))",
+        (32, 3),
+    ),
     "verified items": ("call(functools.partial(write, 1), verify=2); result = total()", (32, 1)),
 }
 

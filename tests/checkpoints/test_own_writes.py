@@ -167,3 +167,52 @@ def test_a_script_never_lists_too_few_outputs(tmp_path, look):
     text += f"print(len([*{look}]))"
     assert "InputChanged: your script reads" in run(text, folder).stderr
     assert run(text, folder).stdout == "False\n96\n"
+
+
+@pytest.mark.parametrize("then", ["each.unlink()", "each.read_text(); each.unlink()"])
+def test_a_script_may_list_what_is_left_of_its_outputs_only_to_remove_it(tmp_path, then):
+    start = 'os.system("rm -rf out; mkdir out")'
+    text, folder = interrupted(start, 'pathlib.Path(f"out/{i}").write_text("1")', tmp_path)
+    text += f'for each in pathlib.Path("out").glob("*"):\n    {then}'
+    again = run(text, folder)
+    if "read" in then:
+        assert "InputChanged: your script reads" in again.stderr
+        again = run(text, folder)
+    assert (again.returncode, again.stdout) == (0, f"{'read' not in then}\n"), again.stderr
+    assert not [*folder.glob("out/*")]
+
+
+def test_a_script_never_reads_too_few_of_the_workers_logs(tmp_path):
+    start = 'import shutil; shutil.rmtree("out", ignore_errors=True); os.mkdir("out")'
+    text, folder = interrupted(start, 'append(f"out/{os.getpid()}.log", i)', tmp_path)
+    text += 'logs = [*pathlib.Path("out").iterdir()]; print("listed")\n'
+    text += "print(len({line for each in logs for line in open(each)}))"
+    again = run(text, folder)
+    assert again.stdout == "True\nlisted\n" and "InputChanged: your script reads" in again.stderr
+    assert run(text, folder).stdout == "False\nlisted\n96\n"
+
+
+@pytest.mark.parametrize("is_cleared_first", [True, False])
+def test_a_folder_is_not_renamed_without_the_outputs_that_an_earlier_run_moved(tmp_path, is_cleared_first):
+    clear = 'os.system("rm -rf kept; mkdir -p out")\n'
+    text = APPENDING.replace("START", clear if is_cleared_first else 'os.makedirs("out", exist_ok=True)')
+    text = text.replace("ADD", 'pathlib.Path(f"out/{i}").write_text("1")')
+    text += clear + 'if not os.path.exists("kept"): os.rename("out", "kept")'
+    assert run(text, tmp_path).returncode == 0
+    assert is_cleared_first or "InputChanged: your script reads" in run(text, tmp_path).stderr
+    assert run(text, tmp_path).returncode == 0
+    assert len([*tmp_path.glob("kept/*")]) == 96
+
+
+def test_a_work_file_that_an_item_has_left_half_written_drops_no_saves(tmp_path):
+    add = 'pathlib.Path("work").write_text(str(i)); 1 // (i != 95 or not os.path.exists("../broken")); '
+    again = run(*interrupted("", add + 'append("work", "ok")', tmp_path))
+    assert again.stdout == "True\n", again.stderr
+
+
+@pytest.mark.parametrize("is_scratch", [True, False])
+def test_a_cleared_file_that_stays_open_is_written_again_unless_tempfile_named_it(tmp_path, is_scratch):
+    start = 'import shutil, tempfile; shutil.rmtree("out", ignore_errors=True); os.mkdir("out")\n'
+    opens = 'tempfile.mkstemp(dir="out")[0]' if is_scratch else 'os.open(f"out/{os.getpid()}", os.O_RDWR | os.O_CREAT)'
+    again = run(*interrupted(f"{start}own = functools.cache(lambda: {opens})", 'os.pwrite(own(), b"1", i)', tmp_path))
+    assert again.stdout == f"{is_scratch}\n", again.stderr

@@ -298,7 +298,7 @@ def _is_same(how: str, then: set[str], now: set[str]) -> bool:
     if how == MADE:
         return now - {MISSING, OUT_OF_REACH} <= then
     if how == OUTPUTS_LINK:  # It may lead to each node's own disk.
-        return not then.isdisjoint(now)
+        return not then.isdisjoint(now) or now == {MISSING}
     return then == now or (how != "variable" and then == now - {MISSING, OUT_OF_REACH})
 
 

@@ -7,7 +7,7 @@ import os
 import re
 import sys
 from collections import defaultdict, deque
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -17,8 +17,9 @@ from treefold._checkpoint.script import script
 from treefold._errors import InputChanged
 from treefold._evidence import LEFT, MISSING, state_of
 from treefold._file_stamps import with_any_ctime
-from treefold._own_writes import entry_at
+from treefold._own_writes import entry_at, is_a_log
 from treefold._python.frames import callers, glob_under_way
+from treefold._python.places import Place, running_places
 
 READ, REPLACED, REMOVED = "read", "replaced", "removed"
 """The first is by the script, and the others also by a later call."""
@@ -26,6 +27,10 @@ USED = "used"
 """A later call has read it."""
 LISTED = "listed"
 """The script has found it in its folder."""
+MOVED = "moved"
+"""With its folder, by a rename that a later run leaves out. Written again, it would join a later round's files."""
+MOVED_TO = "moved to"
+"""With the new name of that folder."""
 LOST = "lost"
 """It was gone before its call had finished, so the script's own clearing up is not the reason."""
 CUT = "cut"
@@ -36,6 +41,8 @@ _TAKEN_BACK, _MOST_LISTINGS = -1, 8
 _LISTINGS, _FOLDERS_REMOVALS = ("os.listdir", "os.scandir"), ("os.rmdir", "shutil.rmtree")
 _EVENTS = frozenset(("open", "os.remove", "os.rename", *_LISTINGS, *_FOLDERS_REMOVALS))
 _LIST_FOR_OTHERS, _LIST_MODULES = re.compile(r"(glob|os|pathlib)\b"), re.compile(r"treefold\b|(_frozen_)?importlib")
+_REMOVAL, _LINES_TO_A_REMOVAL = re.compile(r"remove|unlink|\brm\b"), 5
+_IF_MISSING = re.compile(r"\s*if not .*(exists|is_?dir)\(.*\) *:")
 
 
 class Fates:
@@ -45,7 +52,7 @@ class Fates:
         self.entries: set[Path] = set()
         """The one that it has resumed from, and the one in which it has saved."""
         self.known: dict[tuple[str, str], int] = {}
-        """By fate and path. The number of a removal is how many calls had begun since this one."""
+        """By fate and path. The number of a removal or a move is how many calls had begun since this one."""
         self.call = script.calls
 
     def load(self, entry: Path) -> None:
@@ -75,6 +82,13 @@ class Fates:
         """Whether it would be missed."""
         return self.is_listed(path) or ((USED, path) in self.known and self.is_final(path))
 
+    def will_be_moved_again(self) -> bool:
+        return any(fate == MOVED_TO and not os.path.exists(path) for fate, path in self.known)
+
+    def is_missed_by_a_move(self, path: str) -> bool:
+        """If it is gone, and its folder is renamed now."""
+        return (LOST, path) in self.known or self.known.get((MOVED, path)) == self.age
+
     def was_removed_by_now(self, path: str) -> bool:
         """In the earlier run, before the call that is now the latest."""
         return self.call + self.known.get((REMOVED, path), script.calls) < script.calls
@@ -94,7 +108,7 @@ class Outdated(NamedTuple):
     """Its states as the call resumed. Once it has others, this run has written it."""
     fates: Fates
     is_cut: bool = False
-    """Items add to it, and it has lost what the saved ones added. No further write makes that good."""
+    """It has lost what the saved items added, or a listing that found it lacked their files. No write mends that."""
 
     def is_wrong_as(self, state: str) -> bool:
         return self.is_cut or version(state) in self.found
@@ -105,9 +119,12 @@ class Outdated(NamedTuple):
 
 class _Listing(NamedTuple):
     calls: int
-    paths: Container[str]
+    paths: dict[str, Output]
     new: dict[str, Output]
     """Those that it was the first to find."""
+    places: list[Place]
+    doubted: set[str]
+    """Those that must not be read, since it lacks others."""
 
 
 def version(state: str) -> str:
@@ -135,7 +152,7 @@ def _add(fate: str, outputs: Mapping[str, Output | None], number: int = 0) -> No
         if output:
             paths[output.fates].append(path)
     for fates, its_paths in paths.items():
-        fates.add(fate, its_paths, fates.age if fate == REMOVED else number)
+        fates.add(fate, its_paths, fates.age if fate in (REMOVED, MOVED) else number)
 
 
 def skip_nothing_next_time() -> None:
@@ -171,7 +188,7 @@ def _note_an_event(
                 _take_back_the_listing_of(entry_at(*arguments))
             _note_a_removal(entry_at(*arguments))
         elif event == "os.rename":
-            _note_reads(_moved_with(entry_at(arguments[0], arguments[2])))
+            _note_reads(_moved_with(entry_at(arguments[0], arguments[2]), entry_at(arguments[1], arguments[3])))
             end([entry_at(arguments[1], arguments[3])], REPLACED)
         elif event in _LISTINGS:
             _note_a_listing(os.path.realpath(os.fsdecode(arguments[0] or ".")))
@@ -188,9 +205,21 @@ def _beneath(folder: str) -> dict[str, Output]:
     return {path: output for paths in groups for path in paths.copy() if (output := script.outputs.get(path))}
 
 
-def _moved_with(source: str) -> list[str]:
+def _moved_with(source: str, target: str) -> list[str]:
     beneath = {} if os.path.isfile(source) else _beneath(source)
-    return [source, *(it for it, each in beneath.items() if os.path.lexists(it) or (LOST, it) in each.fates.known)]
+    moved = {it: each for it, each in beneath.items() if os.path.lexists(it) or each.fates.is_missed_by_a_move(it)}
+    if moved and _is_done_only_once([each for each in _scripts_places() if each.module != "shutil"]):
+        for fates in {each.fates for each in moved.values()}:
+            fates.add(MOVED_TO, [target], 0)
+        _add(MOVED, moved)
+        return [source, *(path for path in moved if path in script.outdated)]
+    return [source, *moved]
+
+
+def _is_done_only_once(places: list[Place]) -> bool:
+    """Directly under `if not os.path.exists(...)`. No event tells of that look."""
+    above, line = places[0].lines_at(range(-1, 1)) if places else ("", "")
+    return bool(_IF_MISSING.fullmatch(above) or _IF_MISSING.match(line))
 
 
 def _note_a_removal(path: str) -> None:
@@ -208,22 +237,46 @@ def _put_back(folder: str) -> None:
 
 
 def _note_a_listing(folder: str) -> None:
-    modules = (module for module, _ in callers() if module != __name__ and not _LIST_FOR_OTHERS.match(module))
-    if not (paths := script.outputs_in.get(folder)) or _LIST_MODULES.match(next(modules, "")):
+    if not (paths := script.outputs_in.get(folder)):
+        return
+    if (places := _scripts_places()) and _LIST_MODULES.match(places[0].module):
         return
     paths -= {path for path in paths.copy() if path not in script.outputs}
     matches = glob_under_way()
     wanted = {it: each for it in paths.copy() if matches(os.path.basename(it)) and (each := script.outputs.get(it))}
     gone = {path: each for path, each in wanted.items() if not os.path.lexists(path)}
-    if lost := {path: each for path, each in gone.items() if (LOST, path) in each.fates.known}:
-        _add(READ, lost)
-        raise refusal("your script", min(lost))
+    lost = {path: each for path, each in gone.items() if (LOST, path) in each.fates.known}
+    if (missed := {it: lost[it] for it in lost if not is_a_log(it)}) and not _names_a_removal(places):
+        _add(READ, missed)
+        raise refusal("your script", min(missed))
+    doubted = _doubt_the_others(lost, wanted)
     # An earlier run may have cleared up at this point, and left this one nothing to remove.
     if not any(each.fates.known.get((REMOVED, path)) == each.fates.age for path, each in gone.items()):
         new = {path: each for path, each in wanted.items() if path not in gone and not each.fates.is_listed(path)}
         _add(LISTED, new)
         listings = script.listings.setdefault(folder, deque(maxlen=_MOST_LISTINGS))
-        listings.appendleft(_Listing(script.calls, wanted.keys(), new))
+        if listings and (listings[0].calls, listings[0].places) == (script.calls, places):  # `**` scans it twice.
+            first = listings.popleft()
+            wanted, new, doubted = first.paths | wanted, first.new | new, first.doubted | doubted
+        listings.appendleft(_Listing(script.calls, wanted, new, places, doubted))
+
+
+def _scripts_places() -> list[Place]:
+    return [each for each in running_places() if each.module != __name__ and not _LIST_FOR_OTHERS.match(each.module)]
+
+
+def _names_a_removal(places: list[Place]) -> bool:
+    """Nothing else tells beforehand that a listing may be for clearing up."""
+    return bool(places) and any(map(_REMOVAL.search, places[0].lines_at(range(_LINES_TO_A_REMOVAL))))
+
+
+def _doubt_the_others(lost: dict[str, Output], listed: dict[str, Output]) -> set[str]:
+    """A listing that lacks some of a call's logs, or of its other outputs, does harm once the rest are read."""
+    kinds = {(each.fates, is_a_log(path)) for path, each in lost.items()}
+    others = {it for it, each in listed.items() if kinds and (each.fates, is_a_log(it)) in kinds}
+    doubted = others - script.outdated.keys()
+    script.outdated |= {it: Outdated(listed[it].left, set(), listed[it].fates, is_cut=True) for it in doubted}
+    return doubted
 
 
 def _take_back_the_listing_of(path: str) -> None:
@@ -232,6 +285,8 @@ def _take_back_the_listing_of(path: str) -> None:
     if last and last.calls == script.calls:
         _add(LISTED, last.new.copy(), _TAKEN_BACK)
         last.new.clear()
+        while last.doubted:
+            script.outdated.pop(last.doubted.pop(), None)
 
 
 def _note_reads(paths: list[str]) -> None:

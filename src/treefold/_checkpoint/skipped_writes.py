@@ -13,7 +13,7 @@ from pathlib import Path
 
 from treefold._checkpoint import outputs
 from treefold._checkpoint.contents import StatesOnNodes
-from treefold._checkpoint.outputs import CUT, LOST, READ, REFUSED, REPLACED, Fates, Outdated, Output, version
+from treefold._checkpoint.outputs import CUT, LOST, MOVED, READ, REFUSED, REPLACED, Fates, Outdated, Output, version
 from treefold._checkpoint.script import script
 from treefold._evidence import (
     APPENDED,
@@ -36,6 +36,7 @@ from treefold._own_writes import has_changed, is_a_log
 _States = dict[str, set[str]]
 """By real path."""
 _LOCK = re.compile(r"[./_-]lock(file)?$", re.IGNORECASE)
+_OF_TEMPFILE = re.compile(r"/tmp[a-z0-9_]{8}(\.[^/]*)?$")
 _KEEP_THE_ROWS = "To resume, start that file only if it is missing, or if it is a log, end its name with .log"
 
 
@@ -83,7 +84,7 @@ class SkippedWrites:
         if changed and fates.known.get((REFUSED, "")):
             fates.add(REFUSED, [""], 0)
             script.skips_no_writes = True
-        needed = []
+        needed = [path for path in changed if (MOVED, path) in fates.known] if fates.will_be_moved_again() else []
         for path, now in changed.items():
             is_lost = now == {MISSING} and fates.is_used(path)
             is_a_status = APPENDED not in left[path] and now != {MISSING}
@@ -124,7 +125,8 @@ class SkippedWrites:
                 self._outdated[path] = Outdated(left[path], now, self._fates)
         if not is_finished:
             gone = (path for path, each in self._outdated.items() if each.found == {MISSING})
-            self._fates.add(LOST, (path for path in gone if not is_a_log(path)), 0)
+            cleared = (path for path in left if SPECIAL in left[path] and _is_cleared_scratch(path))
+            self._fates.add(LOST, [*gone, *cleared], 0)
         self._wrote([*uses, *own])
         return own
 
@@ -202,12 +204,16 @@ def _first_overwritten_of_the_open(left: _States, fates: Fates, saved_at: float)
     """Nobody knows what the saved items have left in a file that stayed open, only what has become of it."""
     for path in (it for it in left if SPECIAL in left[it] and not (is_a_log(it) or _LOCK.search(it))):
         if fates.is_final(path):
-            is_needed = APPENDED not in left[path] and has_changed(path, saved_at)
+            is_needed = APPENDED not in left[path] and has_changed(path, saved_at) and not _is_cleared_scratch(path)
         else:
             is_needed = (READ, path) in fates.known
         if is_needed or (CUT, path) in fates.known:
             return path
     return ""
+
+
+def _is_cleared_scratch(path: str) -> bool:
+    return bool(_OF_TEMPFILE.search(path)) and has_changed(path) and not os.path.lexists(path)
 
 
 def _left_by(uses: Iterable[Use]) -> _States:
@@ -234,10 +240,10 @@ def _is_shorter(left: set[str], now: set[str]) -> bool:
 
 
 def _has_only_grown(left: set[str]) -> bool:
-    """Unlike a work file, which each item empties and then adds to."""
+    """Unlike a work file, which each item empties and then adds to. A task can see another's write half done."""
     by_time = sorted((int(state.split()[1]), size_in(state)) for state in filter(is_of_a_file, left))
     sizes = [size for _, size in by_time]
-    return sizes == sorted(sizes) and sizes[0] < sizes[-1]
+    return sizes == sorted(sizes) and len({*sizes}) > max(1, 0.75 * len(sizes))
 
 
 def _is_shared(left: set[str]) -> bool:

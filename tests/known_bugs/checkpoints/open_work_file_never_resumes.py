@@ -1,0 +1,17 @@
+"""Workers keep a work file open in a folder that the script clears. --control leaves its name to `tempfile`."""
+
+import _saving as runs
+
+BODY = f"""
+    import shutil, tempfile
+    shutil.rmtree("tmp", ignore_errors=True)
+    os.mkdir("tmp")
+    own = functools.cache(lambda: tempfile.mkstemp(dir="tmp", prefix=None if {runs.CONTROL} else "work")[0])
+    fn = lambda item: os.pwrite(own(), b"1", 0)
+"""
+with runs.folder() as place:
+    runs.program(place, BODY)
+    killed, again = runs.run(place, "killed"), runs.run(place, "whole")
+assert killed.saved and again.value, (killed, again)
+text = f"{killed.saved} items were saved and {again.resumed} resumed"
+runs.verdict([text] * (again.resumed < killed.saved), text)
