@@ -23,11 +23,11 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. The tracer does not stop at `utimensat`, and a file that is written or gone, or whose folder has moved too, cannot be compared as the task ends. Of a touched file it keeps only a checksum of the first MiB. | [Plain `touch` and `mv` are mended](bugs/touched-stale-file-passed-for-the-jobs.md), [before or after the read](bugs/moved-stale-input-was-used.md). For the rest the tracer would have to stop at more calls, and digest each old file before a rename. |
 | `renamed_folder_refuses_an_equal_copy` | The caller is asked for a file by the name that the program used, which only the node has. | Translate the name through the task's renames and links. Not tried. To skip such files would use a stale one. |
-| `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
+| `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, [scripts that change their path](bugs/childs-own-path-was-ignored.md), shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
 | `op_changes_what_it_compares` | An object that `op` changes has to be a copy. It is [refused](bugs/op-changed-its-own-key.md) only as a key of a set or dict that `op` names. | None for a list, an attribute or `is`. An `op` that names the list of all shots, or a model that holds them, need not look one up. |
 | `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Tried: paths of any length through lists, tuples and dicts. That mended the script, but any `is` in the job's code sets off the search, and each item that is found adds to every page. With 500,000 captured tuples, a right job on 100 other items went from 0.3 s to 3.8 s, and one on those tuples from 41 s to 156 s, so it was taken out. Each page would have to name its own paths. |
-| `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | [Mended where the iterator's code names the array that it overwrites](bugs/late-overwrite-of-a-large-array.md). Reading 8 MB after each of 2,000 items took a job from 1.4 s to 5.7 s, so it is not done for arrays that are only handed to a helper. Read-only flags miss older views, and protected pages would fail a `readinto`. |
+| `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | [Mended where a generator's `for` loop names the array that it overwrites](bugs/late-overwrite-of-a-large-array.md). Reading 8 MB after each of 2,000 items took a job from 1.4 s to 5.7 s, so it is not done for arrays that are only handed to a helper. Read-only flags miss older views, and protected pages would fail a `readinto`. |
 | `list_that_two_librarys_objects_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md) and [`UserDict`](bugs/list-in-two-user-dicts-was-changed.md). To open all would take a library's own cache for a write. |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
 | `kernels_that_call_each_other_see_a_later_array` | A [cycle is compiled again](bugs/kernels-that-call-each-other-were-stale.md) only if no kernel in it has a closure. A stencil's versions are not listed. | Cycles with several versions are now covered. Give the copies cells of their own. |
@@ -42,7 +42,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. It [travels](bugs/type-passed-over-a-large-global.md) only if that function names its class, and not after `submit`. | To send it for any `type` would slow a job that lists its numeric settings. |
 | `import_begins_in_another_folder` | Nothing records the folder in which the caller's import began. Only [a `chdir` into the present folder](bugs/import-failed-on-its-link-or-folder.md) is skipped. | Note it in the caller's audit hook, for modules that are imported after treefold. Not tried. |
 | `late_import_registers_twice` | The job's globals [stay in place for other threads](bugs/late-import-gave-threads-the-imports-globals.md), so the import meets the caller's registry. | None. Nothing shows that an idle thread will stay so, and to take the globals out gave wrong answers. |
-| `own_handler_keeps_records_from_the_caller` | `dictConfig` removes the forwarder, and [with it back](bugs/console-config-kept-records-from-the-caller.md) such a handler would run twice. | Leave the handler to the caller, as beside a rotating file. Weighed, not built: one that feeds loguru or a tracer would lose the item's context. |
+| `own_handler_keeps_records_from_the_caller` | `dictConfig` removes the forwarder, and [with it back](bugs/console-config-kept-records-from-the-caller.md) such a handler would run twice. | To leave the handler to the caller [lost rows](bugs/own-handler-lost-its-rows.md). Name it in the record, as beside a rotating file. Not tried. |
 | `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
 | `cache_fill_draws_in_a_thread` | Only the task's own thread [sets the item's seed aside](bugs/cache-fill-moved-a-seeded-items-draws.md) for a fill. [numba's generators](bugs/cache-fill-drew-in-a-kernel.md) are covered there too. | None. The generator is one for all threads, so the item's own draws during the fill look the same. |
 | `entry_that_no_item_shares_is_refused` | A worker sees fills and not hits, so it cannot tell `f"shot{i}"` from `i % 3`, nor know that a list has no item twice. | Weighed, not built: the caller could compare workers' keys, and a worker count its hits. [To allow them all](bugs/seeded-items-cache-was-refused.md) gives wrong answers. |
@@ -57,7 +57,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `drain_beside_another_kind_loses_work` | `Kinds` takes a leaving node for gone, so the job [changes its kind at once](bugs/restart-beside-another-kind-failed-the-job.md). | Give it a minute to find an heir of its kind. To wait for ever would hang a job that the other kind can finish. Not tried. |
 | `second_restart_leaves_a_sick_nodes_error` | A node that kept restarting is set aside for a minute, and is [recalled only before a stand-in](bugs/second-restart-let-a-sick-node-replace-good-items.md). | Recall it in `_recall_the_unasked`, with a bound for an item that kills its nodes. Not tried. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
-| `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | [`setdefault`](bugs/default-followed-one-workers-first-item.md) and [a block that stores a local variable](bugs/guarded-local-followed-the-first-item.md) are mended. For a computed value, comparing the locals would refuse a right `str(i // 100)`. |
+| `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | None. [`setdefault` is mended](bugs/default-followed-one-workers-first-item.md), and two other cures were weighed there. Tried: read the local variable that the block stores. That mended the script, but [kept all locals alive](bugs/guarded-store-froze-the-locals.md), and was taken out. |
 | `rows_in_a_log_are_lost` | A [log is spared](bugs/table-lost-the-saved-items-rows.md), or a requeued job that empties it would never finish. | Keep a copy of it in the checkpoint. Weighed, not built: logs can be large or on the nodes, and the script may hold the file open. |
 | `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
 | `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |

@@ -3,6 +3,7 @@
 from program_tables import table
 
 import treefold
+from treefold._python.mentions import overwritten_in
 
 STATIONS = """
 class Station:
@@ -365,3 +366,17 @@ def test_only_what_has_changed_is_restored(check, program):
 @table(REFUSED)
 def test_what_no_copy_can_restore_is_refused(check, program):
     check.refused(program, treefold.InputChanged)
+
+
+def test_an_array_that_is_filled_before_the_first_item_is_not_read_for_each():
+    model, gains = bytearray(8), bytearray(8)
+
+    def read(file):
+        with file:
+            for _ in range(2):
+                file.readinto(model)
+        for i in range(8):
+            file.readinto(gains)
+            yield i
+
+    assert overwritten_in(read.__code__) == {"gains"}

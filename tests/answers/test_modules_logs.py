@@ -98,6 +98,9 @@ PROGRAMS = {f"loguru {name}": PROGRAM.format(set_up=LOGURU.format(sink), finish=
     ),
     "own handler": PROGRAM.format(set_up=OWN_HANDLER.format(["own"]), finish=""),
     "own handler beside a file": PROGRAM.format(set_up=OWN_HANDLER.format(["own", "file"]), finish=""),
+    "own handler that reads the record": PROGRAM.format(set_up=OWN_HANDLER.format(["own", "file"]), finish="")
+    .replace('(f"shot{i};")', '("shot%d;", i)')
+    .replace("record.getMessage()", "(record.msg % record.args if record.args or 'shot' not in record.msg else '')"),
     "console, and the script's file": PROGRAM.format(set_up=CONSOLE, finish="")
     + "survey.logging.root.addHandler(survey.logging.FileHandler('shots.log'))",
     "another order of imports": PROGRAM.format(set_up=EARLIER_LOGGER, finish="").replace(

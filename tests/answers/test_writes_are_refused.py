@@ -336,18 +336,15 @@ def test_the_defaults_of_one_workers_items_are_compared(clusters, default, follo
         assert len(run(costs=[1] * 11 + [100])) == 1
 
 
-@pytest.mark.parametrize(("default", "follows_the_item"), DEFAULTS.values(), ids=DEFAULTS)
-def test_a_default_that_an_if_stores_is_compared_too(clusters, default, follows_the_item):
+def test_a_guarded_store_leaves_the_locals_alone(clusters):
     def fn(i):
-        shot = default(i)
-        if "SHOT" not in os.environ:
-            os.environ["SHOT"] = str(shot)
-        return {os.environ["SHOT"]}
+        arguments = locals()
+        threads = "1"
+        if "SOLVER_THREADS" not in os.environ:
+            os.environ["SOLVER_THREADS"] = threads
+        return {*arguments}
 
-    run = functools.partial(clusters(LAYOUTS[0]).map_reduce, fn, operator.or_, range(12))
-    assert run(costs=[100] + [1] * 11) == {default(0)} or not follows_the_item
-    with pytest.raises(treefold.ImpureFunction, match="`SHOT`") if follows_the_item else contextlib.nullcontext():
-        assert len(run(costs=[1] * 11 + [100])) == 1
+    assert clusters(LAYOUTS[0]).map_reduce(fn, operator.or_, range(8)) == {"i"}
 
 
 def test_a_default_may_change_once_workers_have_agreed_with_item_0(tmp_path):

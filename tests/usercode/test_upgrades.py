@@ -331,7 +331,7 @@ def test_a_library_in_use_is_found_after_its_folder_has_left_the_path(start_node
 
 
 @pytest.mark.filterwarnings("ignore:.*sat the job out")
-@pytest.mark.parametrize("how", ["-c", "-m", "script", "in a block"])
+@pytest.mark.parametrize("how", ["-c", "-m", "script", "in a block", "its own path"])
 def test_what_only_a_child_python_imports_has_one_build(start_node, tmp_path, how):
     for version in 1, 2:
         install_files(tmp_path / str(version), "wavelib", version, {"wavelib.py": f"print({version})"})
@@ -343,6 +343,7 @@ def test_what_only_a_child_python_imports_has_one_build(start_node, tmp_path, ho
         "-m": ["-m", "wavelib"],
         "script": ["-u", str(script)],
         "in a block": ["-c", "if print(0): import wavelib"],
+        "its own path": ["-c", f"import sys; sys.path.insert(0, {str(tmp_path / '1')!r}); import wavelib"],
     }[how]
     command = " ;".join([sys.executable, *words])  # A string that is only its name would be compared anyway.
 
@@ -354,4 +355,4 @@ def test_what_only_a_child_python_imports_has_one_build(start_node, tmp_path, ho
 
     with treefold.Cluster(addresses, min_nodes=2) as cluster:
         found = cluster.map_reduce(fn, lambda a, b: {k: a.get(k, set()) | b.get(k, set()) for k in a | b}, range(2))
-    assert [len(workers) for workers in found.values()] == [2 if how == "in a block" else 1]
+    assert [len(workers) for workers in found.values()] == [2 if how in ("in a block", "its own path") else 1]

@@ -2,9 +2,6 @@
 
 import dis
 import functools
-import itertools
-import numbers
-import os
 import sys
 import traceback
 import types
@@ -43,21 +40,6 @@ class Asker(NamedTuple):
         rest = [argument for _, argument in body[len(value) : -1]]
         is_the_variable = rest in (["os", "environ", name], ["environ", name])
         return is_the_variable and body[: len(value)] == value and body[-1][0] == write
-
-    def default_in_its_block(self) -> str | None:
-        """What `if name not in environ: environ[name] = str(local)` would set now. It is a `setdefault` spelled out."""
-        _, test, body, _, is_for_truth = _if_at(self.code, self.step)
-        first = itertools.takewhile(lambda each: each[0] != "STORE_SUBSCR", body)
-        steps = [(step.removesuffix("_BORROW").removesuffix("_CHECK"), argument) for step, argument in first]
-        if steps[:1] == [("LOAD_GLOBAL", "str")] and steps[2:3] == [("CALL", 1)]:
-            steps = [steps[1], *steps[3:]]
-        if not (is_for_truth and test == (("CONTAINS_OP", 1),) and steps and steps[0][0] == "LOAD_FAST"):
-            return None
-        if [argument for _, argument in steps[1:-1]] != ["os", "environ"]:
-            return None
-        frame = next(frame for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_code is self.code)
-        value = frame.f_locals.get(str(steps[0][1]))
-        return str(value) if isinstance(value, str | numbers.Real | os.PathLike) else None
 
     def is_in_its_block(self) -> bool:
         """Whether this thread now runs the block of the `if` whose test it was at."""

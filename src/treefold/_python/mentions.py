@@ -5,6 +5,7 @@ import dis
 import functools
 import importlib.util
 import itertools
+import math
 import re
 import types
 from collections.abc import Iterator
@@ -88,11 +89,15 @@ def arguments_of(code: types.CodeType, name: str) -> Iterator[dis.Instruction]:
 
 @functools.lru_cache(maxsize=1024)
 def overwritten_in(code: types.CodeType) -> frozenset[str]:
-    """The globals and outer variables that it hands to a call which overwrites an array, as in `a.fill(0)`."""
+    """The globals and outer variables that a generator overwrites between items, with a call such as `a.fill(0)`."""
     found = set[str]().union(*map(overwritten_in, nested_code(code)))
     steps = [each for each in dis.get_instructions(code) if each.opname not in ("EXTENDED_ARG", "PUSH_NULL")]
+    yields = [each for each in steps if each.opname == "YIELD_VALUE"]
+    loops = [each for each in steps if each.opname == "FOR_ITER"]
+    around = [loop for loop in loops if any(loop.offset < each.offset < loop.argval for each in yields)]
+    first_line = min(map(_line_of, yields + around), default=math.inf)  # What lies above runs before any item.
     for before, step, after in zip(steps, steps[1:], steps[2:], strict=False):
-        if step.opname in ("LOAD_GLOBAL", "LOAD_DEREF"):
+        if step.opname in ("LOAD_GLOBAL", "LOAD_DEREF") and _line_of(step) >= first_line:
             is_the_owner = after.opname in ("LOAD_ATTR", "LOAD_METHOD") and after.argval == "fill"
             is_called = before.opcode in dis.hasname and before.argval in _OVERWRITE_THE_FIRST
             keywords = code.co_consts[after.arg or 0] if after.opname in ("KW_NAMES", "LOAD_CONST") else ()
@@ -100,6 +105,10 @@ def overwritten_in(code: types.CodeType) -> frozenset[str]:
             if is_the_owner or is_the_output or (is_called and after.opname not in ("LOAD_ATTR", "LOAD_METHOD")):
                 found.add(step.argval)
     return frozenset(found)
+
+
+def _line_of(step: dis.Instruction) -> int:
+    return (step.positions and step.positions.lineno) or 0
 
 
 def effects_of(function: Any) -> tuple[bool, list[Any]]:

@@ -103,8 +103,11 @@ def _handle_record(fields: dict[str, Any], origin: str, suffix: str) -> None:
         if not written_to:
             logger.handle(record)
         elif logger.filter(record):
+            kept = [*written_to]
             for name, handler in _handlers_of(record):
-                if _target_of(name, handler) not in written_to:
+                if (known_as := _name_of(name, handler)) in kept:
+                    kept.remove(known_as)  # The script may have added another of its kind.
+                elif _target_of(name, handler) not in written_to:
                     handler.handle(record)
 
 
@@ -126,6 +129,11 @@ def _target_of(logger: str, handler: logging.Handler) -> str | None:
     return None
 
 
+def _name_of(logger: str, handler: logging.Handler) -> str:
+    """The same text in any process that has imported the module which set it up."""
+    return f"{logger}:{type(handler).__qualname__}:{handler.get_name()}"
+
+
 def _prints(handler: logging.Handler) -> bool:
     return getattr(handler, "stream", handler) in (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__)
 
@@ -140,7 +148,8 @@ class _Forwarder(logging.Handler):
             fields = {name: _plain(value) for name, value in vars(record).items()}
             fields.update(msg=record.getMessage(), args=None, exc_info=None)
             del fields["relativeCreated"]  # it counts from the start of this process, not the caller's
-            fields[_WRITTEN_TO] = [*filter(None, (_target_of(*each) for each in _handlers_of(record)))]
+            kept = [_name_of(name, each) for name, each in _handlers_of(record) if id(each) in _kept]
+            fields[_WRITTEN_TO] = [*filter(None, (_target_of(*each) for each in _handlers_of(record))), *kept]
             if _left_to_the_caller:
                 fields[_CONTEXT] = log_contexts.capture()
             if record.exc_info:
@@ -156,6 +165,8 @@ _left_to_the_caller: set[logging.Logger] = set()
 """Those from which it has dropped a handler."""
 _put_back: set[logging.Logger] = set()
 """Those that it has given the forwarder after an import."""
+_kept: dict[int, logging.Handler] = {}
+"""By id, the imports' handlers under those that are no file or console. They need the record as it was made."""
 
 
 def _plain(value: object) -> object:
@@ -207,7 +218,10 @@ def leave_files_to_the_caller(before: list[tuple[logging.Logger, logging.Handler
         _put_back.update(top for top in map(_top_of, _left_to_the_caller.copy()) if forwarder not in top.handlers)
         for logger, handler in added:
             if _top_of(logger) in _put_back and _would_run_twice(logger, handler):
-                logger.removeHandler(handler)
+                if type(handler) is getattr(sys.modules.get("logging.handlers"), "MemoryHandler", None):
+                    logger.removeHandler(handler)  # What it holds would be lost with the worker.
+                else:
+                    _kept[id(handler)] = handler
         was_removed = forwarder not in logging.root.handlers and (not before or (logging.root, forwarder) in before)
         others = (each for each in all_handlers() if _top_of(each[0]) is logging.root)
         if was_removed and not any(_would_run_twice(*each) for each in others):

@@ -4,6 +4,7 @@ import ast
 import contextlib
 import functools
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -12,6 +13,9 @@ from pathlib import Path
 from typing import Any
 
 from treefold._pack.packages import top_of
+
+_MAY_CHANGE_ITS_PATH = re.compile(rb"\bsys\.path\b|\bfrom sys import .*\bpath\b|\b(import .*|from )\bsite\b")
+"""Such a script may import another copy than the worker sees."""
 
 _commands: set[tuple[str, ...]] = set()
 """Since the last look: the folder that each searches first, and "-c", "-m" or "" with its argument."""
@@ -63,8 +67,11 @@ def _imports_of(folder: str, option: str, argument: str) -> set[str]:
     """Only those at the top level, since one in a block may never run."""
     names = [argument] if option == "-m" else []
     if not names:
+        text = os.fsencode(argument) if option else Path(argument).read_bytes()
+        if _MAY_CHANGE_ITS_PATH.search(text):
+            return set()
         with warnings.catch_warnings(action="ignore"):
-            statements = ast.parse(argument if option else Path(argument).read_bytes()).body
+            statements = ast.parse(text).body
         names += (alias.name for each in statements if isinstance(each, ast.Import) for alias in each.names)
         names += (each.module or "" for each in statements if isinstance(each, ast.ImportFrom) and not each.level)
     tops = {*map(top_of, names)} - sys.stdlib_module_names

@@ -105,8 +105,6 @@ class LeftVariables:
                     self._looks[name] = user
                 if user.called == "setdefault" and self._is_in_an_item:
                     self._note_default(name, user, default_under_way())
-                elif user.called == "__contains__" and self._is_in_an_item and (default := user.default_in_its_block()):
-                    self._note_default(name, user, default)
 
     def _note_default(self, name: str, user: Asker, default: object) -> None:
         """A later item shows what it would have set, with no other worker and nothing taken back."""

@@ -1,4 +1,4 @@
-"""A guarded block computes a value from its item, on one worker that does not begin with 0. --control: no costs."""
+"""A guarded block takes a value from its item, on one worker that does not begin with 0. --control: no costs."""
 
 import operator
 import os
@@ -9,7 +9,7 @@ import treefold
 
 def fn(i):
     if "SHOT" not in os.environ:
-        os.environ["SHOT"] = str(i + 1)
+        os.environ["SHOT"] = str(i)
     return [os.environ["SHOT"]]
 
 
@@ -19,4 +19,4 @@ with treefold.Cluster.local(nodes=1, workers=1) as c:
     except treefold.ImpureFunction:
         sys.exit(print("refused"))
 print(got)
-sys.exit(got != ["1"] * 12)
+sys.exit(got != ["0"] * 12)
