@@ -57,6 +57,7 @@ def test_rare_seeds_with_departures_keep_every_promise(offset):
         2589,
         4176,
         5007,
+        13088,
         18436,
         23606,
         29302,

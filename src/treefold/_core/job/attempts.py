@@ -101,6 +101,11 @@ class Attempts:
     def _is_searching(self) -> bool:
         return self._replaces and not self._sound
 
+    @property
+    def _keeps_ranges(self) -> bool:
+        """Only a verdict on an item in the table ends the search, so that must hold one."""
+        return self._is_searching and bool(self._items)
+
     def has_failed_on(self, member: Member, items: Span) -> bool:
         return member in self._records and any(
             items[0] <= span[0] < items[1] and work.tries_on(member) for span, work in self._items.items()
@@ -143,7 +148,7 @@ class Attempts:
         attempt.first = self._first
         attempt.spell = record.recent[0].spell if record.recent else failure.serial
         record.failures, record.last_serial = record.failures + 1, max(record.last_serial, failure.serial)
-        if self._is_searching and record.is_held and failure.work == "item" and attempt.is_first and not stalled_s:
+        if self._keeps_ranges and record.is_held and failure.work == "item" and attempt.is_first and not stalled_s:
             self._search.note_failure(member, span)
             return
         if not self._retries and failure.kind != "stalled" and not (self._replaces and failure.work != "merge"):
@@ -191,8 +196,8 @@ class Attempts:
         self._done = self._roster.done()
         sound = ranges.intersect(ranges.union(*(member.work.sound for member in members)), self._done)
         self._sound = ranges.subtract(sound, self._replaced) or self._sound_elsewhere
-        self._search.give_back(is_over=not self._is_searching)
         self._close_sound_items(now)
+        self._search.give_back(is_over=not self._keeps_ranges)
         self._judge_nodes(now)
         self._present, self._witnesses = [member for member in members if _is_present(member, now)], set()
         self._available = [member for member in self._present if not (member.is_failing or member.is_stuck)]
