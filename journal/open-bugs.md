@@ -29,6 +29,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Tried: paths of any length through lists, tuples and dicts. That mended the script, but any `is` in the job's code sets off the search, and each item that is found adds to every page. With 500,000 captured tuples, a right job on 100 other items went from 0.3 s to 3.8 s, and one on those tuples from 41 s to 156 s, so it was taken out. Each page would have to name its own paths. |
 | `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | [Mended where a generator's `for` loop names the array that it overwrites](bugs/late-overwrite-of-a-large-array.md). Reading 8 MB after each of 2,000 items took a job from 1.4 s to 5.7 s, so it is not done for arrays that are only handed to a helper. Read-only flags miss older views, and protected pages would fail a `readinto`. |
 | `list_that_two_librarys_objects_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md) and [`UserDict`](bugs/list-in-two-user-dicts-was-changed.md). To open all would take a library's own cache for a write. |
+| `datasets_subclass_shares_its_slices_attrs` | To read an empty slot, as pickle does, turns attrs of `None` into a dict. | [`Dataset` itself is mended](bugs/slices-of-a-dataset-shared-their-attrs.md), [in results too](bugs/chosen-dataset-shared-its-slices-attrs.md). Its reducer is found by name, and a subclass may pickle in its own way. Not tried. |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
 | `kernels_that_call_each_other_see_a_later_array` | A [cycle is compiled again](bugs/kernels-that-call-each-other-were-stale.md) only if no kernel in it has a closure. A stencil's versions are not listed. | Cycles with several versions are now covered. Give the copies cells of their own. |
 | `alias_inside_a_library_is_ignored` | An alias [counts](bugs/alias-inside-a-library-was-ignored.md) only if running code assigns it with `=`, and its name is another. | None. Libraries rebind their own functions on first use, so to compare them all would refuse right programs. |
@@ -42,6 +43,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. It [travels](bugs/type-passed-over-a-large-global.md) only if that function names its class, and not after `submit`. | To send it for any `type` would slow a job that lists its numeric settings. |
 | `import_begins_in_another_folder` | Nothing records the folder in which the caller's import began. Only [a `chdir` into the present folder](bugs/import-failed-on-its-link-or-folder.md) is skipped. | Note it in the caller's audit hook, for modules that are imported after treefold. Not tried. |
 | `late_import_registers_twice` | The job's globals [stay in place for other threads](bugs/late-import-gave-threads-the-imports-globals.md), so the import meets the caller's registry. | None. Nothing shows that an idle thread will stay so, and to take the globals out gave wrong answers. |
+| `late_import_fetches_a_first_use_global` | Beside another thread, an import [gets the caller's value](bugs/late-import-was-refused-for-a-first-use.md) of a global that is set on first use. A registry holds the class that is yet to be made, and a connection has no pickle. | Tried: fetch only flags. The import then sets the global among the job's, which is refused, and so would a plain lazy table be. Such an import needs globals of its own. |
 | `own_handler_keeps_records_from_the_caller` | `dictConfig` removes the forwarder, and [with it back](bugs/console-config-kept-records-from-the-caller.md) such a handler would run twice. | To leave the handler to the caller [lost rows](bugs/own-handler-lost-its-rows.md). Name it in the record, as beside a rotating file. Not tried. |
 | `quantity_changes_its_registry` | pint's own pickling drops the registry. | A reducer for inputs only, since results must come back to the application registry. |
 | `cache_fill_draws_in_a_thread` | Only the task's own thread [sets the item's seed aside](bugs/cache-fill-moved-a-seeded-items-draws.md) for a fill. [numba's generators](bugs/cache-fill-drew-in-a-kernel.md) are covered there too. | None. The generator is one for all threads, so the item's own draws during the fill look the same. |

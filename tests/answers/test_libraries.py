@@ -319,6 +319,10 @@ def labels(whole):
         "captured": LABELS_ITS_SLICES + "survey = made()\nfn = lambda i: labels(survey)",
         "cached": LABELS_ITS_SLICES + "survey = functools.cache(made)\nfn = lambda i: labels(survey())",
         "items": LABELS_ITS_SLICES + "fn, items = labels, [made() for _ in range(8)]",
+        "chosen by op": LABELS_ITS_SLICES
+        + "program = lambda run: labels(run(lambda i: made(), lambda a, b: b, range(8)))",
+        "chosen with its score": LABELS_ITS_SLICES
+        + "program = lambda run: labels(run(lambda i: (i, made()), max, range(8))[1])",
     }
 )
 def test_slices_of_a_dataset_have_their_own_attrs(script, program):

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.torch import filled_with_first, is_tensor, numpy_type, type_of_sum
+from treefold._libraries.xarray_datasets import is_a_dataset
 from treefold._python.containers import build, children_of, container_kind, replace_leaves, summed_kind, take_apart
 from treefold._python.objects import is_larger, reachable
 from treefold._values.collect import Collect, with_lists
@@ -175,7 +176,7 @@ def number_type(value: Any) -> Any:
         return type(value)()
     if is_tensor(value):
         return numpy_type(value)
-    dtype = getattr(value, "dtype", None)
+    dtype = None if is_a_dataset(type(value)) else getattr(value, "dtype", None)  # To ask would change it.
     return dtype if isinstance(dtype, np.dtype) and dtype.kind in "biufc" else None
 
 
