@@ -1,27 +1,18 @@
 """Without `on_error`, the only sound node is not asked after its second restart. --control: it restarts once."""
 
 import operator
-import os
-import secrets
-import subprocess
 import sys
 import time
 import warnings
 from pathlib import Path
 
 import psutil
+from _nodes import node, nodes
 
 import treefold
 
-os.environ["TREEFOLD_KEY"] = secrets.token_hex(32)
 warnings.simplefilter("ignore")
-nodes, restarted = [], Path("restarted").absolute()
-
-
-def node(address, *options):
-    command = [sys.executable, "-m", "treefold", "node", f"--listen={address}", "--workers=1", "--memory=1GB", *options]
-    nodes.append(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
-    return nodes[-1].stdout.readline().split()[-1]
+restarted = Path("restarted").absolute()
 
 
 def fn(item):
@@ -34,20 +25,16 @@ def fn(item):
     return item
 
 
-try:
-    sick, sick_pid = node("127.0.0.1:0"), nodes[-1].pid
-    sound = node("127.0.0.1:0", "--join", sick)
-    with treefold.Cluster(sick, min_nodes=2) as cluster:
-        job = cluster.submit(fn, operator.add, range(20), timeout=120)
-        for _ in range(1 if "--control" in sys.argv else 2):
-            while not Path(f"{nodes[-1].pid}.begun").exists():
-                assert not job.done()
-                time.sleep(0.05)
-            nodes[-1].kill()
-            nodes[-1].wait()
-            node(sound, "--join", sick)
-        restarted.touch()
-        assert job.result() == 190
-finally:
-    for each in nodes:
-        each.kill()
+sick, sick_pid = node("127.0.0.1:0"), nodes[-1].pid
+sound = node("127.0.0.1:0", "--join", sick)
+with treefold.Cluster(sick, min_nodes=2) as cluster:
+    job = cluster.submit(fn, operator.add, range(20), timeout=120)
+    for _ in range(1 if "--control" in sys.argv else 2):
+        while not Path(f"{nodes[-1].pid}.begun").exists():
+            assert not job.done()
+            time.sleep(0.05)
+        nodes[-1].kill()
+        nodes[-1].wait()
+        node(sound, "--join", sick)
+    restarted.touch()
+    assert job.result() == 190
