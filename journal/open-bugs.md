@@ -68,6 +68,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |
 | `op_whose_class_can_read_hdf5_is_refused` | A compiled library's writes have to be [foreseen](bugs/op-near-files-was-not-tried.md), and `File` in any special method counts. So does pyarrow, if a value names a file. | Read the mode from the call. Not built: a wrong guess runs `op`'s writes twice, while the refusal names `check_op=False`. |
 | `generator_inside_a_cached_value_is_drained_again` | A generator has no pickle, so a mark takes it not to change. | [A cached value that is itself one](bugs/cached-generator-was-drained-again.md) is now refused. Not extended to those inside a value, since a library's object may advance one of its own on a read. Its frame's locals need not show a step. |
+| `cached_generator_of_one_item_is_refused` | To drain it [changes a cached value](bugs/cached-generator-was-drained-again.md), and a worker cannot tell whether another item uses its key. | None. To allow it gave wrong answers. |
 | `loser_that_has_written_its_batch_is_waited_for` | The writer's list is shorter and the file has not grown, since zlib holds the rows, so they count as [on their way](bugs/batch-in-a-local-was-lost.md). A tester saw `JobError` after 69 s, and three runs that still waited at 100 s or more. The delay is not traced: the worker's retries may count as work. | Compare the compressor's `tell()` too. Not tried. The rule stays, since rows were lost without it. |
 | `fill_that_keeps_no_kernels_draw_is_refused` | A fill is tried under other seeds only for the generators that Python code watches, and [not for numba's](bugs/cache-fill-drew-in-a-kernel.md). | Seed numba's states for those trials too. Not tried. |
 | `op_that_only_counts_a_table_is_refused` | [The check of changed keys](bugs/op-changed-its-own-key.md) knows which tables `op` names, and not what it asks of them. | Skip a table that the code passes only to `len`. Not tried. |

@@ -63,6 +63,30 @@ handlers = {"console": {"class": "logging.StreamHandler"}}
 logging.config.dictConfig({"version": 1, "handlers": handlers, "root": {"handlers": ["console"]}})
 logger = logging.getLogger("survey")
 """
+LATER_HANDLER = f"""
+# file: config.py
+{CONSOLE}
+def gain(i):
+    return 2 * i
+# file: survey.py
+import logging
+class Table(logging.Handler):
+    def emit(self, record):
+        with open("shots.log", "a") as file:
+            print(record.args, file=file)
+logger = logging.getLogger("table")
+logger.addHandler(Table())
+def shoot(i):
+    logger.warning("shot %d", i)
+    return i
+# main
+import config, survey
+def program(run):
+    run(lambda i: config.gain(survey.shoot(i)), operator.add, range(COUNT))
+    rows = pathlib.Path("shots.log").read_text().split()
+    os.remove("shots.log")
+    return sorted(rows)
+"""
 EARLIER_LOGGER = """
 import logging
 logger, muted = logging.getLogger("survey"), logging.getLogger("muted")
@@ -103,6 +127,7 @@ PROGRAMS = {f"loguru {name}": PROGRAM.format(set_up=LOGURU.format(sink), finish=
     .replace("record.getMessage()", "(record.msg % record.args if record.args or 'shot' not in record.msg else '')"),
     "console, and the script's file": PROGRAM.format(set_up=CONSOLE, finish="")
     + "survey.logging.root.addHandler(survey.logging.FileHandler('shots.log'))",
+    "console, and a later module's handler": LATER_HANDLER,
     "another order of imports": PROGRAM.format(set_up=EARLIER_LOGGER, finish="").replace(
         "    return i\n", "    muted.warning('shot0;')\n    return i\n"
     ),
