@@ -18,7 +18,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `rounds_that_the_script_reads_are_redone` | A round's files have to be written again for the script, and that overwrites the next round's. | Keep a copy of what the script has read. Not tried. |
 | `redone_rounds_spill_into_a_later_folder` | A renamed folder's outputs are written again, and the script then leaves its rename out, as it would in a serial rerun. | [The usual guard is recognised](bugs/redone-rounds-spilled-into-a-later-folder.md). To resume after every rename [lost a round's outputs](bugs/renamed-folder-lacked-a-rounds-outputs.md). Which kind of script it is shows only after the call. |
 | `listing_for_removal_redoes_rounds` | A listing that no removal by name follows cannot be told from one whose names or count the script uses. | None. To pass over such listings [gave short answers](bugs/script-listed-too-few-outputs.md). |
-| `open_work_file_never_resumes` | A work file that stays open cannot be told from [a worker's results](bugs/file-kept-open-was-not-written-again.md). | None. `tempfile`'s default names are spared. |
+| `open_work_file_never_resumes` | A work file that stays open cannot be told from [a worker's results](bugs/file-kept-open-was-not-written-again.md). | None. [To spare `tempfile`'s default names](bugs/cleared-temporary-file-dropped-saved-work.md) was tried and taken out. |
 | `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. The tracer does not stop at `utimensat`, and a file that is written or gone, or whose folder has moved too, cannot be compared as the task ends. Of a touched file it keeps only a checksum of the first MiB. | [Plain `touch` and `mv` are mended](bugs/touched-stale-file-passed-for-the-jobs.md), [before or after the read](bugs/moved-stale-input-was-used.md). For the rest the tracer would have to stop at more calls, and digest each old file before a rename. |

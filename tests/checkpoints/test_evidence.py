@@ -708,6 +708,7 @@ RESTARTS = {
         "for k in (1, 2, 3):\n"
         "    os.makedirs('out', exist_ok=True); call(lambda i: write(k, f'{k}_{i}'), k == 3)\n"
         "    if not os.path.exists(f'round{k}'):\n"
+        "        # Only once.\n\n        os.getpid()\n"
         "        shutil.move('out', f'round{k}')\n"
         "result = max(len(os.listdir(f'round{k}')) for k in (1, 2, 3))",
         (32, 3),

@@ -182,6 +182,20 @@ def test_a_script_may_list_what_is_left_of_its_outputs_only_to_remove_it(tmp_pat
     assert not [*folder.glob("out/*")]
 
 
+def test_a_listing_is_not_for_removal_because_it_cuts_suffixes(tmp_path):
+    text, folder = interrupted('os.system("rm -rf out; mkdir out")', 'pathlib.Path(f"out/{i}").touch()', tmp_path)
+    text += 'print(len([name.removesuffix(".dat") for name in os.listdir("out")]))'
+    assert "InputChanged: your script reads" in run(text, folder).stderr
+    assert run(text, folder).stdout == "False\n96\n"
+
+
+def test_a_folder_of_logs_that_the_script_has_cleared_may_be_renamed(tmp_path):
+    start = 'import shutil; shutil.rmtree("out", ignore_errors=True); os.mkdir("out")'
+    text, folder = interrupted(start, 'append(f"out/{os.getpid()}.log", i)', tmp_path)
+    again = run(text + 'os.rename("out", "kept")', folder)
+    assert (again.returncode, again.stdout) == (0, "True\n"), again.stderr
+
+
 def test_a_script_never_reads_too_few_of_the_workers_logs(tmp_path):
     start = 'import shutil; shutil.rmtree("out", ignore_errors=True); os.mkdir("out")'
     text, folder = interrupted(start, 'append(f"out/{os.getpid()}.log", i)', tmp_path)
@@ -211,8 +225,8 @@ def test_a_work_file_that_an_item_has_left_half_written_drops_no_saves(tmp_path)
 
 
 @pytest.mark.parametrize("is_scratch", [True, False])
-def test_a_cleared_file_that_stays_open_is_written_again_unless_tempfile_named_it(tmp_path, is_scratch):
+def test_a_cleared_file_that_stays_open_is_written_again_whatever_its_name(tmp_path, is_scratch):
     start = 'import shutil, tempfile; shutil.rmtree("out", ignore_errors=True); os.mkdir("out")\n'
     opens = 'tempfile.mkstemp(dir="out")[0]' if is_scratch else 'os.open(f"out/{os.getpid()}", os.O_RDWR | os.O_CREAT)'
     again = run(*interrupted(f"{start}own = functools.cache(lambda: {opens})", 'os.pwrite(own(), b"1", i)', tmp_path))
-    assert again.stdout == f"{is_scratch}\n", again.stderr
+    assert again.stdout == "False\n", again.stderr

@@ -173,6 +173,18 @@ def test_a_link_of_fns_is_its_own_however_late_the_caller_tells_the_jobs_age(fol
         assert cluster.map_reduce(fn, operator.add, range(4)) == 400
 
 
+def test_a_link_that_cannot_be_made_does_not_make_a_stale_file_the_jobs(folder):
+    def fn(_):
+        with contextlib.suppress(FileExistsError):
+            os.symlink("default", "statics/0.txt")
+        return int(Path("statics/0.txt").read_text())
+
+    wrapper, copy = with_the_copy(folder)
+    (copy / "statics/0.txt").write_text("999")
+    with nodes(wrapper) as (cluster, _), pytest.raises(treefold.EnvironmentMismatch, match="other contents"):
+        cluster.map_reduce(fn, max, range(1))
+
+
 def hard_linked(link):
     with tempfile.TemporaryDirectory(dir=".") as work:
         link("statics/0.txt", f"{work}/input")

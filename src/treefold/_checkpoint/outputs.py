@@ -41,7 +41,7 @@ _TAKEN_BACK, _MOST_LISTINGS = -1, 8
 _LISTINGS, _FOLDERS_REMOVALS = ("os.listdir", "os.scandir"), ("os.rmdir", "shutil.rmtree")
 _EVENTS = frozenset(("open", "os.remove", "os.rename", *_LISTINGS, *_FOLDERS_REMOVALS))
 _LIST_FOR_OTHERS, _LIST_MODULES = re.compile(r"(glob|os|pathlib)\b"), re.compile(r"treefold\b|(_frozen_)?importlib")
-_REMOVAL, _LINES_TO_A_REMOVAL = re.compile(r"remove|unlink|\brm\b"), 5
+_REMOVAL, _LINES_TO_A_REMOVAL = re.compile(r"\b(remove|unlink|rm)\b"), 5
 _IF_MISSING = re.compile(r"\s*if not .*(exists|is_?dir)\(.*\) *:")
 
 
@@ -87,7 +87,7 @@ class Fates:
 
     def is_missed_by_a_move(self, path: str) -> bool:
         """If it is gone, and its folder is renamed now."""
-        return (LOST, path) in self.known or self.known.get((MOVED, path)) == self.age
+        return ((LOST, path) in self.known and not is_a_log(path)) or self.known.get((MOVED, path)) == self.age
 
     def was_removed_by_now(self, path: str) -> bool:
         """In the earlier run, before the call that is now the latest."""
@@ -217,9 +217,8 @@ def _moved_with(source: str, target: str) -> list[str]:
 
 
 def _is_done_only_once(places: list[Place]) -> bool:
-    """Directly under `if not os.path.exists(...)`. No event tells of that look."""
-    above, line = places[0].lines_at(range(-1, 1)) if places else ("", "")
-    return bool(_IF_MISSING.fullmatch(above) or _IF_MISSING.match(line))
+    """In the block of `if not os.path.exists(...)`. No event tells of that look."""
+    return bool(places) and any(map(_IF_MISSING.match, [*places[0].lines_at(range(1)), places[0].head_of_block()]))
 
 
 def _note_a_removal(path: str) -> None:

@@ -36,7 +36,6 @@ from treefold._own_writes import has_changed, is_a_log
 _States = dict[str, set[str]]
 """By real path."""
 _LOCK = re.compile(r"[./_-]lock(file)?$", re.IGNORECASE)
-_OF_TEMPFILE = re.compile(r"/tmp[a-z0-9_]{8}(\.[^/]*)?$")
 _KEEP_THE_ROWS = "To resume, start that file only if it is missing, or if it is a log, end its name with .log"
 
 
@@ -125,8 +124,7 @@ class SkippedWrites:
                 self._outdated[path] = Outdated(left[path], now, self._fates)
         if not is_finished:
             gone = (path for path, each in self._outdated.items() if each.found == {MISSING})
-            cleared = (path for path in left if SPECIAL in left[path] and _is_cleared_scratch(path))
-            self._fates.add(LOST, [*gone, *cleared], 0)
+            self._fates.add(LOST, gone, 0)
         self._wrote([*uses, *own])
         return own
 
@@ -204,16 +202,12 @@ def _first_overwritten_of_the_open(left: _States, fates: Fates, saved_at: float)
     """Nobody knows what the saved items have left in a file that stayed open, only what has become of it."""
     for path in (it for it in left if SPECIAL in left[it] and not (is_a_log(it) or _LOCK.search(it))):
         if fates.is_final(path):
-            is_needed = APPENDED not in left[path] and has_changed(path, saved_at) and not _is_cleared_scratch(path)
+            is_needed = APPENDED not in left[path] and has_changed(path, saved_at)
         else:
             is_needed = (READ, path) in fates.known
         if is_needed or (CUT, path) in fates.known:
             return path
     return ""
-
-
-def _is_cleared_scratch(path: str) -> bool:
-    return bool(_OF_TEMPFILE.search(path)) and has_changed(path) and not os.path.lexists(path)
 
 
 def _left_by(uses: Iterable[Use]) -> _States:

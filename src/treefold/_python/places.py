@@ -16,6 +16,12 @@ class Place(NamedTuple):
         """Without comments. They are empty if there is no source."""
         return [linecache.getline(self.file, self.line + offset).partition("#")[0].rstrip() for offset in offsets]
 
+    def head_of_block(self) -> str:
+        """The nearest line above that is indented less."""
+        own, *above = self.lines_at(range(0, -self.line, -1)) or [""]
+        depth = len(own) - len(own.lstrip())
+        return next((line for line in above if line[:depth].strip()), "")
+
 
 def running_places() -> list[Place]:
     """Nearest first."""

@@ -360,7 +360,7 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
             Looks.notice_made(path)
     elif event == "os.mkdir":
         Looks.notice_made(arguments[0])
-    elif event == "os.symlink" and arguments[2] == -1:
+    elif event == "os.symlink" and arguments[2] == -1 and _is_free(arguments[1]):
         Looks.notice_made(arguments[1])
     elif event in ("os.link", "os.rename", "os.utime"):  # Afterwards the file would pass for the job's own.
         if arguments[3 if event == "os.utime" else 2] == -1 and _holds_data(arguments[0]):
@@ -371,6 +371,11 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
         Looks.notice(arguments[0], "list")
     if event in untraced_programs.EVENTS:  # A link is among them.
         Looks.notice_program(event, arguments)
+
+
+def _is_free(path: Any) -> bool:
+    with Looks.unnoticed():
+        return bool(Looks._in_force) and not os.path.lexists(path)
 
 
 def _holds_data(path: Any) -> bool:

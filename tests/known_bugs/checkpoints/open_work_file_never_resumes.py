@@ -1,12 +1,13 @@
-"""Workers keep a work file open in a folder that the script clears. --control leaves its name to `tempfile`."""
+"""Workers keep a work file open in a folder that the script clears. --control does not clear it."""
 
 import _saving as runs
 
 BODY = f"""
     import shutil, tempfile
-    shutil.rmtree("tmp", ignore_errors=True)
-    os.mkdir("tmp")
-    own = functools.cache(lambda: tempfile.mkstemp(dir="tmp", prefix=None if {runs.CONTROL} else "work")[0])
+    if not {runs.CONTROL}:
+        shutil.rmtree("tmp", ignore_errors=True)
+    os.makedirs("tmp", exist_ok=True)
+    own = functools.cache(lambda: tempfile.mkstemp(dir="tmp")[0])
     fn = lambda item: os.pwrite(own(), b"1", 0)
 """
 with runs.folder() as place:
