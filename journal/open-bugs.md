@@ -15,14 +15,23 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `unwatched_facts_resume_stale` | `.dist-info` is covered by versions. A library's use of [three other facts](bugs/folders-time-or-scripts-text-resumed-stale.md) cannot be told from `shutil`'s or a traceback's. | None. [Groups of plug-ins that are asked for](bugs/new-plug-in-resumed-stale.md) now count. A walk over all entry points does not, since any new package adds some. |
 | `caller_reads_a_later_rounds_files` | Only Python's own opens are seen in the caller, and a call without a checkpoint is not watched. | To map every item again whose outputs have changed would keep a requeued inversion from finishing. |
 | `script_lists_too_few_outputs` | Only the script's Python code is watched, and only [its listings of an output's own folder](bugs/script-listed-too-few-outputs.md). | None for programs. To redo every call whose outputs are gone would drop the saves of jobs that move them away, or write to a node's disk. [A folder's ctime](bugs/ctimes-dropped-saved-work.md) dropped saved work. |
+| `removal_near_a_listing_gives_a_short_answer` | `_names_a_removal` goes by the words near a listing, so an unrelated `unlink` passes it for clearing up. The refusal then waits for a read, and h5py's is not seen. | No cure was tried. To refuse every such listing would fail scripts that only clear up. |
+| `clearing_up_by_a_helper_fails_the_restart` | The same rule, the other way: a helper's name has none of those words, so the listing counts as a use of the lost files. | No cure was tried. What a listing is for shows only afterwards. |
+| `cleared_logs_in_workers_folders_give_a_short_answer` | The call resumes without its logs, and `_note_a_listing` looks only at outputs directly in the listed folder. The old workers' folders are gone, so nothing lists them. | No cure was tried. Count a listing of any folder above a lost log. |
 | `rounds_that_the_script_reads_are_redone` | A round's files have to be written again for the script, and that overwrites the next round's. | Keep a copy of what the script has read. Not tried. |
 | `redone_rounds_spill_into_a_later_folder` | A renamed folder's outputs are written again, and the script then leaves its rename out, as it would in a serial rerun. | [The usual guard is recognised](bugs/redone-rounds-spilled-into-a-later-folder.md). To resume after every rename [lost a round's outputs](bugs/renamed-folder-lacked-a-rounds-outputs.md). Which kind of script it is shows only after the call. |
+| `guarded_rename_after_a_listing_spills` | The listing marks the files as listed, so `first_needed` takes the moved ones for lost and redoes the round. The guard then skips the rename. A serial rerun spills too, but the last release gave the right files. | No cure was tried. To resume would give the listing too few files. |
+| `guarded_rename_then_tar_spills` | `Fates.will_be_moved_again` assumes that the guard tests the rename's target. That is gone, so the round is redone, and the guard skips the rename. A serial rerun spills too, but the last release gave the right files. Files that are moved one by one under the guard spill as well. | No cure was tried. Note which path the guard tests. |
 | `listing_for_removal_redoes_rounds` | A listing that no removal by name follows cannot be told from one whose names or count the script uses. | None. To pass over such listings [gave short answers](bugs/script-listed-too-few-outputs.md). |
 | `open_work_file_never_resumes` | A work file that stays open cannot be told from [a worker's results](bugs/file-kept-open-was-not-written-again.md). | None. [To spare `tempfile`'s default names](bugs/cleared-temporary-file-dropped-saved-work.md) was tried and taken out. |
 | `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. The tracer does not stop at `utimensat`, and a file that is written or gone, or whose folder has moved too, cannot be compared as the task ends. Of a touched file it keeps only a checksum of the first MiB. | [Plain `touch` and `mv` are mended](bugs/touched-stale-file-passed-for-the-jobs.md), [before or after the read](bugs/moved-stale-input-was-used.md). For the rest the tracer would have to stop at more calls, and digest each old file before a rename. |
+| `stale_input_touched_through_a_link_is_used` | `_marks_of` uses `lstat`, and gives nothing for a link or an empty file. The touched or moved name then counts as the task's own. | No cure was tried. Take the marks of the link's target. |
+| `stale_input_staged_by_another_item_is_used` | A `Retimed` lives for one task, and is checked only if that task reads the file. To the next task, the new times show a file of the job's. | No cure was tried. Compare each touched or moved file, read or not, which could refuse a node for a file that nothing uses. |
 | `renamed_folder_refuses_an_equal_copy` | The caller is asked for a file by the name that the program used, which only the node has. | Translate the name through the task's renames and links. Not tried. To skip such files would use a stale one. |
+| `pythons_link_to_a_folder_refuses_an_equal_copy` | The same, for a link that `os.symlink` makes: the caller is asked for a name that only the node has. | No cure was tried. The same translation would serve. |
+| `folder_moved_after_a_read_refuses_an_equal_copy`, `backup_of_an_input_refuses_an_equal_copy` | A program's looks are compared as the task ends. By then the file has left with its folder, or the folder that `--backup` listed lacks the moved name. | No cure was tried. Follow the task's renames, or compare before each. |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, [scripts that change their path](bugs/childs-own-path-was-ignored.md), shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
 | `op_changes_what_it_compares` | An object that `op` changes has to be a copy. It is [refused](bugs/op-changed-its-own-key.md) only as a key of a set or dict that `op` names. | None for a list, an attribute or `is`. An `op` that names the list of all shots, or a model that holds them, need not look one up. |

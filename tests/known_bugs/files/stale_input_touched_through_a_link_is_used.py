@@ -1,0 +1,20 @@
+"""A node has an old copy of my folder, and a script of fn's touches a link to its input. --control does not."""
+
+import contextlib
+import os
+import sys
+import tempfile
+from pathlib import Path
+
+import treefold
+from tests.usercode.test_kinds_of_nodes import nodes
+from tests.usercode.test_other_files import by_shell, seeing
+
+command = "ln -s gain fort.11; cat fort.11" + ("" if "--control" in sys.argv else "; touch fort.11")
+os.environ["TREEFOLD_KEY"] = os.urandom(32).hex()
+with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as copy:
+    Path(folder, "gain").write_text("5")
+    Path(copy, "gain").write_text("1")
+    with nodes(seeing(copy, folder)) as (cluster, _), contextlib.suppress(treefold.EnvironmentMismatch):
+        os.chdir(folder)
+        assert cluster.map_reduce(lambda _: by_shell(command), max, range(1)) == 5
