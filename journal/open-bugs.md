@@ -22,6 +22,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `redone_rounds_spill_into_a_later_folder` | A renamed folder's outputs are written again, and the script then leaves its rename out, as it would in a serial rerun. | [The usual guard is recognised](bugs/redone-rounds-spilled-into-a-later-folder.md). To resume after every rename [lost a round's outputs](bugs/renamed-folder-lacked-a-rounds-outputs.md). Which kind of script it is shows only after the call. |
 | `guarded_rename_after_a_listing_spills` | The listing marks the files as listed, so `first_needed` takes the moved ones for lost and redoes the round. The guard then skips the rename. A serial rerun spills too, but the last release gave the right files. | No cure was tried. To resume would give the listing too few files. |
 | `guarded_rename_then_tar_spills` | `Fates.will_be_moved_again` assumes that the guard tests the rename's target. That is gone, so the round is redone, and the guard skips the rename. A serial rerun spills too, but the last release gave the right files. Files that are moved one by one under the guard spill as well. | No cure was tried. Note which path the guard tests. |
+| `renamed_logs_fail_the_restart` | Nothing shows whether the script will read the logs under their new name. | [Allowing the rename](bugs/script-read-too-few-workers-logs.md) gave a short answer. |
+| `wide_guard_fails_the_restart` | Any `if not ...exists(...):` around a rename passes for its guard. | To read only the line above [gave wrong files](bugs/redone-rounds-spilled-into-a-later-folder.md). Checking that the test names the rename's target was not tried. |
+| `handler_in_memory_gets_no_records` | A module's own handler stays in the worker, since it may need the record as it was made. | Running it in the caller was tried, and lost the rows of handlers that read `args` or use SQLite. |
 | `listing_for_removal_redoes_rounds` | A listing that no removal by name follows cannot be told from one whose names or count the script uses. | None. To pass over such listings [gave short answers](bugs/script-listed-too-few-outputs.md). |
 | `open_work_file_never_resumes` | A work file that stays open cannot be told from [a worker's results](bugs/file-kept-open-was-not-written-again.md). | None. [To spare `tempfile`'s default names](bugs/cleared-temporary-file-dropped-saved-work.md) was tried and taken out. |
 | `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |

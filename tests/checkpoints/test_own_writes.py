@@ -169,7 +169,10 @@ def test_a_script_never_lists_too_few_outputs(tmp_path, look):
     assert run(text, folder).stdout == "False\n96\n"
 
 
-@pytest.mark.parametrize("then", ["each.unlink()", "each.read_text(); each.unlink()"])
+@pytest.mark.parametrize(
+    "then",
+    ["each.unlink()", "remove_it = os.__dict__['re' + 'move']; remove_it(each)", "each.read_text(); each.unlink()"],
+)
 def test_a_script_may_list_what_is_left_of_its_outputs_only_to_remove_it(tmp_path, then):
     start = 'os.system("rm -rf out; mkdir out")'
     text, folder = interrupted(start, 'pathlib.Path(f"out/{i}").write_text("1")', tmp_path)
@@ -189,11 +192,12 @@ def test_a_listing_is_not_for_removal_because_it_cuts_suffixes(tmp_path):
     assert run(text, folder).stdout == "False\n96\n"
 
 
-def test_a_folder_of_logs_that_the_script_has_cleared_may_be_renamed(tmp_path):
+def test_a_folder_is_not_renamed_without_the_logs_that_the_script_has_cleared(tmp_path):
     start = 'import shutil; shutil.rmtree("out", ignore_errors=True); os.mkdir("out")'
     text, folder = interrupted(start, 'append(f"out/{os.getpid()}.log", i)', tmp_path)
-    again = run(text + 'os.rename("out", "kept")', folder)
-    assert (again.returncode, again.stdout) == (0, "True\n"), again.stderr
+    text += 'os.rename("out", "kept"); print(len({x for each in pathlib.Path("kept").iterdir() for x in open(each)}))'
+    assert "InputChanged: your script reads" in run(text, folder).stderr
+    assert run(text, folder).stdout == "False\n96\n"
 
 
 def test_a_script_never_reads_too_few_of_the_workers_logs(tmp_path):

@@ -41,7 +41,7 @@ _TAKEN_BACK, _MOST_LISTINGS = -1, 8
 _LISTINGS, _FOLDERS_REMOVALS = ("os.listdir", "os.scandir"), ("os.rmdir", "shutil.rmtree")
 _EVENTS = frozenset(("open", "os.remove", "os.rename", *_LISTINGS, *_FOLDERS_REMOVALS))
 _LIST_FOR_OTHERS, _LIST_MODULES = re.compile(r"(glob|os|pathlib)\b"), re.compile(r"treefold\b|(_frozen_)?importlib")
-_REMOVAL, _LINES_TO_A_REMOVAL = re.compile(r"\b(remove|unlink|rm)\b"), 5
+_REMOVAL, _LINES_TO_A_REMOVAL = re.compile(r"remove(?!suffix|prefix)|unlink|\brm\b"), 5
 _IF_MISSING = re.compile(r"\s*if not .*(exists|is_?dir)\(.*\) *:")
 
 
@@ -87,7 +87,7 @@ class Fates:
 
     def is_missed_by_a_move(self, path: str) -> bool:
         """If it is gone, and its folder is renamed now."""
-        return ((LOST, path) in self.known and not is_a_log(path)) or self.known.get((MOVED, path)) == self.age
+        return (LOST, path) in self.known or self.known.get((MOVED, path)) == self.age
 
     def was_removed_by_now(self, path: str) -> bool:
         """In the earlier run, before the call that is now the latest."""
