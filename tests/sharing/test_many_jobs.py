@@ -1,9 +1,11 @@
 """One caller with many jobs at once."""
 
 import contextlib
+import math
 import operator
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -50,11 +52,18 @@ def test_many_callers_floods_share_the_places_on_a_node(tmp_path):
 
 
 def test_waiting_jobs_fail_with_the_first_when_no_node_is_left(tmp_path, monkeypatch):
-    monkeypatch.setattr(coordinator, "NO_NODES_S", 1.0)
     with WatchedNode(workers=1) as node:
-        jobs = [node.cluster.submit(Gates(tmp_path).enter, operator.add, range(1), timeout=20) for _ in range(400)]
+        jobs = [node.cluster.submit(Gates(tmp_path).enter, operator.add, range(1)) for _ in range(400)]
+        monkeypatch.setattr(coordinator, "NO_NODES_S", 1.0)
         os.kill(node.pid, signal.SIGKILL)
-        assert {type(job.exception()) for job in jobs} == {treefold.NoNodesLeft}
+        deadline = time.monotonic() + 20
+
+        def errors(some):
+            return {type(job.exception(deadline - time.monotonic())) for job in some}
+
+        assert errors(jobs[:USUALLY_AT_ONCE]) == {treefold.NoNodesLeft}
+        monkeypatch.setattr(coordinator, "NO_NODES_S", math.inf)  # A job that waits in its turn never ends.
+        assert errors(jobs) == {treefold.NoNodesLeft}
 
 
 def test_a_waiting_job_can_time_out_be_cancelled_and_be_closed(tmp_path):

@@ -219,6 +219,23 @@ def test_a_sweep_gives_each_job_its_own_late_globals(cluster, module, gate):
     assert [job.result() for job in jobs] == [(gain,) * 3 for gain in (1, 2, 3)]
 
 
+def test_submitting_a_method_copies_nothing_of_a_module_that_it_cannot_meet(cluster, module):
+    """Or each `submit` would take as long as pickling the whole program."""
+    text = """
+        class Watched:
+            copies = 0
+            def __reduce__(self):
+                Watched.copies += 1
+                return Watched, ()
+        WATCHED = Watched()
+        def read(): return WATCHED
+    """
+    bystander = module("bystander", text)
+    scales = module("scales", "class Scale:\n    def double(self, item): return 2 * item")
+    assert cluster.submit(scales.Scale().double, operator.add, range(4)).result() == 12
+    assert bystander.Watched.copies == 0
+
+
 def test_a_late_global_that_can_be_called_is_as_at_submit(cluster, module, gate):
     text = """
         import numpy as np
