@@ -71,7 +71,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `drain_beside_another_kind_loses_work` | `Kinds` takes a leaving node for gone, so the job [changes its kind at once](bugs/restart-beside-another-kind-failed-the-job.md). | Give it a minute to find an heir of its kind. To wait for ever would hang a job that the other kind can finish. Not tried. |
 | `bad_item_waits_for_a_busy_restarted_node` | An item is reopened on a node that has been away, and only a spare try is taken back from a busy node. | Not changed: to take it back could give a good item a stand-in, if the nodes on which it failed share a fault. |
 | `item_kills_its_node_again_and_again` | A node that is lost before it has tried an item [is asked again](bugs/second-restart-let-a-sick-node-replace-good-items.md), up to four times. | Tell a node that died during the item from one that died before it. Not tried. |
-| `sound_items_meet_only_sick_nodes` | Until `fn` has returned once, each item is tried on two nodes, and both may be sick. The simulator found it, at seed 91881. Seed 54718 fails with the same error, for a job with 10 bad items of 15, and was not traced. | Ask every node. Not tried: a mistyped path would then cost a new worker for each item on each node. |
+| `sound_items_meet_only_sick_nodes` | Until `fn` has returned once, each item is tried on two nodes, and both may be sick. The simulator found it, at seed 91881. Seed 54718 is the same bug: its 5 sound items of 15 meet two of the six nodes that crash, and neither of the two sound ones. | Ask every node. Not tried: a mistyped path would then cost a new worker for each item on each node. |
 | `second_restart_leaves_a_sick_nodes_error` | A node that kept restarting is set aside for a minute, and is [recalled only before a stand-in](bugs/second-restart-let-a-sick-node-replace-good-items.md). | Recall it in `_recall_the_unasked`, with a bound for an item that kills its nodes. Not tried. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
 | `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | None. [`setdefault` is mended](bugs/default-followed-one-workers-first-item.md), and two other cures were weighed there. Tried: read the local variable that the block stores. That mended the script, but [kept all locals alive](bugs/guarded-store-froze-the-locals.md), and was taken out. |

@@ -8,4 +8,4 @@ All 1,691 results of 2,307 calls had the right bits. `driver_link_spared`, which
 |---|---|---|
 | `no_hang` | 2 of 2,336 | Two jobs of 17,000 items with `rebalance=False` ended right after 154 s and 167 s. In one, items that do not sleep kept workers busy for 104 s, which suggests the load. |
 | `goes_on_without_the_lost` | 2 of 24 | No job ended during two overlapping faults of 8 and 10 s. Not traced. |
-| `cancel_stops` | 1 of 110 | A blocking call raised `KeyboardInterrupt` 13.6 s after Ctrl-C. Its process ran throughout. A slow link and a power-off began 3 s in, and the call ended half a second after they did, so it may have waited for a node. Not reproduced. |
+| `cancel_stops` | 1 of 110 | A blocking call raised `KeyboardInterrupt` 13.6 s after Ctrl-C. Its process ran throughout. The job ran to its end, because [the caller slept through the signal](bugs/ctrl-c-was-slept-through.md). That is mended. |

@@ -10,6 +10,11 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
+from math import inf
+from typing import TypeVar
+
+Value = TypeVar("Value")
+_SIGNALS_S = 0.1
 
 
 def seconds_until(deadline: float | None) -> float | None:
@@ -20,6 +25,19 @@ def renew_after_fork(owner: object, name: str, make: Callable[[], object] = thre
     """For a lock that lasts as long as the process. A child does not have the thread that may be holding it."""
     if hasattr(os, "register_at_fork"):
         os.register_at_fork(after_in_child=lambda: setattr(owner, name, make()))
+
+
+def take(source: queue.SimpleQueue[Value], timeout: float | None = None) -> Value:
+    """As its `get`, which sleeps through a signal that comes as it begins to wait, or that another thread receives."""
+    if threading.get_ident() != threading.main_thread().ident:  # only that one runs handlers
+        return source.get(timeout=timeout)
+    deadline = time.monotonic() + (inf if timeout is None else timeout)
+    while (left_s := deadline - time.monotonic()) > _SIGNALS_S:
+        try:
+            return source.get(timeout=_SIGNALS_S)
+        except queue.Empty:  # `suppress` would run the handler, and Ctrl-C's traceback would begin with this
+            continue
+    return source.get(timeout=max(left_s, 0))
 
 
 class Latch:
@@ -40,7 +58,7 @@ class Latch:
             self._waiters.add(waiter)
             if not self.is_set:
                 with contextlib.suppress(queue.Empty):
-                    waiter.get(timeout=timeout and max(timeout, 0))
+                    take(waiter, timeout and max(timeout, 0))
         finally:
             self._waiters.discard(waiter)
         return self.is_set

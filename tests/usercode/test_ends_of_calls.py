@@ -308,6 +308,32 @@ def test_an_interrupt_at_any_instruction_leaves_nothing_behind(tmp_path):
     assert output_of(tmp_path, text) == ["True 8"] * 2
 
 
+@pytest.mark.parametrize("call", ["map_reduce(stay, max, [0])", "submit(stay, max, [0]).result()"])
+def test_ctrl_c_ends_a_wait_that_it_has_not_woken(tmp_path, call):
+    """Sent to another thread, it leaves the main one as it does by chance when it comes just as that goes to sleep."""
+    text = f"""
+        import signal
+
+        def stay(_):
+            pathlib.Path("begun").touch()
+            time.sleep(600)
+
+        def press():
+            while not os.path.exists("begun"):
+                time.sleep(0.01)
+            signal.pthread_kill(threading.get_ident(), signal.SIGINT)
+
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        try:
+            with local() as cluster:
+                threading.Thread(target=press, daemon=True).start()
+                cluster.{call}
+        except KeyboardInterrupt:
+            print("interrupted")
+    """
+    assert output_of(tmp_path, text) == ["interrupted"]
+
+
 def test_a_slow_progress_function_gets_the_newest_update(cluster):
     shown = []
 

@@ -42,11 +42,15 @@ GFORTRANS = [*Path(np.__file__).parent.parent.glob("*.libs/libgfortran*.so.5*")]
 class Archive:
     """Like netCDF's files it has a cycle, and writes only when it is closed, which takes a while."""
 
+    gate = Path("/")
+
     def __init__(self, path):
         self._file, self._itself, self.lines = os.open(path, os.O_WRONLY | os.O_CREAT), self, []
 
     def __del__(self):
         time.sleep(0.3)
+        while not self.gate.exists():
+            time.sleep(0.02)
         os.write(self._file, "".join(self.lines).encode())
         os.close(self._file)
 
@@ -231,6 +235,40 @@ def test_another_jobs_item_neither_holds_up_a_file_nor_takes_it_along_when_cance
         (tmp_path / "go").touch()
         assert writing.result() == 1
     assert written(folder) == [0, 1]
+
+
+def test_another_callers_short_jobs_keep_no_checkpointed_calls_file_open(tmp_path, folder):
+    def write(item):
+        own_gzip(str(folder)).write(f"{item}\n")
+        return item
+
+    with (
+        contextlib.closing(LocalNodes(1, 2, None, key := secrets.token_hex(32))) as nodes,
+        treefold.Cluster(nodes.address, key=key) as cluster,
+        treefold.Cluster(nodes.address, key=key) as other,
+    ):
+        job = cluster.submit(write, operator.add, range(6), checkpoint=tmp_path / "saved", timeout=100)
+        while not job.done():
+            other.map_reduce(abs, max, range(2))
+        assert job.result() == 15
+        assert written(folder) == [*range(6)]
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_progress_goes_on_until_the_files_are_closed(warm, tmp_path, folder, has_checkpoint):
+    def write(item):
+        (archive := own_archive(str(folder))).lines.append(f"{item}\n")
+        archive.gate = tmp_path / "go"
+        return item
+
+    def note(progress):
+        if progress.waiting_for == "the workers to close their files":
+            (tmp_path / "go").touch()
+        shown.append(written(folder) if progress.phase == "done" else None)
+
+    shown, options = [], {"checkpoint": tmp_path / "saved" if has_checkpoint else None, "scratch": [own_archive]}
+    assert warm.map_reduce(write, operator.add, range(6), progress=note, **options) == 15
+    assert shown == [None] * (len(shown) - 1) + [[*range(6)]]
 
 
 def test_records_that_logging_buffers_are_written(folder):

@@ -48,6 +48,7 @@ from .._wire.handshake import credentials
 from .admission import admit_for
 from .batch import ReportFiles, save_before_signals
 from .call import Call, LastReport
+from .ending import Ending
 from .job import Job, UsersThreads
 from .known_costs import KnownCosts, checked_costs, kind_of_call
 from .loop import CLOSED, LoopThread
@@ -190,11 +191,13 @@ class Cluster:
             if sink is None:
                 job.add_done_callback(lambda _: updates.put(None))
             self._start(call, fn, op, items, with_defaults(options), None if sink is None else updates, sink)
-            updates.follow(job, sink)
+            ending = Ending(sink, call.tally.called_at)
+            updates.follow(job, ending.show)
             error, left_s = job.exception(), seconds_until(call.deadline)
             is_brief = isinstance(error, IMPATIENT) or (left_s is not None and left_s < BRIEF_S)
             if not isinstance(error, IMPATIENT):
-                self._session.links.wait_for_open_files(job.id, call.deadline)
+                self._session.links.wait_for_open_files(job.id, call.deadline, ending.tick)
+            ending.finish()
             self._session.flush_output(BRIEF_S if is_brief else seconds_until(call.deadline))
             deliver = job.result()
             self._session.links.check_output(job.id, has_ended=True)

@@ -173,7 +173,9 @@ class Links:
         while not self._tried.issuperset(self._seeds):
             await asyncio.sleep(0.02)
 
-    def wait_for_open_files(self, call: str, deadline: float | None) -> None:
+    def wait_for_open_files(
+        self, call: str, deadline: float | None, meanwhile: Callable[[], None] = lambda: None
+    ) -> None:
         """From another thread, once the call has ended. The user may read those files next, or write to them."""
         began = asked_at = time.monotonic()
 
@@ -192,6 +194,7 @@ class Links:
                 with contextlib.suppress(RuntimeError):  # The loop has closed.
                     for link in awaited:
                         self._loop.call_soon_threadsafe(link.send, AskMembers(self._members.checksum))
+            meanwhile()
             time.sleep(0.002)
 
     def unfinished_output(self, call: str) -> str:

@@ -410,8 +410,9 @@ class Stages:
 
     def _deliver(self, value: Any) -> Any:
         """For a blocking call, in the caller's thread."""
-        self._session.links.wait_for_open_files(self._job.id, self._deadline)
-        self._session.links.check_output(self._job.id, has_ended=True)
+        if self._packed.is_submitted:  # a caller that waits has done it
+            self._session.links.wait_for_open_files(self._job.id, self._deadline)
+            self._session.links.check_output(self._job.id, has_ended=True)
         result = self._packed.result(value)
         self._saver.note_delivery(not (self._packed.is_submitted and self._job.done()))
         return result

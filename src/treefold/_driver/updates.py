@@ -7,6 +7,7 @@ from typing import Any
 from .._errors import JobTimeout
 from .._report.model import Progress
 from .._report.progress import Sink
+from .._waiting import take
 from .job import Job
 from .outcome import Outcome
 
@@ -28,7 +29,7 @@ class Updates(queue.SimpleQueue[Any]):
     def follow(self, job: Job[Any], sink: Sink | None) -> None:
         """Until the end. A slow `sink` gets only the newest update of each phase."""
         while True:
-            news: list[Progress | Callable[[], None] | None] = [self.get()]
+            news: list[Progress | Callable[[], None] | None] = [take(self)]
             news += [self.get() for _ in range(self.qsize())]
             for errand in filter(callable, news):
                 errand()

@@ -271,7 +271,7 @@ class Runtime:
             case do.Close(job_id):
                 if closed := self._jobs.pop(job_id, None):  # it may have failed to open
                     closed.close()
-                self._tasks.unload_ended_jobs()
+                self._tasks.job_closed(closed)
             case do.Log(job_id, driver, text) if self._logger:
                 line = f"job {job_id} of {self.clients[driver].owner} {text}"
                 self._logger.submit(_log.info, "%s", line.encode("unicode_escape").decode())

@@ -58,7 +58,7 @@ class Tasks:
         sweeper = Threads(2, "treefold-sweep")  # a slow disk must not hold up the giving back of memory
         self._launcher = Launcher(block_fds, sweeper, self._worker_exited, self._worker_refused)
         self._processes = self._launcher.processes
-        self._gpus, self._sample_at, self._job_ended_at = gpus, 0.0, 0.0
+        self._gpus, self._sample_at = gpus, 0.0
         scheduler.workers.has_loaded = self._has_loaded
 
     def close(self) -> None:
@@ -184,9 +184,11 @@ class Tasks:
                     signs = sum(map(activity, [process.pid, *process.orphans])) if process.pid else 0
                     scheduler.sampled(process.id, process.item(), signs, time.monotonic())
 
-    def unload_ended_jobs(self) -> None:
-        self._job_ended_at = time.monotonic()
+    def job_closed(self, job: JobTransfers | None) -> None:
+        stage = job.admit.stage if job else None
         for process in self._processes.values():
+            if stage and stage.call in process.last_stages:
+                process.stage_ended_at = time.monotonic()
             self._unload_ended_jobs(process)
 
     def _send_once_checked(
@@ -339,7 +341,7 @@ class Tasks:
         """Whether a call has a stage here, or may be between two."""
         stages = [job.admit.stage for job in self._jobs.values() if job.client is process.client]
         if not stages:
-            return time.monotonic() < self._job_ended_at + NEXT_STAGE_S
+            return time.monotonic() < process.stage_ended_at + NEXT_STAGE_S
         return any(stage and stage.call == call for stage in stages)
 
     def _worker_exited(self, process: WorkerProcess, how: str) -> None:
