@@ -1,6 +1,7 @@
 """Who is blamed in the simulator, and how soon. The scenarios are written out, so they stay put when seeds change."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import pytest
 
@@ -100,6 +101,16 @@ def test_a_time_out_between_overloaded_nodes_is_a_cut_only_if_it_lasts(monkeypat
     assert any(member.cut_from for member in coordinator.members.values()) == is_cut
 
 
+@pytest.mark.parametrize("phase", ["start", "map"])
+def test_a_lag_that_barely_excuses_a_time_out_does_not_double_the_wait_for_a_gray_node(monkeypatch, phase):
+    job, fault = healthy_job(4, 1, 16, 0.1, "even"), Fault("gray_out", phase, 0.0, None, (1,), 0)
+    with_no_lag, _ = play(job, fault)
+    lagging(monkeypatch, 0.02)
+    world, coordinator = play(job, fault)
+    assert blamed(coordinator) == {"host1": {Cause.SILENT}}
+    assert world.clock.now < with_no_lag.clock.now + 0.5
+
+
 def beside_a_crowd(monkeypatch, is_sick):
     """Plays one job on 12 nodes that eleven other callers keep full for minutes. It stops when any job ends."""
     compute, ends = Workers._compute, {}
@@ -161,3 +172,14 @@ def test_where_only_a_sick_node_has_the_memory_the_error_names_both_causes(sickn
     world.run_jobs()
     assert isinstance(outcomes[0], OutOfMemory)
     assert "a merge needs 1 GB" in str(outcomes[0]) and "keeps failing" in str(outcomes[0])
+
+
+@pytest.mark.parametrize(("sickness", "kind"), [("gray_in", "striped"), ("gray_out", "striped"), ("gray_out", "whole")])
+def test_work_that_is_redone_in_a_round_shows_in_the_timeline(sickness, kind):
+    fault = Fault(sickness, "map", 1, None, (1,), 0)
+    _, coordinator = play(healthy_job(4, 1, 64, 0.1, "even"), fault, kind=kind)
+    spells = [spell for member in coordinator.members.values() for spell in pairwise(member.timeline)]
+    redone = [(start, stop) for (start, doing), (stop, _) in spells if doing == "redo"]
+    assert blamed(coordinator) == {"host1": {Cause.SILENT}}
+    assert all(start > coordinator.reduction.reducing_since for start, _ in redone)
+    assert sum(stop - start for start, stop in redone) == pytest.approx(16 * 0.1, abs=0.3)

@@ -381,6 +381,8 @@ class Coordinator:
         if not (broken.unreachable or is_repeated) or (other and not other.answers):
             return
         if not is_repeated and self._health.may_be_overload(member, other, now):
+            for each in filter(None, (member, other)):
+                self._health.challenge_once(each, now)
             return
         self._health.challenge(member, now)
         if other is None:

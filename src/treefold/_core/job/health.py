@@ -113,9 +113,16 @@ class Health:
 
     def challenge(self, member: Member, now: float) -> None:
         """A transfer of its has timed out. Padded orders silence it if its link loses large packets."""
-        record, is_reporting = self._records[member.id], now - member.heard_at < self._lapse_s
-        if member.live and is_reporting and now >= self._excused_until:
-            record.challenged_at, self._watched[member] = now, None
+        if self._can_be_tested(member, now):
+            self._records[member.id].challenged_at, self._watched[member] = now, None
+
+    def challenge_once(self, member: Member, now: float) -> None:
+        """Lag may explain the time-out. The next try waits twice as long, and an echo may tell sooner."""
+        if self._can_be_tested(member, now) and self._excused_s(member) < 2 * PATIENCE_S:
+            self._ask_for_echo(member)
+
+    def _can_be_tested(self, member: Member, now: float) -> bool:
+        return member.live and now - member.heard_at < self._lapse_s and now >= self._excused_until
 
     def _ask_for_echo(self, member: Member) -> None:
         # One node is always spared, in case the bad link is the driver's.

@@ -270,10 +270,13 @@ class Member:
             doing = None
         elif self.state != "ready":
             doing = "broadcast"
-        elif self.round:
-            doing = "reduce"
+        elif self.round:  # it keeps its part in that while it maps a lost node's items
+            doing = "redo" if self._are_spares([task for task in self.running if task.is_map]) else "reduce"
         elif self.running:
-            spares = ranges.union(self.spares)
-            doing = "redo" if all(ranges.contains(spares, task.span) for task in self.running) else "map"
+            doing = "redo" if self._are_spares(self.running) else "map"
         if not self.timeline or self.timeline[-1][1] != doing:
             self.timeline.append((now, doing))
+
+    def _are_spares(self, tasks: list[Running]) -> bool:
+        spares = ranges.union(self.spares)
+        return bool(tasks) and all(ranges.contains(spares, task.span) for task in tasks)
