@@ -227,6 +227,16 @@ def test_a_span_lost_in_the_round_goes_to_its_siblings_holder_if_a_piece_costs_m
     assert min(len(nodes), 2) == holders
 
 
+@pytest.mark.parametrize(("kind", "item_s", "items"), [("whole", 0.05, [4, 4, 4, 8]), ("striped", 1.5, [4, 4, 6, 6])])
+def test_lost_items_are_shared_only_if_that_pays_even_in_a_close_case(kind, item_s, items):
+    """The price of a piece is a guess of 0.16 s in the whole round, and is measured as 2.5 s in the striped one."""
+    scenario = replace(healthy_job(4, 1, 16, item_s, "even"), link_rate=14e6)
+    loss = Fault("pause", "round", 1.2, 500.0, (1,), 0)
+    _, coordinator = play(scenario, loss, kind=kind, partial_bytes=20 * MB, buffer_sizes=[1000], rebalance=False)
+    assert not coordinator.link_rate and bool(coordinator.reduction.root_rate) == (kind == "striped")
+    assert sorted(mapped(coordinator)) == items
+
+
 @pytest.mark.parametrize("kind", ["gray_in", "gray_out"])
 def test_a_link_that_loses_large_packets_is_found_in_a_long_map_and_not_by_the_round(kind):
     _, coordinator = play(healthy_job(8, 1, 320, 1.0, "even"), Fault(kind, "map", 3.0, None, (5,), 0), partial_bytes=MB)

@@ -69,7 +69,8 @@ def lose_a_node(stage, loss, phase):
 def test_only_the_lost_nodes_items_are_mapped_again_and_survivors_share_them(stage, loss, phase):
     enter = PHASES[phase]
     if phase != "map":  # whose items take no time, so that there is nothing to share
-        enter = replace(enter, job=replace(enter.job, item_s=1.5))
+        # Stripes show the driver what a further piece costs: 2 s, and over 3 s on a busy machine. Sharing must pay.
+        enter = replace(enter, job=replace(enter.job, item_s=1.5 if enter.job.whole else 4.0))
     takers, _ = lose_a_node(stage, loss, enter)
     assert len(takers) > 1
 
@@ -77,7 +78,10 @@ def test_only_the_lost_nodes_items_are_mapped_again_and_survivors_share_them(sta
 @pytest.mark.parametrize("phase", ["striped_round", "last_hop"])
 @pytest.mark.parametrize("loss", LOSSES)
 def test_lost_items_that_take_no_time_cost_the_round_no_further_piece(stage, loss, phase):
-    takers, siblings_holder = lose_a_node(stage, loss, PHASES[phase])
+    enter = PHASES[phase]
+    if enter.job.whole:  # Only a model shows such a job what a piece costs. The guess is as little as a delayed item.
+        enter = replace(enter, job=replace(enter.job, model_bytes=BULK))
+    takers, siblings_holder = lose_a_node(stage, loss, enter)
     assert takers == {siblings_holder}
 
 
