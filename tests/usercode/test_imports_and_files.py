@@ -273,6 +273,21 @@ def test_a_database_is_only_read(cluster, module, statement):
         assert database.execute("select * from picks").fetchall() == [(7,)]
 
 
+@pytest.mark.parametrize("step", ["file.root.shots[0]", "file.root.shots[0] = 0"])
+def test_so_is_a_store_that_pytables_opens_for_updating(cluster, module, step):
+    tables = pytest.importorskip("tables")
+    with tables.open_file("survey.h5", "w") as file:
+        file.create_array("/", "shots", [7])
+    loaded = module(f"import tables\nwith tables.open_file('survey.h5', 'a') as file: {step}\ndel file")
+    before = contents()
+    if "=" in step:
+        with pytest.raises(treefold.JobError, match=r"survey\.h5"):
+            cluster.map_reduce(loaded.shoot, operator.add, range(8))
+    else:
+        assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
+    assert contents() == before
+
+
 def test_a_function_that_was_bound_during_the_import_works_afterwards(cluster, module):
     name = module("from os import remove", is_imported=False)
 

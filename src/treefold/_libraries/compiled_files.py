@@ -47,6 +47,14 @@ def guard_segyio(_: Any, guard: FileGuard) -> None:
     _wrap(importlib.import_module("segyio._segyio"), "segyiofd", open_)
 
 
+def guard_pytables(tables: Any, guard: FileGuard) -> None:
+    def open_(original: Any, filename: Any, mode: str = "r", *rest: Any, **options: Any) -> Any:
+        return original(filename, _guarded_mode(guard, filename, mode), *rest, **options)
+
+    _wrap(tables, "open_file", open_)
+    tables.file.open_file = tables.open_file
+
+
 def guard_netcdf(netcdf: Any, guard: FileGuard) -> None:
     """The class itself is changed, since `type(file) is Dataset` would be false of any that took its name."""
 

@@ -11,7 +11,14 @@ import numpy as np
 from treefold._libraries.c_libraries import reopen_function, reopen_library
 from treefold._libraries.cachetools import reduce_cached_method
 from treefold._libraries.cffi import redeclare, reopen_cffi_function, reopen_cffi_library
-from treefold._libraries.compiled_files import guard_h5py, guard_netcdf, guard_polars, guard_segyio, guard_sqlite
+from treefold._libraries.compiled_files import (
+    guard_h5py,
+    guard_netcdf,
+    guard_polars,
+    guard_pytables,
+    guard_segyio,
+    guard_sqlite,
+)
 from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array
 from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series
 from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
@@ -250,7 +257,7 @@ TABLE = {
     "tarfile": Library(lazy={"TarFile": archive_on_disk}),
     "wave": Library(lazy={"Wave_write": archive_on_disk}),
     "tifffile": Library(lazy={"TiffFile": never_written}),
-    "tables": Library(lazy={"File": never_written}),
+    "tables": Library(lazy={"File": never_written}, guard_files=guard_pytables),
     "astropy": Library(lazy={"HDUList": units_of_a_fits_file}),
     "pint": Library(lazy_fields={"GenericPlainRegistry": ["_units", "_units_casei"]}),  # It adds prefixed units.
     "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),

@@ -6,6 +6,9 @@ from importlib import machinery
 from types import ModuleType
 from typing import Any
 
+from treefold._pack.packages import is_library_module
+from treefold._python.frames import callers_globals
+
 _LOADERS = (
     (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
     (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES),
@@ -47,8 +50,16 @@ class _SearchPath(list[str]):
     """By the node's first folder, so that one which the program has put before that is left alone."""
 
     def __getitem__(self, place: Any) -> Any:
+        """A library gets the real one. OpenCV goes by it to choose where to insert a folder of its own."""
         found = super().__getitem__(place)
-        return self.callers_first.get(found, found) if place == 0 else found
+        is_the_programs = place == 0 and not is_library_module(callers_globals().get("__name__"))
+        return self.callers_first.get(found, found) if is_the_programs else found
+
+    def __copy__(self) -> "_SearchPath":
+        """OpenCV also puts a copy in its place."""
+        copy = _SearchPath(self)
+        copy.callers_first = self.callers_first
+        return copy
 
     def __reduce__(self) -> Any:
         return list, ([*self],)
