@@ -3,6 +3,7 @@
 import contextvars
 import ctypes
 import dataclasses
+import datetime
 import functools
 import importlib
 import multiprocessing
@@ -135,8 +136,13 @@ PATHS = {
     "uuid": lambda: Path(uuid.uuid4().hex),
     "pid": lambda: f"run-{os.getpid()}",
     "temporary": lambda: tempfile.mkdtemp(dir="."),
+    "urandom": lambda: Path(os.urandom(8).hex()),
 }
-LABELS = {"uuid": lambda: f"{uuid.uuid4().hex}.h5", "pid": lambda: os.getpid()}
+LABELS = {
+    "uuid": lambda: f"{uuid.uuid4().hex}.h5",
+    "pid": lambda: os.getpid(),
+    "clock": lambda: Path(f"run-{datetime.datetime.now():%H-%M-%S-%f}"),
+}
 
 
 def write(folder, name, text, mode="w"):
@@ -162,6 +168,19 @@ def test_a_cached_unique_path_is_for_work_and_not_for_outputs(cluster, tmp_path,
     for output in lambda i: write(folder(), f"{i}.out", i) and i, lambda i: write(folder(), "log", i, "a") and i:
         with pytest.raises(treefold.NotSerializable, match=r"made up.*would not find it.*capture the value"):
             cluster.map_reduce(output, operator.add, [5])
+
+
+@pytest.mark.parametrize(
+    "root", [lambda: tempfile.gettempdir(), lambda: os.environ["TMPDIR"]], ids=["asked", "variable"]
+)
+def test_a_cached_path_in_the_temporary_folder_is_each_workers_own(one_worker, tmp_path, monkeypatch, root):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr(tempfile, "tempdir", None)
+    folder, settings = functools.cache(lambda: Path(root(), "solver")), functools.cache(lambda: [root(), 1])
+    here, settings()[1] = folder(), 2
+    assert one_worker.map_reduce(lambda _: [folder() == here, settings()[1]], max, range(1)) == [False, 2]
+    with pytest.raises(treefold.NotSerializable, match="would not find it"):
+        one_worker.map_reduce(lambda i: write(folder(), f"{i}.out", i) and i, max, [5])
 
 
 def test_a_log_that_each_item_begins_anew_is_no_output(one_worker, tmp_path):

@@ -410,11 +410,12 @@ class Shipment:
         if not (entries := cache_entries.entries_of(cache) if entries is None else entries) or type(entries) is Call:
             return [Call(cache_entries.fill, cache, entries)] if entries else []
         reach = self.stamp(cache)[1]
-        sent = cache_entries.worth_sending(entries, cache.__wrapped__, reach.names | reach.modules)
+        names = reach.names | reach.strings & {"TMPDIR"}
+        sent = cache_entries.worth_sending(entries, cache.__wrapped__, names | reach.modules)
         sent = [each for each in sent if not self.failure(each)] if self.failure(sent) else sent
         is_a_set_up = cached_set_ups.sets_a_library_up(cache.__wrapped__, set())
         calls = [Call(cached_set_ups.deliver if is_a_set_up else cache_entries.fill, cache, sent)] if sent else []
-        made_up = cache_entries.made_up_in(entries, sent, reach.names)
+        made_up = cache_entries.made_up_in(entries, sent, names)
         return [*calls, Call(receive, "add_made_up", cache, *made_up)] if made_up else calls
 
     def failure(self, value: Any, *, as_item: bool = False) -> str:
