@@ -3,13 +3,16 @@
 import contextlib
 import operator
 import os
+import signal
 import time
 
 import psutil
 import pytest
 
 import treefold
-from tests.memory.gauge import wait_until
+from tests.memory.gauge import WatchedNode, wait_until
+from treefold._checkpoint.script import script
+from treefold._driver import node_states
 
 
 def test_an_outage_that_strikes_one_item_of_a_stage_earns_no_stand_in(tmp_path):
@@ -65,3 +68,27 @@ def test_a_bad_item_does_not_wait_for_a_node_that_another_job_has(tmp_path, node
         options = {"on_error": lambda *_: 0, "checkpoint": tmp_path / "saved", "memory_per_item": memory}
         assert cluster.map_reduce(fn, operator.add, range(200), timeout=100, **options) == 199
         other.cancel()
+
+
+@pytest.mark.parametrize(
+    ("fault", "error"), [(signal.SIGSTOP, treefold.JobTimeout), (signal.SIGKILL, treefold.NoNodesLeft)]
+)
+def test_a_resuming_call_gives_up_on_nodes_that_have_gone_and_not_on_silent_ones(tmp_path, monkeypatch, fault, error):
+    def call(**options):
+        return node.cluster.map_reduce(
+            lambda item: item * int(gain.read_text()), operator.add, range(4), checkpoint=tmp_path / "saved", **options
+        )
+
+    (gain := tmp_path / "gain").write_text("2")
+    with WatchedNode(workers=1) as node:
+        assert call() == 12
+        script.finished.clear()  # as in a new process
+        os.kill(node.pid, fault)
+        try:
+            monkeypatch.setattr(node_states, "ABSENCE_S", 0.2)
+            monkeypatch.setattr(node_states, "NO_NODES_S", 2.0 if fault == signal.SIGSTOP else 0.5)
+            with pytest.raises(error):
+                call(timeout=6 if fault == signal.SIGSTOP else 60)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(node.pid, signal.SIGCONT)

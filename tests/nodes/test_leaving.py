@@ -150,6 +150,27 @@ def test_a_drained_node_hands_over_at_once_what_is_finished_and_then_what_was_ru
     assert site.begun(kind) == Counter(range(COUNT))
 
 
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_the_last_node_of_a_checkpointed_call_waits_for_an_heir(site, is_cancelled):
+    first = site.start()
+    with treefold.Cluster(first, key=site.key) as cluster:
+        session = cluster._session
+        job = site.submit(cluster, "numbers", checkpoint=site.folder / "saved")
+        site.open(range(6))
+        wait_until(lambda: len(site.begun("numbers")) >= 8)  # The running items are the last of the first stage.
+        pinged_at = session._pinged_at
+        wait_until(lambda: session._pinged_at > pinged_at)
+        with site.drain(first) as drain:
+            wait_until(lambda: is_leaving(cluster, first))
+            site.open(range(COUNT))
+            with pytest.raises(subprocess.TimeoutExpired):
+                site.nodes[first].wait(3)
+            job.cancel() if is_cancelled else site.start()
+            assert drain.wait(60) == site.nodes[first].wait(60) == 0
+        if not is_cancelled:
+            check_result(job, "numbers")
+
+
 def test_what_is_finished_is_safe_before_a_running_item_ends(site):
     first = site.start()
     with treefold.Cluster(first, key=site.key) as cluster:

@@ -12,6 +12,7 @@ import time
 import pytest
 
 import treefold
+from tests.memory.gauge import wait_until
 
 
 @pytest.mark.parametrize("is_cut", [False, True], ids=["steady", "connections break"])
@@ -33,6 +34,21 @@ def test_a_flood_arrives_whole_and_once(capfd, caplog, is_cut):
         assert cluster.map_reduce(fn, operator.add, range(4000), progress=cut) == sum(range(4000))
     assert sorted(map(int, re.findall(r"line (\d+) \.{1000}\n", capfd.readouterr().out))) == [*range(4000)]
     assert sum("record" in each.message for each in caplog.records) == 400
+
+
+def test_records_do_not_come_again_from_a_node_that_was_taken_for_gone(caplog):
+    def fn(item):
+        logging.getLogger("survey").error("record %d", item)
+
+    with treefold.Cluster.local(1, 1) as cluster:
+        links = cluster._session.links
+        for item in range(2):
+            cluster.map_reduce(fn, max, [item])
+            (link,) = links.by_node.values()
+            cluster._loop.call(links._dial_failed, link.dialled, ConnectionRefusedError(), time.monotonic())
+            cluster._loop.call(link.wants_redial.set)
+            wait_until(links.connected)
+    assert [each.message.split()[-1] for each in caplog.records if each.name == "survey"] == ["0", "1"]
 
 
 PAUSED = """

@@ -3,6 +3,7 @@
 import operator
 import os
 import pickle
+import signal
 import time
 import types
 
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.memory.gauge import WatchedNode
 from treefold import _file_stamps
 from treefold._call.packed_job import PackedJob
 from treefold._options import with_defaults
@@ -55,6 +57,19 @@ def test_a_map_that_is_larger_than_the_node(tmp_path):
     with treefold.Cluster.local(nodes=1, workers=1, memory="500MB") as cluster:
         assert cluster.map_reduce(lambda i: survey[-i] + 1, operator.add, (int(i) for i in range(9))) == 9
         assert cluster.submit(lambda i: survey[-i] + 1, operator.add, range(9)).result() == 9
+
+
+def test_such_a_map_while_the_node_is_paused(tmp_path):
+    with open(tmp_path / "survey", "wb") as file:
+        file.truncate(600_000_000)
+    survey = np.memmap(tmp_path / "survey", "f4", "r")
+    with WatchedNode(workers=1, memory="500MB") as node:
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            job = node.cluster.submit(lambda i: survey[-i] + 1, operator.add, range(9))
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+        assert job.result() == 9
 
 
 @pytest.mark.parametrize("name", ["survey.npy", "survey.npy (deleted)", None])

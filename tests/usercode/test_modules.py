@@ -5,6 +5,7 @@ import importlib
 import importlib.metadata
 import importlib.util
 import itertools
+import logging
 import operator
 import os
 import shutil
@@ -347,3 +348,50 @@ def test_a_librarys_module_may_have_its_packages_name(tmp_path):
     (info / "METADATA").write_text("Metadata-Version: 2.1\nName: tiles\nVersion: 1.0\n")
     (info / "RECORD").write_text("tiles/__init__.py,,\ntiles/tiles.py,,\n")
     assert not is_user_spec(importlib.util.spec_from_file_location("tiles.tiles", tmp_path / "tiles/tiles.py"))
+
+
+@pytest.mark.parametrize(
+    ("outer", "inner", "statement"),
+    [
+        ("shots", "waves", "from waves import Wave"),
+        ("field.shots", "field.waves", "from .waves import Wave"),
+        ("field.shots", "field", "from . import Wave"),
+    ],
+)
+def test_each_call_has_one_copy_of_modules_that_only_workers_import(write_module, outer, inner, statement):
+    def fn(_):
+        held = importlib.import_module(outer).Wave
+        return held is importlib.import_module(inner).Wave, held.speed
+
+    write_module("field/__init__.py")
+    write_module("speeds.py", "P = 0")
+    file = "field/__init__" if inner == "field" else inner.replace(".", "/")
+    write_module(f"{file}.py", "import speeds\nclass Wave: speed = speeds.P")
+    write_module(f"{outer.replace('.', '/')}.py", statement)
+    speeds = importlib.import_module("speeds")
+    with treefold.Cluster.local(nodes=1, workers=1) as cluster:
+        for speeds.P in 1, 2, 3:
+            assert cluster.map_reduce(fn, max, range(2)) == (True, speeds.P)
+
+
+def test_a_job_keeps_its_log_levels_and_is_not_blamed_for_anothers_import(write_module, tmp_path, caplog):
+    def fn(_):
+        (tmp_path / "begun").touch()
+        time.sleep(0 if (tmp_path / "ended").exists() else 0.1)
+        return {logging.getLogger("survey").level}
+
+    def other(_):
+        import constants
+
+        return constants.G
+
+    write_module("constants.py", "G = 1")
+    with treefold.Cluster.local(nodes=1, workers=1) as cluster:
+        caplog.set_level(logging.INFO, "survey")
+        job = cluster.submit(fn, operator.or_, range(1000))
+        while not ((tmp_path / "begun").exists() or job.done()):
+            time.sleep(0.01)
+        with caplog.at_level(logging.ERROR, "survey"):
+            assert cluster.map_reduce(other, max, range(1)) == 1
+        (tmp_path / "ended").touch()
+        assert job.result() == {logging.INFO}

@@ -152,6 +152,41 @@ def test_a_new_worker_with_the_new_build_adds_nothing_to_the_sum(start_node, gat
             job.result()
 
 
+def test_a_node_that_restarts_during_a_job_has_the_libraries_of_an_added_folder(
+    start_node, gate, tmp_path, monkeypatch
+):
+    install(tmp_path / "added", 1)
+    monkeypatch.syspath_prepend(tmp_path / "added")
+    node = start_node(tmp_path / "site")
+    with treefold.Cluster(node.address) as cluster:
+        job = cluster.submit(pausing_at(8, tmp_path), operator.add, range(16))
+        paused_worker(job, tmp_path)
+        node.send_signal(signal.SIGINT)
+        node.wait()
+        start_node(tmp_path / "site", node.address)
+        gate.close()
+        assert job.result() == {1: 16}
+
+
+@pytest.mark.parametrize("build", [2, 1], ids=["as it was", "with the old build"])
+def test_a_call_waits_for_the_only_node_with_its_build_while_that_restarts(start_node, tmp_path, monkeypatch, build):
+    for version in 1, 2:
+        install(tmp_path / str(version), version)
+    monkeypatch.syspath_prepend(tmp_path / "2")
+    old, new = start_node(tmp_path / "1"), start_node(tmp_path / "2")
+    with treefold.Cluster([old.address, new.address], min_nodes=2) as cluster:
+        new.send_signal(signal.SIGINT)
+        new.wait()
+        wait_until(lambda: len(cluster._session.links.by_node) == 1)
+        with pytest.warns(UserWarning, match="wavelib is 1 there"):
+            job = cluster.submit(pausing_at(None, tmp_path), operator.add, range(4))
+        start_node(tmp_path / str(build), new.address)
+        if build == 2:
+            assert job.result() == {2: 4}
+        else:
+            assert isinstance(job.exception(), treefold.EnvironmentMismatch)
+
+
 def test_a_node_that_is_upgraded_during_a_job_sits_out(start_node, tmp_path, monkeypatch):
     def fn(_):
         import wavelib

@@ -211,6 +211,8 @@ class Ping(Message):
     """The driver is alive, and these are all its jobs, and all its calls that run as stages."""
 
     jobs: list[JobId]
+    has_other_nodes: bool = True
+    """That answer and are not leaving."""
 
 
 class Goodbye(Message):

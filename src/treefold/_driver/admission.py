@@ -21,12 +21,14 @@ def admit_for(packed: PackedJob, given: CallOptions, links: list[Link], link_rat
     """Refuses, before any bytes move, a job that the nodes cannot run. Those that are `gone` may be restarting."""
     differences, fit = defaultdict(list), []
     for link in links:
-        if difference := mismatches(link, packed.requirements):
+        if difference := mismatches(link.facts, packed.requirements):
             differences[difference].append(link.facts.address)
         else:
             fit.append(link)
     lines = "".join(f"\n  {', '.join(sorted(nodes))}: {difference}" for difference, nodes in differences.items())
-    if differences and not fit:
+    here = {link.facts.address for link in links}
+    away = [node for node in gone if node.address not in here]
+    if differences and not fit and all(mismatches(node, packed.requirements) for node in away):
         raise EnvironmentMismatch(f"every node runs other software than this process does:{lines}")
     if differences:
         warn(f"these nodes sit the job out, because they run other software than this process does:{lines}")
@@ -48,8 +50,7 @@ def admit_for(packed: PackedJob, given: CallOptions, links: list[Link], link_rat
         gpus=float(given["gpus_per_worker"]),
     )
     fit_chunks(admit, [link.facts.memory for link in fit])
-    here = {link.facts.address for link in links}
-    is_awaited = any(node.address not in here and not refusal(admit, [(node.memory, node.gpus)]) for node in gone)
+    is_awaited = any(not refusal(admit, [(node.memory, node.gpus)]) for node in away)
     if fit and not is_awaited and (error := refusal(admit, [(link.facts.memory, link.facts.gpus) for link in fit])):
         raise error
     return admit

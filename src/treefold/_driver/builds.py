@@ -8,12 +8,12 @@ from .._core.timings import HANDSHAKE_S, QUESTION_S
 from .._machine import core_versions
 from .._pack.packages import differences
 from .._waiting import seconds_until
-from .._wire.protocol import AskVersions, Versions, checksum_of
+from .._wire.protocol import AskVersions, Versions, Welcome, checksum_of
 from .links import Link
 
 
-def mismatches(link: Link, requirements: dict[str, str]) -> str:
-    return differences(core_versions() | requirements, link.facts.versions)
+def mismatches(node: Welcome, requirements: dict[str, str]) -> str:
+    return differences(core_versions() | requirements, node.versions)
 
 
 class NodeBuilds:
@@ -37,7 +37,7 @@ class NodeBuilds:
         awaited = [link for link in asked if not (link.silent or link.facts.node in self._late)]
         answers = [self._answers.setdefault(link.facts.node, loop.create_future()) for link in awaited]
         # After an install a node reads all its metadata again, which is worth a wait if it would otherwise sit out.
-        unfit = [answer for link, answer in zip(awaited, answers, strict=True) if mismatches(link, needed)]
+        unfit = [answer for link, answer in zip(awaited, answers, strict=True) if mismatches(link.facts, needed)]
         for some, wait_s in ((answers, QUESTION_S), (unfit, HANDSHAKE_S)):
             if some:
                 await asyncio.wait(some, timeout=seconds_until(min(loop.time() + wait_s, deadline or float("inf"))))

@@ -308,10 +308,12 @@ class Cluster:
         folder = None if given["checkpoint"] is None else Folder(given["checkpoint"])
         if folder:
             folder.check_writable()  # before a generator is drawn or an item verified
+        self._session.links.folders = added_folders()
         links = list(self._session.links.by_node.values())
         gpus = given["gpus_per_worker"]
         workers = max(sum(slots_of(link.facts.workers, link.facts.gpus, threads, gpus) for link in links), 1)
-        memory = max((link.facts.memory for link in links), default=sys.maxsize)
+        nodes = [link.facts for link in links] or [node for node, _ in self._session.links.lately_gone()]
+        memory = max((node.memory for node in nodes), default=sys.maxsize)
         answering = list(links)
         preflight = Preflight(call, sink)
         states_on_nodes = functools.partial(self._states_on_nodes, preflight.tick)
@@ -336,12 +338,13 @@ class Cluster:
         if not packed.count:
             _finish_here(call, empty_result(given["initial"]), updates)
             return
+        folders = self._session.links.folders = added_folders()  # packing may have found more
         if needed := packed.requirements:
             with preflight.waiting_for("the nodes to list their libraries", packed.count, len(links)):
-                listing = self._session.builds.wait_for(links, added_folders(), needed, call.deadline)
+                listing = self._session.builds.wait_for(links, folders, needed, call.deadline)
                 self._await(listing, preflight.tick)
         else:  # its workers may yet import something
-            self._loop.post(self._session.builds.ask, links, added_folders())
+            self._loop.post(self._session.builds.ask, links, folders)
         link_rate = self._session.link_rate or ASSUMED_LINK_RATE
         gone = self._session.links.lately_gone()
         admit = admit_for(packed, given, links, link_rate, [node for node, _ in gone])

@@ -51,9 +51,8 @@ class Link:
     names: set[str] = field(default_factory=set)
     """All the addresses at which it has answered."""
     is_leaving: bool = False
-    last_output: int = 0
     unconfirmed_bytes: int = 0
-    """Of the output up to that number."""
+    """Of the output that has come."""
     wants_redial: asyncio.Event = field(default_factory=asyncio.Event)
     open_files: set[str] = field(default_factory=set)
     """The calls for which its workers have any."""
@@ -86,6 +85,7 @@ class LinkObserver(Protocol):
     def connected(self, link: Link) -> None: ...
     def disconnected(self, link: Link, *, gone: bool) -> None: ...
     def heard(self, link: Link, message: NodeSays) -> None: ...
+    def began_to_leave(self) -> None: ...
     def warn(self, text: str) -> None: ...
     def awaits(self, node: NodeId) -> bool: ...
 
@@ -109,6 +109,8 @@ class Links:
     def __init__(self, seeds: list[str], keys: Credentials, listener: LinkObserver) -> None:
         self.driver = secrets.token_hex(8)
         self.by_node: dict[NodeId, Link] = {}
+        self.folders: list[str] = []
+        """The last call's `added_folders`. A node that is dialled counts their libraries among its own."""
         self._gone: list[tuple[Welcome, float]] = []
         self._left_out: dict[NodeId, Link] = {}
         """Those that new jobs go without. To running ones they are silent, and may yet come back."""
@@ -301,7 +303,7 @@ class Links:
     async def _dial(self, address: str) -> tuple[Connection, Welcome, str]:
         """A node that has accepted gets longer to answer, since dialling it again would only add to its load."""
         timeout_s = max(DIAL_S, patience_under(self.lag.seconds))
-        who = (self.driver, self._owner)
+        who = (self.driver, self._owner, [*map(os.fsencode, self.folders)])
 
         def dial() -> tuple[Connection, Welcome, str]:
             connection, facts = dial_as_driver(address, self._keys, "control", timeout_s, *who, greeting_s=HANDSHAKE_S)
@@ -368,7 +370,9 @@ class Links:
                 link.heard_at, link.silent = self._loop.time(), False
             if isinstance(message, Status | Busy):
                 link.lag_s = message.lag_s
-            link.is_leaving |= isinstance(message, Status) and message.is_leaving
+            if isinstance(message, Status) and message.is_leaving and not link.is_leaving:
+                link.is_leaving = True
+                self._listener.began_to_leave()
             if isinstance(message, Members):
                 self._learn(message)
                 if not has_told:  # It has forgotten this caller, after it had its workers close their files.

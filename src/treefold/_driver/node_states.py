@@ -31,6 +31,9 @@ class NodeStates:
             if links := [link for link, _ in answers]:
                 states += ({*map(os.fsdecode, each)} for each in zip(*(each for _, each in answers), strict=True))
                 heard_at = loop.time()
+            elif self._are_all_silent(loop.time()):
+                heard_at = loop.time()
+                await asyncio.sleep(PING_S)
             elif loop.time() > heard_at + NO_NODES_S:
                 raise NoNodesLeft(
                     f"for {NO_NODES_S:.0f} s no node has said whether the checkpoint's inputs are the same"
@@ -42,6 +45,11 @@ class NodeStates:
     def heard(self, message: States) -> None:
         if answer := self._answers.pop(message.serial, None):
             answer.set_result(message.states)
+
+    def _are_all_silent(self, now: float) -> bool:
+        """They are waited for without limit, as a job does, unlike those that have gone or only fail to answer this."""
+        links = self._links.by_node.values()
+        return bool(links) and all(now > link.heard_at + ABSENCE_S for link in links)
 
     async def _ask(self, links: list[Link], uses: list[tuple[str, bytes]]) -> list[tuple[Link, list[bytes]]]:
         asked = [(link, next(self._serials), asyncio.get_running_loop().create_future()) for link in links]

@@ -101,7 +101,7 @@ class Run:
                 facts.memory,
                 time.monotonic(),
                 silent=link.silent or not link.control,
-                unfit=mismatches(link, self._requirements),
+                unfit=mismatches(link.facts, self._requirements),
                 lag_s=link.lag_s,
                 rack=facts.rack,
                 gpus=facts.gpus,

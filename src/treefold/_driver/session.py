@@ -80,6 +80,8 @@ class Session:
         self._stamps: dict[tuple[NodeId, bytes], asyncio.Future[str]] = {}
         self.builds = NodeBuilds()
         self.printing = Printing()
+        self._last_output: Counter[NodeId] = Counter()
+        """It outlasts the node's link, since one that comes back repeats all that is unconfirmed."""
         self.flush_output, self.is_closed = self.printing.flush, False
         self.news = NodeNews(self.warn)
         self._dials: queue.SimpleQueue[Link | None] = queue.SimpleQueue()
@@ -152,9 +154,7 @@ class Session:
 
     def end_staged_call(self, call: str) -> None:
         self.staged_calls.discard(call)
-        alive = self._alive()
-        for link in self.links.connected():
-            link.send(alive)
+        self._say_alive(self.links.connected())
 
     def _advance(self) -> None:
         for job_queue in (self._awaited, self._submitted):
@@ -208,7 +208,7 @@ class Session:
     # From the links
 
     def connected(self, link: Link) -> None:
-        link.send(self._alive())
+        self._say_alive([link])
         if link.facts.node in self._overviews:
             link.send(AskOverview())
         for run in self.runs.values():
@@ -219,6 +219,10 @@ class Session:
         for run in self.runs.values():
             with _failing(run):
                 run.disconnected(link, gone=gone)
+
+    def began_to_leave(self) -> None:
+        if self.staged_calls and len(self._staying()) < 2:  # Nodes that are drained together must not all go.
+            self._say_alive(self.links.connected())
 
     def awaits(self, node: NodeId) -> bool:
         return bool(self.staged_calls) or any(node in run.coordinator.members for run in self.runs.values())
@@ -265,8 +269,8 @@ class Session:
             with contextlib.suppress(RuntimeError):  # the cluster has been closed
                 self._loop.call_soon_threadsafe(link.send, Received(output.number))
 
-        if output.number > link.last_output:
-            link.last_output = output.number
+        if output.number > self._last_output[link.facts.node]:
+            self._last_output[link.facts.node] = output.number
             self.printing.show(link.facts.address, output)
         link.unconfirmed_bytes += size_of(output)
         if link.unconfirmed_bytes > OUTPUT_WINDOW_BYTES // 8:
@@ -276,8 +280,14 @@ class Session:
     def warn(self, text: str) -> None:
         self.printing.warn(text)
 
-    def _alive(self) -> Ping:
-        return Ping([*(job for job, run in self.runs.items() if not run.ended), *self.staged_calls])
+    def _staying(self) -> list[Link]:
+        return [link for link in self.links.connected() if not (link.silent or link.is_leaving)]
+
+    def _say_alive(self, links: list[Link]) -> None:
+        jobs = [*(job for job, run in self.runs.items() if not run.ended), *self.staged_calls]
+        staying = self._staying()
+        for link in links:
+            link.send(Ping(jobs, has_other_nodes=any(other is not link for other in staying)))
 
     def _ping(self) -> None:
         self._timer = self._loop.call_later(PING_S, self._ping)
@@ -285,10 +295,8 @@ class Session:
             self.end(run.id)  # Ctrl-C may have broken off its `cancel`
         now = self._loop.time()
         if self.runs or self._busy_at >= self._pinged_at or now - self._pinged_at >= IDLE_PING_S:
-            alive, self._pinged_at = self._alive(), now
-            for link in self.links.connected():
-                if link.control and not link.control.backed_up:
-                    link.send(alive)
+            self._pinged_at = now
+            self._say_alive([link for link in self.links.connected() if link.control and not link.control.backed_up])
         self.links.ask_for_members()
         self.pool.sweep(PEER_UNUSED_S if self.runs else DRIVER_UNUSED_S)
         forget_tables()

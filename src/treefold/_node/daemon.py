@@ -228,7 +228,7 @@ class _Node:
         versions = {}
         if hello.role == "control":
             with self._scanning:  # or after an install every caller that dials would start a scan of its own
-                versions = installed_versions()
+                versions = installed_versions(map(os.fsdecode, hello.folders))
         facts = (self._reached_at(host), self._workers, self._memory, self._processor, versions)
         return Welcome(secret, self._id, *facts, rack=self._rack, gpus=len(self._runtime.gpus), dispatch=self._dispatch)
 

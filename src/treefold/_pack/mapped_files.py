@@ -39,6 +39,7 @@ class _Line(NamedTuple):
 class MappedFiles:
     def __init__(self, stamps_on_nodes: Callable[[bytes], set[str]], memory: int, is_submitted: bool) -> None:
         self._stamps_on_nodes, self._is_submitted = stamps_on_nodes, is_submitted
+        self._memory = memory
         self._least_bytes = memory // 2 if is_submitted else 0
         """A submitted job's caller may rewrite the file, so the job takes a copy if that fits."""
         self._maps: dict[mmap.mmap, tuple[Call, int] | None] = {}
@@ -55,7 +56,7 @@ class MappedFiles:
         if whole not in self._maps:
             self._maps[whole] = None
             with contextlib.suppress(OSError, ValueError):  # The file may have been removed.
-                self._maps[whole] = self._prove(whole)
+                self._maps[whole] = self._prove(whole, is_too_large=min(array.nbytes, len(whole)) > self._memory)
         found = self._maps[whole]
         return found and (found[0], extent_of(array)[2] - found[1])
 
@@ -81,7 +82,7 @@ class MappedFiles:
     def content(self, address: int) -> mmap.mmap:
         return self._by_address[address][0]
 
-    def _prove(self, whole: mmap.mmap) -> tuple[Call, int] | None:
+    def _prove(self, whole: mmap.mmap, *, is_too_large: bool) -> tuple[Call, int] | None:
         line = _line_of(whole)
         # A submitted job's caller goes on, and a write through another map need not change the stamp.
         if line.device in self._unshared_devices or (self._is_submitted and line.is_also_writable):
@@ -93,7 +94,9 @@ class MappedFiles:
             stamp = stamp_of(status := os.fstat(descriptor))
         tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds.
         time.sleep(min(max(status.st_ctime + tick_s - time.time(), 0), tick_s))
-        if self._stamps_on_nodes(line.path) != {stamp}:
+        stamps = self._stamps_on_nodes(line.path)
+        # If no node answers and a copy would fit on none, the proof is left to the workers, which repeat it anyway.
+        if stamps != {stamp} and (stamps or not is_too_large):
             self._unshared_devices.add(line.device)
             return None
         if line.path not in self._versions.stamps:

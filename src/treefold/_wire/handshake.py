@@ -8,7 +8,7 @@ import os
 import socket
 import ssl
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal, TypeVar
 
@@ -87,10 +87,11 @@ def dial(
     timeout_s: float,
     driver: str = "",
     owner: str = "",
+    folders: Sequence[bytes] = (),
     greeting_s: float = 0.0,
 ) -> tuple[Connection, Welcome]:
     """Once the peer's kernel has accepted, the time-out is `greeting_s` if that is longer."""
-    hello = Hello(os.urandom(32), role, driver, owner)
+    hello = Hello(os.urandom(32), role, driver, owner, [*folders])
     with socket.create_connection(split_address(address), timeout_s) as plain:
         plain.settimeout(max(timeout_s, greeting_s))
         with keys.client.wrap_socket(_tune(plain)) as tls:

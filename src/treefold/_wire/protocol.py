@@ -22,6 +22,8 @@ class Hello(Message):
     role: Literal["control", "pull", "serve"]
     driver: str = ""
     owner: str = ""
+    folders: list[bytes] = field(default_factory=list)
+    """As in `AskVersions`."""
 
 
 class Welcome(Message):

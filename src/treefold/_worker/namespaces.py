@@ -205,10 +205,10 @@ def _empty(name: str) -> None:
 
 def note_workers_own(module: types.ModuleType, imports: set[str]) -> None:
     _workers_own[module.__name__] = module
-    if Namespaces.current:
-        Namespaces.current.on_new_variables([*_variables_of(module.__name__, module), *_members_in([module])])
-        if not imports.isdisjoint(_emptied):  # It may have read or changed this job's values.
-            Namespaces.current.keep_workers_own_modules()
+    if job := Namespaces.current:
+        job.watch(module.__name__, module)
+        if job.has_any_of({*imports, module.__name__.rpartition(".")[0]}) or not imports.isdisjoint(_emptied):
+            job.keep_workers_own_modules()  # It may have read or changed this job's values.
 
 
 class Namespaces:
@@ -228,6 +228,8 @@ class Namespaces:
         self._members: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The job's while it is out, and those that they replaced while it is in."""
         self._own_modules: dict[str, types.ModuleType] = {}
+        self._watched: dict[str, types.ModuleType] = {}
+        """Those of `_workers_own` whose variables it has been told of."""
         self._quick: list[dict[str, Any]] = []
         self._any_name: set[int] = set()
         self.listed: set[Space] = set()
@@ -249,6 +251,9 @@ class Namespaces:
             sys.modules.update(self._own_modules)
             self._swap_members()
             Namespaces.current = self
+            for name, module in [*_workers_own.items()]:
+                if self._watched.get(name) is not module:  # Another job has imported it.
+                    self.watch(name, module)
 
     def leave(self) -> None:
         if Namespaces.current is self:
@@ -346,6 +351,14 @@ class Namespaces:
 
     def put_module(self, name: str, replacement: Any) -> None:
         sys.modules[name] = self._own_modules[name] = replacement
+
+    def watch(self, name: str, module: types.ModuleType) -> None:
+        self._watched[name] = module
+        self.on_new_variables([*_variables_of(name, module), *_members_in([module])])
+
+    def has_any_of(self, modules: set[str]) -> bool:
+        """As its own, which other jobs import anew."""
+        return not modules.isdisjoint(self._own_modules)
 
     def keep_workers_own_modules(self) -> None:
         """This job has changed one of them, so other jobs must import their own."""

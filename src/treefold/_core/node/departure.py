@@ -6,6 +6,7 @@ from math import inf
 from ..messages import JobId
 from ..timings import LAST_ITEMS_S, LAST_RESULTS_S, LINGER_S
 from .commands import Task
+from .holds import Hold
 from .job import NodeJob
 from .workers import WorkerTable
 
@@ -39,6 +40,10 @@ class Departure:
                 worker.stop_at = now
             if worker.task and worker.task.kind == "map" and now >= self._items_until:
                 self._workers.end(worker)
+
+    def awaits_heir(self, call: Hold, driver_heard_at: float, now: float) -> bool:
+        """A call that runs as stages may have no work here, but its driver finds a new node only through an old one."""
+        return not call.has_other_nodes and self._items_until == inf and now < driver_heard_at + LINGER_S
 
     def is_needed_by(self, job: NodeJob, driver_heard_at: float, now: float) -> bool:
         folding = job.folding

@@ -18,6 +18,8 @@ class Hold:
     keys: dict[BlockKey, None] = field(default_factory=dict)
     until: float = -inf
     """From then on its blocks may go to disk, unless the call has a stage admitted."""
+    has_other_nodes: bool = True
+    """As its driver has last said."""
 
 
 class Holds:
@@ -36,6 +38,11 @@ class Holds:
     def stage_ended(self, job: NodeJob, now: float) -> None:
         if job.admitted and (hold := self.by_call.get(job.call)):
             hold.until = now + BETWEEN_STAGES_S
+
+    def note_other_nodes(self, driver: DriverId, *, has_some: bool) -> None:
+        for hold in self.by_call.values():
+            if hold.driver == driver:
+                hold.has_other_nodes = has_some
 
     def between_stages(self, jobs: Iterable[NodeJob]) -> set[str]:
         return self.by_call.keys() - {job.call for job in jobs if job.admitted} if self.by_call else set()

@@ -107,6 +107,7 @@ class Scheduler:
                     self._end(job, "ended", now)
             alive = message.jobs
             self._holds.release(lambda call, hold: hold.driver == driver and call not in alive)
+            self._holds.note_other_nodes(driver, has_some=message.has_other_nodes)
         elif message.job in self.jobs:
             self._update(self.jobs[message.job], message, now)
         elif isinstance(message, Admit):
@@ -349,7 +350,9 @@ class Scheduler:
         self._reports.send_due(now)
         if departure := self.departure:  # every job is asked, since its wait begins when it first is
             jobs = (job for job in self.jobs.values() if job.driver not in lost)
-            if not sum(departure.is_needed_by(job, self._heard_at[job.driver], now) for job in jobs):
+            is_needed = sum(departure.is_needed_by(job, self._heard_at[job.driver], now) for job in jobs)
+            holds = (hold for hold in self._holds.by_call.values() if hold.driver not in lost)
+            if not (is_needed or any(departure.awaits_heir(hold, self._heard_at[hold.driver], now) for hold in holds)):
                 self._commands.append(Exit())
         commands = self._commands[:]
         self._commands.clear()
