@@ -84,6 +84,10 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |
 | `op_whose_class_can_read_hdf5_is_refused` | A compiled library's writes have to be [foreseen](bugs/op-near-files-was-not-tried.md), and `File` in any special method counts. So does pyarrow, if a value names a file. | Read the mode from the call. Not built: a wrong guess runs `op`'s writes twice, while the refusal names `check_op=False`. |
 | `generator_inside_a_cached_value_is_drained_again` | A generator has no pickle, so a mark takes it not to change. | [A cached value that is itself one](bugs/cached-generator-was-drained-again.md) is now refused. Not extended to those inside a value, since a library's object may advance one of its own on a read. Its frame's locals need not show a step. |
+| `cached_value_arrives_altered` | [An entry travels](bugs/cache-travelled-empty.md) by its library's pickle, and nothing shows whether the caller has changed it. b040fc4 computed it again, and was right here. | Tried, for values that are a library's objects: to compute them again mended the script, but lost the caller's change to a cached frame, 1 for 10. To do so and keep the worker's value only if both pickle alike mended it too, but every such loader then ran again: one that counts its loads was refused, and one that saves a random table overwrote the caller's file. Both were taken out. Left: a reducer for each kind, which would mend captured ones too. |
+| `cached_set_up_of_another_form_is_skipped` | [A set-up is run again](bugs/cached-set-up-of-a-library-was-skipped.md) only for a statement that calls an installed package's function. b040fc4 was right. | To run all loaders again was tried for the row above, and overwrote a file. Most dropped calls of the standard library or of a method are `os.makedirs`, `append` and the like, so only a list of names could tell. |
+| `modules_redirected_output_is_folded` | A worker [puts `sys.stdout` back](bugs/workers-shared-a-modules-log-handlers.md) after an import, so the rows are forwarded as console output. b040fc4 was right. | Not tried: keep a stream that appends to a file while the caller's is that file too, and end the worker with the job. |
+| `module_that_rewrites_its_settings_is_refused` | An import may only read a database that exists, and SQLite refuses a statement before it knows that no row would change. b040fc4 let it write. | Not tried: run it in a transaction, compare, and roll back. |
 | `cached_generator_of_one_item_is_refused` | To drain it [changes a cached value](bugs/cached-generator-was-drained-again.md), and a worker cannot tell whether another item uses its key. | None. To allow it gave wrong answers. |
 | `loser_that_has_written_its_batch_is_waited_for` | The writer's list is shorter and the file has not grown, since zlib holds the rows, so they count as [on their way](bugs/batch-in-a-local-was-lost.md). A tester saw `JobError` after 69 s, and three runs that still waited at 100 s or more. The delay is not traced: the worker's retries may count as work. | Compare the compressor's `tell()` too. Not tried. The rule stays, since rows were lost without it. |
 | `fill_that_keeps_no_kernels_draw_is_refused` | A fill is tried under other seeds only for the generators that Python code watches, and [not for numba's](bugs/cache-fill-drew-in-a-kernel.md). | Seed numba's states for those trials too. Not tried. |
