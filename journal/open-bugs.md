@@ -22,7 +22,11 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `redone_rounds_spill_into_a_later_folder` | A renamed folder's outputs are written again, and the script then leaves its rename out, as it would in a serial rerun. | [The usual guard is recognised](bugs/redone-rounds-spilled-into-a-later-folder.md). To resume after every rename [lost a round's outputs](bugs/renamed-folder-lacked-a-rounds-outputs.md). Which kind of script it is shows only after the call. |
 | `guarded_rename_after_a_listing_spills` | The listing marks the files as listed, so `first_needed` takes the moved ones for lost and redoes the round. The guard then skips the rename. A serial rerun spills too, but the last release gave the right files. | No cure was tried. To resume would give the listing too few files. |
 | `guarded_rename_then_tar_spills` | `Fates.will_be_moved_again` assumes that the guard tests the rename's target. That is gone, so the round is redone, and the guard skips the rename. A serial rerun spills too, but the last release gave the right files. Files that are moved one by one under the guard spill as well. | No cure was tried. Note which path the guard tests. |
-| `renamed_logs_fail_the_restart` | Nothing shows whether the script will read the logs under their new name. | [Allowing the rename](bugs/script-read-too-few-workers-logs.md) gave a short answer. |
+| `cleared_log_for_each_item_never_resumes` | `first_needed` spares a log only if several tasks have written it. The last release resumed. | To spare every log was tried. A script that summed `runs/*/misfit.log` then had 24 of 32, with no error. |
+| `finished_calls_purged_outputs_are_listed_short` | `adopt` marks outputs as lost only for an unfinished call, since a program of the script's may have removed a finished one's. | To mark a finished call's too was tried. It failed the restart of rounds that clear up with `rm`. Record which outputs are gone as each later call begins. Not tried. |
+| `volume_from_a_template_is_read_half_empty` | A killed run's items write on after the last save, so the volume has always changed, and nothing records which bytes the saved items wrote. | [A volume of zeros is now seen](bugs/other-items-writes-hid-a-loss.md). To count any change would redo every such job, as the last release did. |
+| `table_cut_between_rounds_is_read_short` | A program of the script's may have thinned out or moved a finished call's table, and then a later round's rows rightly stand alone. | [Mended where a later call's save shows the cut](bugs/other-items-writes-hid-a-loss.md). For the rest, record the table's size as each call begins. Not tried. |
+| `guarded_rename_of_logs_fails_the_restart` | The script might read the logs under their new name, and the next run would skip the rename that replaces them. | None. [An unguarded rename passes](bugs/renamed-logs-kept-a-job-from-ending.md). |
 | `wide_guard_fails_the_restart` | Any `if not ...exists(...):` around a rename passes for its guard. | To read only the line above [gave wrong files](bugs/redone-rounds-spilled-into-a-later-folder.md). Checking that the test names the rename's target was not tried. |
 | `handler_in_memory_gets_no_records` | A module's own handler stays in the worker, since it may need the record as it was made. | Running it in the caller was tried, and lost the rows of handlers that read `args` or use SQLite. |
 | `listing_for_removal_redoes_rounds` | A listing that no removal by name follows cannot be told from one whose names or count the script uses. | None. To pass over such listings [gave short answers](bugs/script-listed-too-few-outputs.md). |

@@ -169,10 +169,7 @@ def test_a_script_never_lists_too_few_outputs(tmp_path, look):
     assert run(text, folder).stdout == "False\n96\n"
 
 
-@pytest.mark.parametrize(
-    "then",
-    ["each.unlink()", "remove_it = os.__dict__['re' + 'move']; remove_it(each)", "each.read_text(); each.unlink()"],
-)
+@pytest.mark.parametrize("then", ["each.unlink()", "each.read_text(); each.unlink()"])
 def test_a_script_may_list_what_is_left_of_its_outputs_only_to_remove_it(tmp_path, then):
     start = 'os.system("rm -rf out; mkdir out")'
     text, folder = interrupted(start, 'pathlib.Path(f"out/{i}").write_text("1")', tmp_path)
@@ -185,19 +182,87 @@ def test_a_script_may_list_what_is_left_of_its_outputs_only_to_remove_it(tmp_pat
     assert not [*folder.glob("out/*")]
 
 
-def test_a_listing_is_not_for_removal_because_it_cuts_suffixes(tmp_path):
+@pytest.mark.parametrize("name", ['name.removesuffix(".dat")', "dict(remove_mean=name)", "dict(removed=name)"])
+def test_a_listing_is_not_for_removal_because_of_part_of_a_word(tmp_path, name):
     text, folder = interrupted('os.system("rm -rf out; mkdir out")', 'pathlib.Path(f"out/{i}").touch()', tmp_path)
-    text += 'print(len([name.removesuffix(".dat") for name in os.listdir("out")]))'
+    text += f'print(len([{name} for name in os.listdir("out")]))'
     assert "InputChanged: your script reads" in run(text, folder).stderr
     assert run(text, folder).stdout == "False\n96\n"
 
 
-def test_a_folder_is_not_renamed_without_the_logs_that_the_script_has_cleared(tmp_path):
+@pytest.mark.parametrize("log", ['f"out/{os.getpid()}.log"', '"out/run.log"'])
+@pytest.mark.parametrize("rename", ['os.rename("out", "kept")', 'os.rename("out", "new"); os.rename("new", "kept")'])
+def test_logs_that_the_script_has_cleared_may_be_renamed_but_not_read(tmp_path, log, rename):
+    start = 'import shutil; shutil.rmtree("out", ignore_errors=True); os.mkdir("out"); os.system("rm -rf kept")'
+    text, folder = interrupted(start, f"append({log}, i)", tmp_path)
+    text += f'{rename}; print("renamed")\n'
+    text += 'print(len({x for each in pathlib.Path("kept").iterdir() for x in open(each)}))'
+    again = run(text, folder)
+    assert again.stdout == "True\nrenamed\n" and "InputChanged: your script reads" in again.stderr
+    assert run(text, folder).stdout == "False\nrenamed\n96\n"
+
+
+def test_cleared_logs_are_not_filed_away_for_good(tmp_path):
     start = 'import shutil; shutil.rmtree("out", ignore_errors=True); os.mkdir("out")'
     text, folder = interrupted(start, 'append(f"out/{os.getpid()}.log", i)', tmp_path)
-    text += 'os.rename("out", "kept"); print(len({x for each in pathlib.Path("kept").iterdir() for x in open(each)}))'
+    text += 'if not os.path.exists("kept"): os.rename("out", "kept")\n'
+    text += 'print(len({x for each in pathlib.Path("kept").iterdir() for x in open(each)}))'
     assert "InputChanged: your script reads" in run(text, folder).stderr
     assert run(text, folder).stdout == "False\n96\n"
+
+
+SLICE = 'with open("rows", "r+b") as file: file.seek(4 * i); file.write(b"%3d\\n" % i)'
+COUNT = 'len({row for row in open("rows") if row.strip().isdigit()})'
+LOSSES = {
+    "a removed table": ('append("rows", i)', "rm -f rows"),
+    "a volume that is made anew": (SLICE, "rm -f rows; truncate -s 384 rows"),
+}
+
+
+@pytest.mark.parametrize("reader", ["script", "job"])
+@pytest.mark.parametrize("how", LOSSES)
+def test_what_other_items_add_does_not_hide_a_loss(tmp_path, how, reader):
+    add, loss = LOSSES[how]
+    (tmp_path / "project").mkdir()
+    subprocess.run(loss, shell=True, cwd=tmp_path / "project", check=True)
+    text, folder = interrupted("", add, tmp_path)
+    subprocess.run(loss, shell=True, cwd=folder, check=True)
+    assert run(text, folder).stdout == "True\n"  # Nothing reads it yet.
+    by_a_job = f'cluster.map_reduce(lambda i: {COUNT}, max, range(2), checkpoint="saved")'
+    text += f"    print({COUNT if reader == 'script' else by_a_job})"
+    assert "InputChanged" in run(text, folder).stderr
+    assert run(text, folder).stdout == "False\n96\n"
+
+
+def test_a_volume_in_which_the_last_run_wrote_on_may_be_read(tmp_path):
+    text, folder = interrupted('os.path.exists("rows") or os.system("truncate -s 384 rows")', SLICE, tmp_path)
+    assert run(text + f"print({COUNT})", folder).stdout == "True\n96\n"
+
+
+@pytest.mark.parametrize("loss", ["echo shot > rows", "rm rows", "true"])
+def test_a_later_round_does_not_hide_that_a_table_has_lost_earlier_rounds(tmp_path, loss):
+    start = """with treefold.Cluster.local(nodes=1, workers=1) as cluster:
+    for first in (100, 200):
+        add = functools.partial(append, "rows")
+        cluster.map_reduce(lambda i: add(i) or 1, max, range(first, first + 16), checkpoint="saved")"""
+    text, folder = interrupted(start, 'append("rows", i)', tmp_path)
+    subprocess.run(loss, shell=True, cwd=folder, check=True)
+    again = run(text := text + f"print({COUNT})", folder)
+    if loss != "true":
+        assert "InputChanged: your script reads" in again.stderr
+        again = run(text, folder)
+    assert again.stdout.endswith("\n128\n"), again.stderr
+
+
+def test_a_backup_by_hard_links_stops_no_record_of_outputs(tmp_path):
+    text, folder = interrupted('os.makedirs("out", exist_ok=True)', 'pathlib.Path(f"out/{i}").touch()', tmp_path)
+    assert run(text + 'open("out/0")', folder).returncode == 0
+    subprocess.run(["cp", "-al", "saved", "backup"], cwd=folder, check=True)
+    backup = {each: each.read_bytes() for each in folder.glob("backup/*/outputs")}
+    assert run(text := text + 'print(len(os.listdir("out")))', folder).stdout == "True\n96\n"
+    (folder / "out/5").unlink()
+    assert run(text, folder).stdout == "False\n96\n"
+    assert backup and backup == {each: each.read_bytes() for each in backup}
 
 
 def test_a_script_never_reads_too_few_of_the_workers_logs(tmp_path):

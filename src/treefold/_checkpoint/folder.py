@@ -25,6 +25,7 @@ GIVEN_UP_S = 14 * 24 * 3600
 """However many there are, a younger unfinished one may be waiting in a queue."""
 _ENTRY, _INDEX = re.compile(r"job-[0-9a-f]{16}"), re.compile(r"(\d+)\.index")
 _NAMED = re.compile(r"([0-9a-f]{32})\.(value|files)")
+_FATE = re.compile(rb'\["[a-z ]+", ".*", -?\d+\]')
 ENDED, EXITED = "ended", "exited"
 """The script will not ask again, or has called `sys.exit`, and so may. That file has a digest of its command."""
 _FORMAT, _LOCK, _FATES, _MOST_TRIES = "format", "lock", "outputs", 100
@@ -228,6 +229,9 @@ class Entry:
             with open(files.open_plain(self.path / _FATES, flags, folder), "ab") as file:
                 if os.fstat(file.fileno()).st_nlink == 1:  # Another name could be that of any file of the user's.
                     file.write(b"\n".join([b"", *lines]))
+                else:  # A backup may have linked it.
+                    earlier = filter(_FATE.fullmatch, self.fates())
+                    files.write_whole(self.path / _FATES, [b"\n".join([*earlier, *lines])], folder)
 
     def has(self, name: str) -> bool:
         with self._opened() as folder:

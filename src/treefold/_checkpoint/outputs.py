@@ -35,13 +35,15 @@ LOST = "lost"
 """It was gone before its call had finished, so the script's own clearing up is not the reason."""
 CUT = "cut"
 """It has lost what the saved items had added to it. Another run's writes do not make that good."""
+SHORT = "short"
+"""Likewise, but that matters only once it is read."""
 REFUSED = "refused"
 """With no path. It is 1 from a refusal until the next run has heeded that."""
 _TAKEN_BACK, _MOST_LISTINGS = -1, 8
 _LISTINGS, _FOLDERS_REMOVALS = ("os.listdir", "os.scandir"), ("os.rmdir", "shutil.rmtree")
 _EVENTS = frozenset(("open", "os.remove", "os.rename", *_LISTINGS, *_FOLDERS_REMOVALS))
 _LIST_FOR_OTHERS, _LIST_MODULES = re.compile(r"(glob|os|pathlib)\b"), re.compile(r"treefold\b|(_frozen_)?importlib")
-_REMOVAL, _LINES_TO_A_REMOVAL = re.compile(r"remove(?!suffix|prefix)|unlink|\brm\b"), 5
+_REMOVAL, _LINES_TO_A_REMOVAL = re.compile(r"\b(remove|unlink|rm)\b"), 5
 _IF_MISSING = re.compile(r"\s*if not .*(exists|is_?dir)\(.*\) *:")
 
 
@@ -143,6 +145,7 @@ def end(paths: Iterable[str], fate: str) -> None:
     ended = {path: script.outputs.pop(path, None) for path in paths}
     for path in ended:
         script.outdated.pop(path, None)
+        script.shortened.pop(path, None)
     _add(fate, ended)
 
 
@@ -158,6 +161,14 @@ def _add(fate: str, outputs: Mapping[str, Output | None], number: int = 0) -> No
 def skip_nothing_next_time() -> None:
     for fates in {each.fates for each in script.outdated.copy().values()}:
         fates.add(REFUSED, [""], 1)
+
+
+def is_read_short(path: str) -> bool:
+    """Whether it lacks what some calls' saved items had put there. If so, the next run maps those again."""
+    lacking = [each.fates for each in script.shortened.get(path, ()) if (SHORT, path) in each.fates.known]
+    for fates in lacking:
+        fates.add(CUT, [path], 0)
+    return bool(lacking)
 
 
 def refusal(reader: str, path: str) -> InputChanged:
@@ -212,8 +223,24 @@ def _moved_with(source: str, target: str) -> list[str]:
         for fates in {each.fates for each in moved.values()}:
             fates.add(MOVED_TO, [target], 0)
         _add(MOVED, moved)
-        return [source, *(path for path in moved if path in script.outdated)]
-    return [source, *moved]
+        return [source, *(path for path in moved if path in script.outdated or path in script.shortened)]
+    logs = _pass_on_doubts_of_logs(moved, source, target)  # Under a guard, no later run would replace them.
+    _add(READ, logs)
+    return [source, *(path for path in moved if path not in logs)]
+
+
+def _pass_on_doubts_of_logs(moved: dict[str, Output], source: str, target: str) -> dict[str, Output]:
+    """Logs that lack the saved items' lines may be filed away, but not read under their new names. It gives those."""
+    logs = {path: each for path, each in moved.items() if is_a_log(path) and (LOST, path) in each.fates.known}
+    calls = {each.fates for each in logs.values()}
+    there = {it: each for it, each in moved.items() if each.fates in calls and is_a_log(it) and os.path.lexists(it)}
+    for path, each in there.items():
+        script.outputs[new := target + path.removeprefix(source)] = each
+        script.outputs_in.setdefault(os.path.dirname(new), set()).add(new)
+        script.outdated[new] = Outdated(each.left, set(), each.fates, is_cut=True)
+        each.fates.known[LOST, new] = 0  # For a further rename.
+    watched = {each.fates for each in there.values()}
+    return there | {path: each for path, each in logs.items() if each.fates in watched}
 
 
 def _is_done_only_once(places: list[Place]) -> bool:
@@ -293,6 +320,6 @@ def _note_reads(paths: list[str]) -> None:
     needed = {path: file for path, file in files.items() if not (file and file.is_rightly_gone(path))}
     _add(READ, {path: script.outputs.get(path) for path in needed})
     for path, file in needed.items():
-        if file and file.is_wrong_as(state_of(LEFT, path)):
+        if is_read_short(path) or (file and file.is_wrong_as(state_of(LEFT, path))):
             skip_nothing_next_time()
             raise refusal("your script", path)

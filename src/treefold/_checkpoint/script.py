@@ -34,9 +34,10 @@ class _Script:
         self.outputs_in: dict[str, set[str]] = {}
         self.listings: dict[str, Any] = {}
         self.outdated: dict[str, Any] = {}
+        self.shortened: dict[str, list[Any]] = {}
         self.written: set[str] = set()
         self.calls, self.skips_no_writes = 0, False
-        """For these seven, see `SkippedWrites` and `outputs`."""
+        """For these eight, see `SkippedWrites` and `outputs`."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False

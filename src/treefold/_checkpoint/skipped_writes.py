@@ -4,6 +4,7 @@ So the script must not read them, and what they now hold must not come from an e
 later point replaces it. A later call is compared with what the item left, and is refused if it has to read them.
 """
 
+import errno
 import math
 import os
 import re
@@ -11,9 +12,21 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
-from treefold._checkpoint import outputs
+from treefold._checkpoint import files, outputs
 from treefold._checkpoint.contents import StatesOnNodes
-from treefold._checkpoint.outputs import CUT, LOST, MOVED, READ, REFUSED, REPLACED, Fates, Outdated, Output, version
+from treefold._checkpoint.outputs import (
+    CUT,
+    LOST,
+    MOVED,
+    READ,
+    REFUSED,
+    REPLACED,
+    SHORT,
+    Fates,
+    Outdated,
+    Output,
+    version,
+)
 from treefold._checkpoint.script import script
 from treefold._evidence import (
     APPENDED,
@@ -50,10 +63,12 @@ class SkippedWrites:
         self._files: dict[str, Outdated] = script.outdated.copy()
         gone = (path for path, each in self._files.items() if each.found == {MISSING})
         self._folders = {os.path.dirname(it): it for it in gone if not self._files[it].fates.was_removed_by_now(it)}
-        self._misread = ""
+        self._misread, self._short = "", {*script.shortened}
         self._fates, self._left = Fates(), defaultdict[str, set[str]](set)
         self._outdated: dict[str, Outdated] = {}
         self._cut: dict[str, Outdated] = {}
+        self._gone: dict[str, list[Fates]] = {}
+        """Files that its saved items had added to, with the calls whose rows a new one would lack."""
         self.cut_logs: list[str] = []
         self.verifies_since_ns: int | None = None
         """The caller maps some items itself, before the call resumes."""
@@ -72,6 +87,7 @@ class SkippedWrites:
         left = _left_by(uses)
         if cut := self._first_with_lost_rows(left, fates, is_finished=is_finished):
             fates.add(CUT, [cut], 0)
+            _mark_as_short(cut, _calls_that_miss_rows(cut))
             return f"{cut}, which has lost the rows that saved items appended. {_KEEP_THE_ROWS}"
         if kept_open := _first_overwritten_of_the_open(left, fates, script.saved_at.get(entry, -math.inf)):
             fates.add(CUT, [kept_open], 0)
@@ -91,12 +107,15 @@ class SkippedWrites:
             is_written_again = is_kept_up and not is_finished
             is_wrong = fates.is_final(path) and _is_from_earlier(path, now) and not is_written_again
             needed += [path] * (is_lost or is_wrong or script.skips_no_writes or (READ, path) in fates.known)
+        for path in (it for it in needed if _is_shorter(left[it], changed[it])):
+            _mark_as_short(path, _calls_that_miss_rows(path))
         fates.add(READ, needed, 0)  # Or a later run would prefer this save to the one that is now made.
         return next(iter(needed), "")
 
     def _first_with_lost_rows(self, left: _States, fates: Fates, *, is_finished: bool) -> str:
         tables = [it for it in left if APPENDED in left[it] and fates.is_final(it) and not is_a_log(it)]
-        if known := next((path for path in tables if (CUT, path) in fates.known), ""):
+        short = (path for path in left if (SHORT, path) in fates.known)
+        if known := next((path for path in (*tables, *short) if (CUT, path) in fates.known), ""):
             return known
         for path, now in self._now([it for it in tables if _is_shorter(left[it], {state_of(LEFT, it)})]).items():
             # Once its call has finished, a program may sort it or thin it out.
@@ -112,7 +131,9 @@ class SkippedWrites:
         left, own = _left_by(uses), list[Use]()
         rewritten = {use.name for use in uses if use.how == REWRITTEN}
         made = {real_path_of(use) for use in self.without_replaced(uses, entry) if use.how == MADE} - rewritten
-        for path, now in self._changed(uses).items():
+        changed = self._changed(uses)
+        self._note_losses(left, changed, is_finished=is_finished)
+        for path, now in changed.items():
             is_shared = len(left[path]) > 1 and now != {MISSING}
             if not is_finished and APPENDED in left[path]:
                 if _is_from_earlier(path, now):
@@ -127,6 +148,25 @@ class SkippedWrites:
             self._fates.add(LOST, gone, 0)
         self._wrote([*uses, *own])
         return own
+
+    def _note_losses(self, left: _States, changed: _States, *, is_finished: bool) -> None:
+        """Of tables and volumes. What other items add to those does not bring back what the saved ones had put there.
+
+        A finished call's may have been thinned out or moved on purpose, so it takes an unfinished one to tell.
+        """
+        for path, then in left.items():
+            now = changed.get(path, set())
+            if (SHORT, path) not in self._fates.known:
+                is_filled = now and not then.isdisjoint((APPENDED, UPDATED)) and _largest(then) and not is_a_log(path)
+                if not is_filled or not self._fates.is_final(path) or self._is_verifys(path):
+                    continue
+                if now == {MISSING} and not is_finished:
+                    self._gone[path] = [*_calls_that_miss_rows(path), self._fates]
+                elif not is_finished and _has_only_zeros(path):
+                    _mark_as_short(path, [*_calls_that_miss_rows(path), self._fates])
+                elif not (is_finished and (_is_shorter(then, now) or _has_only_zeros(path))):
+                    continue
+            script.shortened.setdefault(path, []).append(Outdated(then, now, self._fates))
 
     def verdicts(self, uses: Iterable[Use]) -> dict[Use, bool]:
         """For a save's uses of such files: whether they found what an uninterrupted run would find now."""
@@ -157,15 +197,18 @@ class SkippedWrites:
 
     def note(self, uses: list[Use]) -> None:
         """What workers have just used."""
-        for use in uses if self._files else ():
+        for use in uses if self._files or self._short else ():
             file = self._files.get(path := real_path_of(use))
-            if use.how == "read" and file and file.is_wrong_as(use.state) and not file.is_rightly_gone(path):
+            if use.how == "read" and path in self._short and outputs.is_read_short(path):
+                self._misread = self._misread or path
+            elif use.how == "read" and file and file.is_wrong_as(use.state) and not file.is_rightly_gone(path):
                 self._refuse(path)
             elif use.how == "listed" and (gone := self._folders.get(path)) and not os.path.lexists(gone):
                 self._refuse(gone)
         for use in uses:
             if use.how == LEFT:
                 self._outdated.pop(use.name, None)
+                _mark_as_short(use.name, self._gone.pop(use.name, ()))
                 script.written.add(use.name)
         self._wrote(uses)
         outputs.note_uses(real_path_of(use) for use in uses if use.how == "read")
@@ -208,6 +251,27 @@ def _first_overwritten_of_the_open(left: _States, fates: Fates, saved_at: float)
         if is_needed or (CUT, path) in fates.known:
             return path
     return ""
+
+
+def _calls_that_miss_rows(path: str) -> list[Fates]:
+    """Those that have resumed with less in it than they left, if nothing has written it since."""
+    return [each.fates for each in script.shortened.get(path, ()) if each.is_wrong_as(state_of(LEFT, path))]
+
+
+def _mark_as_short(path: str, calls: Iterable[Fates]) -> None:
+    for fates in calls:
+        fates.add(SHORT, [path], 0)
+
+
+def _has_only_zeros(path: str) -> bool:
+    """Nothing else tells a volume that was made anew from one in which a killed run's items have written on."""
+    zeros = bytes(1 << 16)
+    try:
+        with files.reader(Path(path)) as file:
+            file.seek(0, os.SEEK_DATA)
+            return all(zeros.startswith(block) for block in iter(lambda: file.read(len(zeros)), b""))
+    except OSError as error:
+        return error.errno == errno.ENXIO  # It is one hole.
 
 
 def _left_by(uses: Iterable[Use]) -> _States:
