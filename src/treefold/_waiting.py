@@ -5,15 +5,12 @@
 
 import contextlib
 import os
-import queue
 import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
 from math import inf
-from typing import TypeVar
 
-Value = TypeVar("Value")
 _SIGNALS_S = 0.1
 
 
@@ -27,17 +24,10 @@ def renew_after_fork(owner: object, name: str, make: Callable[[], object] = thre
         os.register_at_fork(after_in_child=lambda: setattr(owner, name, make()))
 
 
-def take(source: queue.SimpleQueue[Value], timeout: float | None = None) -> Value:
-    """As its `get`, which sleeps through a signal that comes as it begins to wait, or that another thread receives."""
-    if threading.get_ident() != threading.main_thread().ident:  # only that one runs handlers
-        return source.get(timeout=timeout)
-    deadline = time.monotonic() + (inf if timeout is None else timeout)
-    while (left_s := deadline - time.monotonic()) > _SIGNALS_S:
-        try:
-            return source.get(timeout=_SIGNALS_S)
-        except queue.Empty:  # `suppress` would run the handler, and Ctrl-C's traceback would begin with this
-            continue
-    return source.get(timeout=max(left_s, 0))
+def longest_nap_s() -> float:
+    """A wait sleeps through a signal that comes as it begins, or that another thread receives."""
+    runs_handlers = threading.get_ident() == threading.main_thread().ident
+    return _SIGNALS_S if runs_handlers else threading.TIMEOUT_MAX
 
 
 class Latch:
@@ -45,20 +35,22 @@ class Latch:
 
     def __init__(self) -> None:
         self.is_set = False
-        self._waiters: set[queue.SimpleQueue[None]] = set()
+        self._waiters: set[threading.Lock] = set()
 
     def set(self) -> None:
         self.is_set = True
         for waiter in self._waiters.copy():
-            waiter.put(None)
+            with contextlib.suppress(RuntimeError):  # it has been set before
+                waiter.release()
 
     def wait(self, timeout: float | None = None) -> bool:
-        waiter = queue.SimpleQueue[None]()
+        deadline = time.monotonic() + (inf if timeout is None else timeout)
+        # Not a queue, which on Python 3.11 waits for ever if its time runs out in a signal's handler.
+        (waiter := threading.Lock()).acquire()
         try:
             self._waiters.add(waiter)
-            if not self.is_set:
-                with contextlib.suppress(queue.Empty):
-                    take(waiter, timeout and max(timeout, 0))
+            while not self.is_set and (left_s := deadline - time.monotonic()) > 0:
+                waiter.acquire(timeout=min(left_s, longest_nap_s()))
         finally:
             self._waiters.discard(waiter)
         return self.is_set

@@ -53,7 +53,7 @@ def test_many_callers_floods_share_the_places_on_a_node(tmp_path):
 
 def test_waiting_jobs_fail_with_the_first_when_no_node_is_left(tmp_path, monkeypatch):
     with WatchedNode(workers=1) as node:
-        jobs = [node.cluster.submit(Gates(tmp_path).enter, operator.add, range(1)) for _ in range(400)]
+        jobs = [node.cluster.submit(Gates(tmp_path).enter, operator.add, range(1), timeout=600) for _ in range(400)]
         monkeypatch.setattr(coordinator, "NO_NODES_S", 1.0)
         os.kill(node.pid, signal.SIGKILL)
         deadline = time.monotonic() + 20

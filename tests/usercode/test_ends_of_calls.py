@@ -334,6 +334,23 @@ def test_ctrl_c_ends_a_wait_that_it_has_not_woken(tmp_path, call):
     assert output_of(tmp_path, text) == ["interrupted"]
 
 
+def test_a_wait_keeps_its_timeout_though_a_signals_handler_outlasts_it(tmp_path):
+    text = """
+        import signal
+
+        signal.signal(signal.SIGALRM, lambda *_: time.sleep(1))
+        with local() as cluster:
+            job = cluster.submit(time.sleep, max, [600])
+            signal.setitimer(signal.ITIMER_REAL, 0.25)
+            try:
+                job.result(timeout=1)
+            except TimeoutError:
+                print("timed out")
+            job.cancel()
+    """
+    assert output_of(tmp_path, text) == ["timed out"]
+
+
 def test_a_slow_progress_function_gets_the_newest_update(cluster):
     shown = []
 

@@ -7,7 +7,7 @@ from typing import Any
 from .._errors import JobTimeout
 from .._report.model import Progress
 from .._report.progress import Sink
-from .._waiting import take
+from .._waiting import longest_nap_s
 from .job import Job
 from .outcome import Outcome
 
@@ -29,7 +29,10 @@ class Updates(queue.SimpleQueue[Any]):
     def follow(self, job: Job[Any], sink: Sink | None) -> None:
         """Until the end. A slow `sink` gets only the newest update of each phase."""
         while True:
-            news: list[Progress | Callable[[], None] | None] = [take(self)]
+            try:
+                news: list[Progress | Callable[[], None] | None] = [self.get(timeout=longest_nap_s())]
+            except queue.Empty:  # `suppress` would run the handler, and Ctrl-C's traceback would begin with this
+                continue
             news += [self.get() for _ in range(self.qsize())]
             for errand in filter(callable, news):
                 errand()
