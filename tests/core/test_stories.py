@@ -262,3 +262,11 @@ def test_nodes_that_first_turn_a_job_away_cost_its_driver_no_second_model(monkey
     members = [member for run in world.ended.values() for member in run.coordinator.members.values()]
     assert any(Cause.WAITING in member.past_causes and member.ready_at for member in members)
     assert set(sent.values()) == {20 * MB}
+
+
+def test_a_sick_node_whose_trials_overlap_still_pauses_longer_after_each():
+    """With pauses that stayed short it would fail all its 64 items, and each takes a new worker elsewhere."""
+    fault = Fault("raise_always", "start", 0.0, None, (2, 3), 0)
+    _, coordinator = play(healthy_job(4, 2, 256, 5.0, "even"), fault, partial_bytes=8)
+    assert mapped(coordinator) == [128, 128, 0, 0]
+    assert max(record.failures for record in coordinator.attempts._records.values()) < 20

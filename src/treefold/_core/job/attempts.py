@@ -143,7 +143,8 @@ class Attempts:
         self._is_due, record, span = True, self._records[member], failure.span
         self._history.have_failed.add(member.id)
         record.review(member)
-        record.failed_trials, record.trial_item = record.failed_trials + (record.trial_item == span), None
+        if record.trial_item == span:  # An earlier item's failure does not end a trial, which would then never count.
+            record.failed_trials, record.trial_item = record.failed_trials + 1, None
         attempt = Attempt(member, failure, now, span not in self._items, failure.work == "probe", stalled_s)
         attempt.first = self._first
         attempt.spell = record.recent[0].spell if record.recent else failure.serial
