@@ -36,6 +36,69 @@ IN_VALUES = {
     """,
 }
 
+EACH_IN_PLACE = """
+        def fn(shot):
+            image = np.full((3, SIZE), shot)
+            return {"image": image, "well": image[1], "again": image}
+        def op(total, part):
+            for key in part:
+                total[key] += part[key]
+            return total
+"""
+BESIDE_INITIAL = {
+    "arrays": f"""{EACH_IN_PLACE}
+        options = {{"initial": {{key: np.zeros_like(each) for key, each in fn(0).items()}}}}
+    """,
+    "numbers": f"""{EACH_IN_PLACE}
+        options = {{"initial": dict.fromkeys(fn(0), 0)}}
+    """,
+    "a defaultdict": f"""{EACH_IN_PLACE}
+        import collections
+        options = {{"initial": collections.defaultdict(int)}}
+    """,
+    "an empty dict, which takes copies of arrays and keeps objects": """
+        class Gradient:
+            def __init__(self, shot):
+                self.flat = np.full(SIZE, shot)
+                self.last = self.flat[-1:]
+            def __iadd__(self, other):
+                self.flat += other.flat
+                return self
+        def fn(shot):
+            image = np.full((3, SIZE), shot)
+            return {"image": image, "well": image[1], "gradient": Gradient(shot)}
+        def op(total, part):
+            for key, each in part.items():
+                if key in total:
+                    total[key] += each
+                else:
+                    total[key] = each if key == "gradient" else each.copy()
+            return total
+        def program(run):
+            total = run(fn, op, range(COUNT), initial={})
+            return total["image"], total["well"], total["gradient"].last
+    """,
+    "large views that op writes and reads under other names": """
+        def fn(shot):
+            flat = np.full(200_000, shot)
+            return {"flat": flat, "head": flat[:2]}
+        def op(total, part):
+            total["flat"][:2] += part["head"]
+            return total
+        items, options = range(20), {"initial": fn(0)}
+    """,
+    "None, which the first value replaces": """
+        def fn(shot):
+            flat = np.full(SIZE, shot)
+            return 1, 0.5, {"flat": flat, "last": flat[-1:]}
+        def op(total, part):
+            if total[2] is not None:
+                total[2]["flat"] += part[2]["flat"]
+            return total[0] + part[0], total[1] + part[1], total[2] or part[2]
+        options = {"initial": (0, 0.0, None)}
+    """,
+}
+
 BESIDE_GAPS = {
     "items in the gaps of a captured view": """
         panel = np.arange(COUNT * 4.0 * SIZE).reshape(COUNT, -1)
@@ -48,6 +111,11 @@ BESIDE_GAPS = {
 
 @table(IN_VALUES)
 def test_views_in_a_value_stay_together(check, program):
+    check.same(program)
+
+
+@table(BESIDE_INITIAL)
+def test_a_value_shares_memory_as_the_total_of_a_loop_does(check, program):
     check.same(program)
 
 

@@ -74,3 +74,10 @@ def test_it_has_its_type_message_and_fields(cluster, mistake, field):
 def test_one_whose_message_cannot_be_rebuilt_is_a_remote_error(cluster):
     with pytest.raises(treefold.RemoteError, match=r"UnicodeDecodeError: .* 0xff in position 100000"):
         cluster.map_reduce(lambda _: (b"a" * 100_000 + b"\xff").decode(), max, range(1))
+
+
+def test_a_compiled_exception_that_needs_arguments_has_its_type(cluster):
+    pydantic = pytest.importorskip("pydantic")
+    with pytest.raises(pydantic.ValidationError) as there:
+        cluster.map_reduce(lambda text: pydantic.TypeAdapter(int).validate_python(text), max, ["1", "x"])
+    assert ([each["input"] for each in there.value.errors()], there.value.item_index) == (["x"], 1)

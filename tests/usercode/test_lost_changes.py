@@ -10,9 +10,26 @@ import pytest
 import treefold
 
 
+def adds_to_a_copy(shot, image):
+    image = image.copy()
+    image += 1
+    return image, 0.5
+
+
+def adds_the_image_to_another(shot, image):
+    patch = np.ones(3)
+    patch += image
+    return patch, 0.5
+
+
 @pytest.mark.parametrize(
     ("kernel", "shape"),
-    [(lambda shot, image: (image + 1, 0.5), 3), (lambda shot, images: images["pp"] + 1, {"pp": 3})],
+    [
+        (lambda shot, image: (image + 1, 0.5), 3),
+        (lambda shot, images: images["pp"] + 1, {"pp": 3}),
+        (adds_to_a_copy, 3),
+        (adds_the_image_to_another, 3),
+    ],
 )
 def test_a_new_image_is_refused_wherever_the_kernel_returns_it(cluster, kernel, shape):
     with pytest.raises(TypeError, match="new image"):
@@ -25,6 +42,19 @@ def test_a_kernel_that_has_added_may_return_what_it_added(cluster):
         return patch, 0.5
 
     assert treefold.accumulate(kernel, range(5), shape=3, cluster=cluster).tolist() == [10] * 3
+
+
+def test_a_kernel_that_adds_a_dead_shots_zeros_may_return_an_array(cluster):
+    def whole(shot, image):
+        image += shot
+        return 0.5, np.ones(3)
+
+    def by_parts(shot, image):
+        image[:] += shot
+        return 0.5, np.ones(3)
+
+    for kernel in (whole, by_parts):
+        assert treefold.accumulate(kernel, range(5), shape=3, cluster=cluster).tolist() == [10] * 3
 
 
 @pytest.mark.parametrize("place", [".", "/dev/shm"])

@@ -10,6 +10,7 @@ import math
 import operator
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -297,6 +298,15 @@ def test_frames_with_two_columns_of_one_name(anywhere, starts_from_a_frame):
     assert found.to_numpy().tolist() == [[300, 0]]
 
 
+@pytest.mark.parametrize(("kind", "dead"), [("float32", 5), ("int32", 6), ("float32", 0)])
+def test_a_python_zero_widens_a_ufuncs_sum_only_where_it_does_a_loops(anywhere, kind, dead):
+    def fn(shot):
+        return 0 if shot == dead else np.full(3, shot, kind)
+
+    expected = functools.reduce(np.add, map(fn, range(16)), 0)
+    np.testing.assert_array_equal(anywhere(fn, np.add, range(16), initial=0), expected, strict=True)
+
+
 @pytest.fixture
 def paths(tmp_path):
     for number in range(8):
@@ -313,6 +323,23 @@ def test_an_op_that_only_reads_files_is_tried(anywhere, paths):
 def test_a_kernel_beside_a_files_name_is_no_write(anywhere, paths):
     stack = pytest.importorskip("numba").njit(lambda a, b: a + b)
     assert anywhere(lambda path: (1, [path]), lambda a, b: (stack(a[0], b[0]), a[1] + b[1]), paths) == (8, paths)
+
+
+def test_a_quantity_beside_a_files_name_is_no_write(anywhere, paths):
+    units = pytest.importorskip("astropy.units")
+    assert anywhere(lambda path: (1 * units.Jy, path), max, paths) == (1 * units.Jy, paths[-1])
+    with pytest.raises(treefold.NotAssociative, match="it uses astropy"):
+        anywhere(lambda path: (1 * units.Jy, path), lambda a, b: b or a[0].write(b[1]), paths)
+
+
+def test_files_that_xarray_has_opened_are_no_write(tmp_path):
+    xr, _ = pytest.importorskip("xarray"), pytest.importorskip("netCDF4")
+    paths = [tmp_path / f"{day}.nc" for day in range(8)]
+    for day, path in enumerate(paths):
+        xr.Dataset({"rain": ("time", [day])}).to_netcdf(path)
+    with treefold.Cluster.local(workers=1) as cluster:
+        joined = cluster.map_reduce(xr.open_dataset, lambda a, b: xr.concat([a, b], "time"), paths)
+    assert joined["rain"].values.tolist() == [*range(8)]
 
 
 def append(a, b):
@@ -363,3 +390,17 @@ def test_an_op_that_writes_files_is_refused_and_not_run_on_trial(anywhere, paths
     for number, path in enumerate(paths):
         Path(path).write_text(str(number))
     assert Path(anywhere(str, op, paths, check_op=False)).read_text() == "01234567"
+
+
+def test_numbas_cache_is_no_write_of_ops(tmp_path):
+    pytest.importorskip("numba")
+    (tmp_path / "job.py").write_text(
+        "import numba, numpy as np, treefold\n"
+        "@numba.njit(cache=True)\n"
+        "def brighter(a, b):\n"
+        "    return np.maximum(a, b)\n"
+        "image = np.zeros(400_000)\n"
+        "assert treefold.serial_map_reduce(lambda i: image + i, brighter, range(8), initial=image)[0] == 7\n"
+    )
+    cache = {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+    subprocess.run([sys.executable, "job.py"], cwd=tmp_path, env=os.environ | cache, check=True)

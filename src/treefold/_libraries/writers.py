@@ -7,8 +7,17 @@ from typing import Any
 
 ONLY_BY_NAME = frozenset(
     {"numpy", "scipy", "pandas", "polars", "xarray", "torch", "jax", "sklearn", "numba", "numexpr", "treefold"}
+    | {"astropy", "PIL", "pydantic", "pydantic_core", "attr", "attrs", "tqdm", "pint", "uncertainties", "sympy"}
+    | {"mpmath", "networkx", "shapely", "dateutil", "pytz", "cftime", "sortedcontainers", "toolz", "jaxlib"}
+    | {"awkward", "awkward_cpp", "hist", "boost_histogram"}
 )
-"""These do so only in the functions of `WRITERS`."""
+"""These do so only in the functions of `WRITERS`, or as `BY_WRITE` says."""
+BY_WRITE = frozenset({"astropy"})
+"""Their `write` can use h5py or pyarrow."""
+READING = "xarray.backends"
+"""The objects of these modules hold files of other libraries, and only the functions of `WRITERS` write to those."""
+CACHING = "numba.core.caching"
+"""It saves what has been compiled, in any folder."""
 WRITERS = frozenset(
     {"HDFStore", "to_hdf", "to_netcdf", "to_zarr", "to_parquet", "to_feather"}
     | {f"{verb}_{form}" for verb in ("write", "sink") for form in ("csv", "parquet", "ipc", "ndjson")}

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from treefold._errors import NotAssociative
-from treefold._libraries.writers import ONLY_BY_NAME, OPENERS, WRITERS
+from treefold._libraries.writers import BY_WRITE, CACHING, ONLY_BY_NAME, OPENERS, READING, WRITERS
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._python.mentions import mentions
@@ -22,7 +22,7 @@ _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _CHANGES = {f"os.{name}" for name in ("remove", "rename", "truncate", "rmdir", "link", "symlink")} | {"sqlite3.connect"}
 _PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"}
 _NO_FILES = ("/dev/null", "/dev/std", "/dev/tty", ":memory:")
-_OWN_WRITES = ("importlib", "_frozen_importlib", "logging")
+_OWN_WRITES = ("importlib", "_frozen_importlib", "logging", CACHING)
 _trial = threading.local()
 
 
@@ -86,11 +86,15 @@ def _is_users(path: object) -> bool:
 def _compiled_writer(op: Any, value: Any) -> str:
     """The name of a function or a library that `op` may write through, or ""."""
     parts = [*reachable([value])]
-    names, libraries, _ = _mentioned([op, *{type(part) for part in parts}])
-    libraries -= (sys.stdlib_module_names - {"ctypes", "dbm"}) | ONLY_BY_NAME
+    backends = [part for part in parts if str(type(part).__module__).startswith(READING)]
+    only_read = {*map(id, reachable(backends))}
+    names, libraries, _ = _mentioned([op, *{type(part) for part in parts if id(part) not in only_read}])
+    harmless = ONLY_BY_NAME - BY_WRITE if "write" in names else ONLY_BY_NAME
+    libraries -= (sys.stdlib_module_names - {"ctypes", "dbm"}) | harmless
     if writers := names & WRITERS:
         return min(writers)
     texts = (text for part in parts for text in referents(part) if isinstance(text, str | os.PathLike))
+    texts = (text for text in texts if not str(text).endswith(".so"))  # A library's object may reach its own code.
     if (libraries or "save" in names) and any(map(os.path.exists, itertools.islice(texts, _PATHS_LOOKED_FOR))):
         return f"{min(libraries, default='save')}, and a value names a file"
     return f"{min(libraries)} and {min(names & OPENERS)}" if libraries and names & OPENERS else ""

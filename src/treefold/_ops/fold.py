@@ -77,13 +77,17 @@ class Folder:
         check_op: bool = False,
         bad_items: BadItems | None = None,
         position: memoryview | None = None,
+        *,
+        separates_views: bool = False,
     ) -> None:
-        """`initial` is only read, for its types and for the trial of `op`."""
+        """`initial` is only read, for its types and for the trial of `op`. It may be a sketch, which shows no views."""
         self.position = told = position or new_position()
         self.fn = bad_items.guard(fn, lambda: told[0] - 1) if bad_items else fn
         self.op = op
         self.plan = OpPlan(op)
         self.ownership = Ownership(op)
+        self.ownership.separates_entries = type(initial) is dict and not initial
+        self._separates_views = separates_views
         self._telling_apart = TellingApart(op, self.plan)
         self.first_values: dict[int, FirstValue] = {}
         """Copies for the trial of `op`, by index."""
@@ -145,7 +149,7 @@ class Folder:
                 if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
                     reset_float_state()
                 if widen and type(stack[-1]) not in self._never_promoted:
-                    stack.append(widen(stack.pop()))
+                    stack.append(widen(stack.pop(), is_first=not start + done))
                 if observers and start + done in observers:
                     observers[start + done](stack[-1])
                 if type(stack[-1]) not in ATOMS:
@@ -350,7 +354,7 @@ class Folder:
         if by_op:
             self.ownership.make_private(stack, -1, _WIDEST_RECHECKED)
         else:
-            self.ownership.make_private(stack, -1)
+            self.ownership.make_private(stack, -1, apart=self._separates_views)
         if self.ownership.loan_has_changed:
             last = stack.pop()
             self.ownership.settle(stack, undo=by_op)
@@ -382,7 +386,7 @@ class Folder:
                         continue
                     last = [value]
                     del value
-                    self.ownership.make_private(last, 0)
+                    self.ownership.make_private(last, 0, apart=self._separates_views)
                 except BaseException as error:
                     note_item(error, start + done + len(values), item)
                     raise

@@ -37,7 +37,7 @@ def empty_result(initial: Any) -> Any:
     return densify(with_lists(initial))
 
 
-def promote(initial: Any, value: Any, *, op: Any, leafwise: bool) -> Any:
+def promote(initial: Any, value: Any, *, op: Any, leafwise: bool, is_first: bool = False) -> Any:
     """`value` in the type of `op(initial, value)`, for a sum or a product. `leafwise` is for `treefold.add`."""
     if leafwise and (kind := summed_kind(value.__class__)):
         if kind != summed_kind(initial.__class__):
@@ -52,8 +52,11 @@ def promote(initial: Any, value: Any, *, op: Any, leafwise: bool) -> Any:
     if type(value) in PYTHON_NUMBERS:  # A ufunc gives it one of numpy's types, which may be narrow.
         if isinstance(op, np.ufunc) and _holds_objects(initial):
             return np.full(initial.shape, value, object)
-        is_numpys = isinstance(op, np.ufunc) and (start := number_type(initial)) is not None
-        return np.result_type(start, value).type(value) if is_numpys and np.asarray(value).dtype != object else value
+        if not isinstance(op, np.ufunc) or (start := number_type(initial)) is None or np.asarray(value).dtype == object:
+            return value
+        wide = np.result_type(start, value).type(value)
+        # In a loop only the first value meets a Python `initial`. A later number takes the type of the total.
+        return wide.item() if type(initial) in PYTHON_NUMBERS and not is_first else wide
     if isinstance(initial, np.ndarray) and type(value) in (list, tuple):
         value = np.asarray(value)
     if op in (operator.iadd, operator.imul) and type(initial) is np.ndarray and isinstance(value, np.ma.MaskedArray):

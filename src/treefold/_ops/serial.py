@@ -11,6 +11,7 @@ from treefold._ops.initial import NO_INITIAL, empty_result
 from treefold._ops.thread_pools import in_one_thread
 from treefold._python.notes import show_place
 from treefold._values.float_state import default_float_state
+from treefold._values.ownership import has_separate_totals
 
 
 def serial_map_reduce(
@@ -34,7 +35,7 @@ def serial_map_reduce(
     if not first:
         return empty_result(initial)
     bad_items = BadItems(on_error) if on_error is not None else None
-    folder = Folder(fn, op, initial, check_op, bad_items)
+    folder = Folder(fn, op, initial, check_op, bad_items, separates_views=has_separate_totals(op, initial))
 
     def fold() -> Any:
         if setup:

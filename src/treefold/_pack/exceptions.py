@@ -45,7 +45,7 @@ def _reduce(obj: Any) -> Any:
     """An exception's pickle has its traceback and causes, and holds its own arrays."""
     if isinstance(obj, BaseException):
         chain = {name: getattr(obj, name) for name in _CHAIN}
-        if isinstance(type(obj).__reduce__, types.FunctionType):  # It has its own way.
+        if _has_its_own_way(type(obj)):
             make, arguments, *state = tuple(obj.__reduce__())
             return _with_fields, (Call(make, *arguments), chain), *state
         arguments = (obj.message, obj.exceptions) if isinstance(obj, BaseExceptionGroup) else ()
@@ -58,6 +58,18 @@ def _reduce(obj: Any) -> Any:
             raise OverflowError("the exception is too large to send")
         return obj.__reduce__()
     return None
+
+
+def _has_its_own_way(kind: type) -> bool:
+    """A compiled `__reduce__` counts only if there is no other way to make one, as for pydantic's errors."""
+    if isinstance(kind.__reduce__, types.FunctionType):
+        return True
+    if getattr(kind.__reduce__, "__objclass__", kind).__module__ != "builtins":
+        try:
+            _blank(kind)
+        except TypeError:
+            return True
+    return False
 
 
 def _fields_of(error: BaseException) -> dict[str, Any]:

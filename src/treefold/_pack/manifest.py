@@ -25,6 +25,7 @@ class Manifest(NamedTuple):
     item_count: int
     check_op: bool
     check_fn: bool
+    separates_views: bool
     verified: list[int]
     patches: list[Patch]
 

@@ -37,7 +37,7 @@ from treefold._values.arrays import owns_its_memory
 from treefold._values.copying import Memo, TreeMemo, deep_copy
 from treefold._values.elementwise import elementwise
 from treefold._values.sameness import are_same
-from treefold._values.views import Views
+from treefold._values.views import Views, sharing_groups
 from treefold._values.window import Window
 
 _COLLECTIONS = {tuple, list, dict, collections.Counter}
@@ -91,8 +91,9 @@ class Ownership:
     def __init__(self, op: Any = None, *, keeps_keys: bool = True, copies_closures: bool = False) -> None:
         self._keeps_keys, self._copies_closures = keeps_keys, copies_closures
         self._memo = TreeMemo if op is add or type(op) is elementwise else Memo
-        # These write to no view, or to each on its own.
-        self._keeps_views = self._memo is Memo and op is not operator.add and type(op) is not np.ufunc
+        self._keeps_views = _may_write_through_views(op)
+        self.separates_entries = False
+        """For an `op` that merges each entry into an empty dict. Only views inside objects stay together."""
         self.loans: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The objects that are lent, by id, with their attributes at that time."""
         self.loan_has_changed = False
@@ -105,13 +106,21 @@ class Ownership:
         """What owns copy-on-write memory that need not be copied again, because the value is about to be stored."""
 
     def make_private(
-        self, container: Any, key: Any, widest: int = _ANY_WIDTH, depth: int = 0, memo: Memo | None = None
+        self,
+        container: Any,
+        key: Any,
+        widest: int = _ANY_WIDTH,
+        depth: int = 0,
+        memo: Memo | None = None,
+        *,
+        apart: bool = False,
     ) -> None:
         """Leave in `container[key]` an equal value that shares nothing mutable with anything else.
 
         The contents of collections with more than `widest` entries are taken to be private.
+        With `apart`, its arrays share no memory with each other either.
         """
-        kind = type(container[key])
+        kind, memo = type(container[key]), self._memo() if apart else memo
         if self.check_keys and kind is not np.ndarray and kind is not Window and not depth and widest == _ANY_WIDTH:
             self.check_keys(container, key)
         alone = is_private(container, key)
@@ -184,19 +193,14 @@ class Ownership:
         memo.copy_enclosed_arrays(parts)
 
     def _memo_for(self, value: Any, widest: int = _ANY_WIDTH) -> Memo:
-        def parts_of(part: Any) -> list[Any]:
-            """A library's arrays are its own affair. pandas, for one, copies those that are shared before it writes."""
-            is_wide = type(part) in _COLLECTIONS and len(part) > widest
-            return referents(part) if shows_all_its_state(part) and not is_wide else []
-
         memo = self._memo()
         memo.copies_closures = self._copies_closures
         if self._keeps_views:
-            parts = walk([value], parts_of)
-            arrays = (
-                np.asarray(each) if issubclass(type(each), np.ndarray) else memory_of_tensor(each) for each in parts
-            )
-            memo.views = Views(each for each in arrays if each is not None) or None
+            parts = _own_parts(value, widest)
+            if self.separates_entries:
+                objects = [each for each in parts if not issubclass(type(each), dict | list | tuple)]
+                parts = _own_parts(tuple(filter(shows_all_its_state, objects)))
+            memo.views = Views(_arrays_among(parts)) or None
         return memo
 
     def with_originals(self, value: Any) -> Any:
@@ -231,6 +235,41 @@ class Ownership:
         if changed:
             values[:] = (self.copy(value, replacements) for value in values)
         self.loan_has_changed = False
+
+
+def _may_write_through_views(op: Any) -> bool:
+    """The others write to no view, or to each on its own."""
+    return op is not add and op is not operator.add and type(op) not in (elementwise, np.ufunc)
+
+
+def has_separate_totals(op: Any, initial: Any) -> bool:
+    """Whether a loop adds each array of a value to a total that shares no memory with the others.
+
+    A tree adds to the values themselves, whose views must then come apart, or they would be added to twice.
+    Where `initial` has None or nothing, `op` may put the first value itself.
+    """
+    arrays = _arrays_among(parts := _own_parts(initial) if _may_write_through_views(op) else [])
+    if len(arrays) > 1:
+        return not sharing_groups([each for each in arrays if each.size])
+    held = [*map(type, referents(*filter(shows_all_its_state, parts)))]
+    numbers = sum(issubclass(kind, int | float | complex | np.number) for kind in held)
+    makes_totals = any(issubclass(type(each), collections.defaultdict | collections.Counter) for each in parts)
+    return (makes_totals or len(arrays) + numbers > 1) and types.NoneType not in held
+
+
+def _own_parts(value: Any, widest: int = _ANY_WIDTH) -> list[Any]:
+    """A library's arrays are its own affair. pandas, for one, copies those that are shared before it writes."""
+
+    def parts_of(part: Any) -> list[Any]:
+        is_wide = type(part) in _COLLECTIONS and len(part) > widest
+        return referents(part) if shows_all_its_state(part) and not is_wide else []
+
+    return [*walk([value], parts_of)]
+
+
+def _arrays_among(parts: list[Any]) -> list[Any]:
+    arrays = (np.asarray(each) if issubclass(type(each), np.ndarray) else memory_of_tensor(each) for each in parts)
+    return [each for each in arrays if each is not None]
 
 
 def _keys_in(whole: list[Any], parts: list[Any]) -> dict[int, Any]:

@@ -133,7 +133,9 @@ class LoadedJob(Originals):
             raise
         fn, op, initial = self.roots["fn"], self.roots["op"], self.roots.get("initial", NO_INITIAL)
         self.bad_items = BadItems(self.roots["on_error"], MAY_BE_THE_NODES) if "on_error" in self.roots else None
-        self.folder = Folder(fn, op, initial, check_op, self.bad_items, position)
+        self.folder = Folder(
+            fn, op, initial, check_op, self.bad_items, position, separates_views=manifest.separates_views
+        )
         self.ownership = self.folder.ownership
         self.ownership.check_keys, self.ownership.object_of = KeyCheck(self.token_of, self.send), self.object_of
         self.keys_may_differ = lambda: not manifest.check_fn
