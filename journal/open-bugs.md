@@ -72,7 +72,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
-| `new_worker_imports_another_value` | A module that only `fn` imports stays in its worker, whatever variable or file its top level has read. A later worker reads the new one. | Tried: give every such module to its job. All items then had the new value, where a loop has the old, also with no new worker. And a top level that calls `set_start_method` failed at its second import. The old value may be gone from the file, so only a refusal could be right, and that needs a record of what each import reads. |
+| `new_worker_imports_another_value` | A module that only `fn` imports stays in its worker. Of what its top level reads, a worker sees only Python's opens and listings, variables that your code asks for by name, and import statements outside functions. It misses `os.path.exists`, compiled code, programs and libraries' variables. | [What it sees is compared](bugs/new-worker-imported-another-value.md). Tried: a new worker after every such import that reads. Four jobs at once then took 46 s for 11 s. Tried: a new import in each job. `set_start_method` failed the second time. The import's tracer could tell of the other files. |
 | `brief_resets_keep_a_whole_result_from_arriving` | `resuming` gives up after a refused dial. The collector then drops what it has of a whole value, and the next round starts at byte 0. | Keep the part across rounds, with a proof that the bytes are the same. Not tried. |
 | `reset_sends_a_late_global_again` | A node forgets a job without finished items 2 s after a reset. It keeps the job's blocks, but not its answers. | Keep the answers for as long. Not tried. |
 | `drain_beside_another_kind_loses_work` | `Kinds` takes a leaving node for gone, so the job [changes its kind at once](bugs/restart-beside-another-kind-failed-the-job.md). | Give it a minute to find an heir of its kind. To wait for ever would hang a job that the other kind can finish. Not tried. |
