@@ -64,6 +64,14 @@ def test_a_worker_is_kept_while_what_its_imports_have_read_is_unchanged(alone, w
     assert len({alone.map_reduce(look, max, ["solver"]) for _ in range(3)}) == 1
 
 
+def test_on_error_replaces_no_item_for_a_second_import(alone, write_module):
+    write_module("solver.py", "import multiprocessing; multiprocessing.set_start_method('spawn')\nfrom gains import *")
+    write_module("gains.py", "GAIN = 1")
+    importlib.import_module("gains")
+    for _ in range(3):
+        assert alone.map_reduce(look, max, ["solver"], on_error=lambda *_: (0, 0))[0] == 1
+
+
 @pytest.mark.parametrize("name", ["plain", "field.waves", "takes_them_all"])
 def test_a_job_is_not_blamed_for_what_anothers_import_does_to_them(alone, write_module, tmp_path, name):
     def fn(_):
