@@ -24,7 +24,7 @@ These keep the workers busy and their state warm. They were built together, so o
   and lasts three times as long as the last round and save.
 - A worker keeps one loaded job for all the stages, so `setup`, a solver that builds on first use, and the checks of `fn` and `op` run as in one job.
   At first a worker let go when a stage ended before the next had reached it: with 60 items of 20 ms, a cache was built three times in each worker. Now a node keeps the last stage loaded
-  while the call has another, or for a second, and it is built once.
+  [until the driver says that the call is over](bugs/file-was-emptied-between-stages.md), and it is built once.
 
 `python -m benchmarks.checkpoints MODE`: sleeping shots with log-normal times and a slow swell, each returning a Window. The two modes ran at the same time, on a machine that was busy with other work.
 Each pair ran once, and gave equal digests. "Lost" is the work that a kill would have lost, at the worst moment and on average.

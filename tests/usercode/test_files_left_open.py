@@ -33,6 +33,7 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
+from treefold._driver import stages
 from treefold._launch.local import LocalNodes
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*Close it in each item")
@@ -254,10 +255,33 @@ def test_another_callers_short_jobs_keep_no_checkpointed_calls_file_open(tmp_pat
         assert written(folder) == [*range(6)]
 
 
+@pytest.mark.parametrize("is_submitted", [False, True])
+@pytest.mark.parametrize("gap", ["another job", "a paused caller"])
+def test_no_file_is_opened_again_between_two_stages(warm, tmp_path, folder, monkeypatch, gap, is_submitted):
+    @functools.cache
+    def own_rows():
+        return open(folder / str(os.getpid()), "w")
+
+    def begin(self, real=stages.Stages._begin):
+        begun.append(True)
+        if gap == "a paused caller" and len(begun) == 2:
+            time.sleep(2.5)
+        real(self)
+
+    begun, call = [], (lambda item: own_rows().write(f"{item}\n") and item, operator.add, range(100))
+    monkeypatch.setattr(stages, "_is_running_out", lambda _: False)  # so each stage ends before the next begins
+    monkeypatch.setattr(stages.Stages, "_begin", begin)
+    with contextlib.ExitStack() as stack:
+        if gap == "another job":
+            stack.callback(warm.submit(time.sleep, max, [600]).cancel)
+        options = {"checkpoint": tmp_path / "saved"}
+        assert (warm.submit(*call, **options).result() if is_submitted else warm.map_reduce(*call, **options)) == 4950
+        assert len(begun) > 1
+        assert written(folder) == [*range(100)]
+
+
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_progress_goes_on_until_the_files_are_closed(warm, tmp_path, folder, has_checkpoint):
-    """One item is one stage, so no pause between two can close the file early."""
-
     def write(item):
         (archive := own_archive(str(folder))).lines.append(f"{item}\n")
         archive.gate = tmp_path / "go"
@@ -269,8 +293,8 @@ def test_progress_goes_on_until_the_files_are_closed(warm, tmp_path, folder, has
         shown.append(written(folder) if progress.phase == "done" else None)
 
     shown, options = [], {"checkpoint": tmp_path / "saved" if has_checkpoint else None, "scratch": [own_archive]}
-    assert warm.map_reduce(write, max, [7], progress=note, **options) == 7
-    assert shown == [None] * (len(shown) - 1) + [[7]]
+    assert warm.map_reduce(write, operator.add, range(6), progress=note, **options) == 15
+    assert shown == [None] * (len(shown) - 1) + [[*range(6)]]
 
 
 def test_records_that_logging_buffers_are_written(folder):

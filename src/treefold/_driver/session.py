@@ -66,7 +66,7 @@ class Session:
         self.savers: set[Callable[[], Awaitable[bool]]] = set()
         """One for each running call that has a checkpoint. See `save_now`."""
         self.staged_calls: set[str] = set()
-        """Nodes hold their inputs from one stage to the next."""
+        """Nodes hold their inputs from one stage to the next, and workers keep them loaded."""
         self._submitted, self._awaited = JobQueue(), JobQueue()
         self._welcome_jobs = 0
         self._early_names: dict[JobId, list[Names]] = {}

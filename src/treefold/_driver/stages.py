@@ -411,6 +411,7 @@ class Stages:
     def _deliver(self, value: Any) -> Any:
         """For a blocking call, in the caller's thread."""
         if self._packed.is_submitted:  # a caller that waits has done it
+            self._post(self._session.end_staged_call, self._admit.job)  # until then, workers keep their files open
             self._session.links.wait_for_open_files(self._job.id, self._deadline)
             self._session.links.check_output(self._job.id, has_ended=True)
         result = self._packed.result(value)

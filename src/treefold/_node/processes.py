@@ -101,8 +101,6 @@ class WorkerProcess:
         """It is killed once it has closed those."""
         self.last_stages: dict[str, JobId] = {}
         """By call. Each stays loaded after its end, so that the next finds what `fn` has built."""
-        self.stage_ended_at = -math.inf
-        """When a stage of one of those calls last ended on this node."""
         self._needs: Task | None = None
         self._offence = ""
         self._stopped_at = math.inf

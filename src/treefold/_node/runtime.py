@@ -75,6 +75,8 @@ class Runtime:
             self.scheduler.heard(driver, message, time.monotonic())
         if isinstance(message, Orders) and (job := self._jobs.get(message.job)):
             job.expect(message.likely_peers)
+        elif isinstance(message, Ping) and (client := self.clients.get(driver)):
+            self._tasks.calls_go_on(client, message.jobs)
         self._owners.decide_soon()
 
     def leave(self, *, is_terminated: bool) -> None:
@@ -271,7 +273,7 @@ class Runtime:
             case do.Close(job_id):
                 if closed := self._jobs.pop(job_id, None):  # it may have failed to open
                     closed.close()
-                self._tasks.job_closed(closed)
+                self._tasks.job_closed()
             case do.Log(job_id, driver, text) if self._logger:
                 line = f"job {job_id} of {self.clients[driver].owner} {text}"
                 self._logger.submit(_log.info, "%s", line.encode("unicode_escape").decode())

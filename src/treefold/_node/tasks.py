@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import signal
 import time
-from collections.abc import Iterable, Set
+from collections.abc import Container, Iterable, Set
 
 from .._core.messages import Failure, JobId, Message
 from .._core.node.commands import Task, WorkerId
@@ -33,6 +33,7 @@ from .._supervision.protocol import (
 )
 from .._threads import Threads
 from .arena import Segment, check_on_disk, parts_of
+from .client import Client
 from .disk import NoRoom
 from .footprint import activity
 from .job_transfers import JobTransfers
@@ -40,8 +41,6 @@ from .launcher import Launcher
 from .owners import Owners
 from .processes import WorkerProcess
 from .values import Values
-
-NEXT_STAGE_S = 1.0  # short stages can all end before the driver has begun another
 
 
 class Tasks:
@@ -83,9 +82,9 @@ class Tasks:
                 return
         process = self._processes[worker]
         inputs: list[Segment] = []
+        if process.last_stages:  # A call between stages makes room for another. It has no open files here.
+            self._keep_stages(process, {each.admit.stage.call for each in self._jobs.values() if each.admit.stage})
         if task.job not in process.loaded:
-            if process.last_stages:
-                self._unload_ended_jobs(process)
             if job.admit.stage:
                 process.last_stages[job.admit.stage.call] = task.job
             load, inputs = job.load()
@@ -172,8 +171,6 @@ class Tasks:
             scheduler.measured(process.id, process.private_bytes())
             if reached := process.cut():
                 process.task = scheduler.task_stopped(process.id, reached)
-            if process.last_stages:
-                self._unload_ended_jobs(process)
             if process.is_ending and process.task and scheduler.workers.all[process.id].is_out_of_time:
                 process.is_ending = False
                 self._launcher.kill(process.id)
@@ -184,12 +181,15 @@ class Tasks:
                     signs = sum(map(activity, [process.pid, *process.orphans])) if process.pid else 0
                     scheduler.sampled(process.id, process.item(), signs, time.monotonic())
 
-    def job_closed(self, job: JobTransfers | None) -> None:
-        stage = job.admit.stage if job else None
+    def job_closed(self) -> None:
         for process in self._processes.values():
-            if stage and stage.call in process.last_stages:
-                process.stage_ended_at = time.monotonic()
             self._unload_ended_jobs(process)
+
+    def calls_go_on(self, client: Client, calls: Container[str]) -> None:
+        """Its others are over. Only a driver can tell, since any time may pass between two stages."""
+        for process in self._processes.values():
+            if process.last_stages and process.client is client:
+                self._keep_stages(process, calls)
 
     def _send_once_checked(
         self, process: WorkerProcess, job: JobId, message: Message, segments: Iterable[Segment]
@@ -312,12 +312,14 @@ class Tasks:
     def _has_loaded(self, worker: WorkerId, job: JobId) -> bool:
         return worker in self._processes and job in self._processes[worker].loaded
 
+    def _keep_stages(self, process: WorkerProcess, calls: Container[str]) -> None:
+        process.last_stages = {call: job for call, job in process.last_stages.items() if call in calls}
+        self._unload_ended_jobs(process)
+
     def _unload_ended_jobs(self, process: WorkerProcess) -> None:
         if process.preparing and process.preparing not in self._jobs:  # Its questions would get no answer.
             self._scheduler.retire(process.id)
         elif not process.task:
-            stages = process.last_stages.items()
-            process.last_stages = {call: job for call, job in stages if self._may_go_on(call, process)}
             self._unload(process, process.loaded.keys() - self._jobs.keys() - {*process.last_stages.values()})
 
     def _unload(self, process: WorkerProcess, jobs: Set[JobId]) -> None:
@@ -336,13 +338,6 @@ class Tasks:
                 {call for each in own for call in each.open_files},
                 {call: each.unfinished for each in own if each.unfinished for call in each.open_files},
             )
-
-    def _may_go_on(self, call: str, process: WorkerProcess) -> bool:
-        """Whether a call has a stage here, or may be between two."""
-        stages = [job.admit.stage for job in self._jobs.values() if job.client is process.client]
-        if not stages:
-            return time.monotonic() < process.stage_ended_at + NEXT_STAGE_S
-        return any(stage and stage.call == call for stage in stages)
 
     def _worker_exited(self, process: WorkerProcess, how: str) -> None:
         if process.unfinished:
