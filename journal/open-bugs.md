@@ -94,7 +94,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `op_whose_class_can_read_hdf5_is_refused` | A compiled library's writes have to be [foreseen](bugs/op-near-files-was-not-tried.md), and `File` in any special method counts. So does pyarrow, if a value names a file. | Read the mode from the call. Not built: a wrong guess runs `op`'s writes twice, while the refusal names `check_op=False`. |
 | `generator_inside_a_cached_value_is_drained_again` | A generator has no pickle, so a mark takes it not to change. | [A cached value that is itself one](bugs/cached-generator-was-drained-again.md) is now refused. Not extended to those inside a value, since a library's object may advance one of its own on a read. Its frame's locals need not show a step. |
 | `cached_value_arrives_altered` | [An entry travels](bugs/cache-travelled-empty.md) by its library's pickle, and nothing shows whether the caller has changed it. b040fc4 computed it again, and was right here. | Tried, for values that are a library's objects: to compute them again mended the script, but lost the caller's change to a cached frame, 1 for 10. To do so and keep the worker's value only if both pickle alike mended it too, but every such loader then ran again: one that counts its loads was refused, and one that saves a random table overwrote the caller's file. Both were taken out. Left: a reducer for each kind, which would mend captured ones too. |
-| `cached_set_up_of_another_form_is_skipped` | [A set-up is run again](bugs/cached-set-up-of-a-library-was-skipped.md) only for a statement that calls an installed package's function. b040fc4 was right. | To run all loaders again was tried for the row above, and overwrote a file. Most dropped calls of the standard library or of a method are `os.makedirs`, `append` and the like, so only a list of names could tell. |
+| `cached_set_up_is_skipped` | [The entry travels](bugs/cache-travelled-empty.md), and the library's state does not. b040fc4 was right. | Tried: run it again in each worker if it drops the result of an installed package's function. That [lost data](bugs/cached-set-up-of-a-library-was-skipped.md), and was taken out. Not tried: run it with writes refused, and keep the caller's value if it fails. |
+| `cached_work_folder_is_shared_by_workers` | The [makers of unique names](bugs/cached-unique-name-meant-otherwise.md) lack `gettempdir`, `$TMPDIR`, `urandom` and the clocks, so the entry travels and is not watched. b040fc4 was right. | Tried: workers compute such a path again, and watch a name with the time. That [lost outputs and hid inputs](bugs/cached-folder-in-tmpdir-was-shared.md), and was taken out. |
 | `modules_redirected_output_is_folded` | A worker [puts `sys.stdout` back](bugs/workers-shared-a-modules-log-handlers.md) after an import, so the rows are forwarded as console output. b040fc4 was right. | Not tried: keep a stream that appends to a file while the caller's is that file too, and end the worker with the job. |
 | `module_that_rewrites_its_settings_is_refused` | An import may only read a database that exists, and SQLite refuses a statement before it knows that no row would change. b040fc4 let it write. | Not tried: run it in a transaction, compare, and roll back. |
 | `cached_generator_of_one_item_is_refused` | To drain it [changes a cached value](bugs/cached-generator-was-drained-again.md), and a worker cannot tell whether another item uses its key. | None. To allow it gave wrong answers. |

@@ -1,4 +1,4 @@
-"""A cached function sets an installed library up and returns a value, and the script has tried an item."""
+"""A cached function calls an installed library and returns a value, and the script has tried an item."""
 
 from program_tables import table
 
@@ -12,8 +12,8 @@ site = pathlib.Path("site-packages").absolute()
 import contextlib, os, sys
 _loaded = set()
 def load(level): _loaded.add(level)
-def level(): return max(_loaded, default=0)
 def write(path): open(path, "x").close()
+def create(path): open(path, "w").close()
 def reading(path): return contextlib.nullcontext(write(path))
 def first_folder_is_searched_first(): return sys.path[0] == next(iter(sys.path))
 ''')
@@ -28,27 +28,31 @@ def ready():
     {step}
     return [1]
 def fn(i):
-    return ready()[0] + orbits.level()
+    return ready()[0]
 fn(0)
+"""
+FILLED = """
+pathlib.Path("out/first").write_text("the caller's")
+def fn(i):
+    return [ready()[0], pathlib.Path("out/first").read_text() == "the caller's"]
+assert treefold.map_reduce(fn, operator.add, range(2)) == [1, True] * 2
 """
 
 PROGRAMS = {
-    "function of a module": READY.format(step="orbits.load(5)"),
-    "imported name": "from orbits import load" + READY.format(step="load(level=5)"),
-    "import inside": READY.format(step="import orbits as o\n    o.load(*[5])"),
-    "helper": "def start():\n    orbits.load(5)" + READY.format(step="start()"),
     "value that the caller has changed": READY.format(step="orbits.load(5)") + "ready()[0] = 100",
-    "draws": READY.format(step="orbits.load(5); np.random.rand()")
-    + "def fn(i):\n    np.random.seed(i)\n    return [ready()[0], orbits.level(), np.random.rand()]",
     "cleared": READY.format(step="orbits.load(5)")
     + "ready()[0] = 100\ndef fn(i):\n    ready.cache_clear()\n    return ready()[0]",
     "output is not made again": "RUN = os.getpid()" + READY.format(step="orbits.write(str(RUN))"),
+    "volume is not created again": "os.mkdir('out')" + READY.format(step="orbits.create('out/first')") + FILLED,
+    "folder is not cleared again": "import shutil"
+    + READY.format(step="shutil.rmtree('out', ignore_errors=True); os.mkdir('out'); orbits.load(5)")
+    + FILLED,
     "with is no set-up": "RUN = os.getpid()" + READY.format(step="with orbits.reading(str(RUN)): pass"),
 }
 
 
 @table({name: LIBRARY + program for name, program in PROGRAMS.items()})
-def test_workers_have_the_set_up_and_the_callers_value(script, program):
+def test_workers_have_the_callers_value_and_do_not_repeat_its_effects(script, program):
     script(program)
 
 

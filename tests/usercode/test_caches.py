@@ -3,7 +3,6 @@
 import contextvars
 import ctypes
 import dataclasses
-import datetime
 import functools
 import importlib
 import multiprocessing
@@ -136,13 +135,8 @@ PATHS = {
     "uuid": lambda: Path(uuid.uuid4().hex),
     "pid": lambda: f"run-{os.getpid()}",
     "temporary": lambda: tempfile.mkdtemp(dir="."),
-    "urandom": lambda: Path(os.urandom(8).hex()),
 }
-LABELS = {
-    "uuid": lambda: f"{uuid.uuid4().hex}.h5",
-    "pid": lambda: os.getpid(),
-    "clock": lambda: Path(f"run-{datetime.datetime.now():%H-%M-%S-%f}"),
-}
+LABELS = {"uuid": lambda: f"{uuid.uuid4().hex}.h5", "pid": lambda: os.getpid()}
 
 
 def write(folder, name, text, mode="w"):
@@ -171,16 +165,18 @@ def test_a_cached_unique_path_is_for_work_and_not_for_outputs(cluster, tmp_path,
 
 
 @pytest.mark.parametrize(
-    "root", [lambda: tempfile.gettempdir(), lambda: os.environ["TMPDIR"]], ids=["asked", "variable"]
+    "step",
+    [lambda folder, i: write(folder, f"{i}.out", i), lambda folder, i: next(folder.glob(f"{i}.*"), None)],
+    ids=["outputs_that_are_read_back", "inputs_that_are_listed"],
 )
-def test_a_cached_path_in_the_temporary_folder_is_each_workers_own(one_worker, tmp_path, monkeypatch, root):
-    monkeypatch.setenv("TMPDIR", str(tmp_path))
-    monkeypatch.setattr(tempfile, "tempdir", None)
-    folder, settings = functools.cache(lambda: Path(root(), "solver")), functools.cache(lambda: [root(), 1])
-    here, settings()[1] = folder(), 2
-    assert one_worker.map_reduce(lambda _: [folder() == here, settings()[1]], max, range(1)) == [False, 2]
-    with pytest.raises(treefold.NotSerializable, match="would not find it"):
-        one_worker.map_reduce(lambda i: write(folder(), f"{i}.out", i) and i, max, [5])
+def test_a_cached_fixed_name_in_the_temporary_folder_is_the_callers(one_worker, tmp_path, monkeypatch, step):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    folder = functools.cache(lambda: Path(tempfile.gettempdir(), "survey"))
+    for i in range(4):
+        write(folder(), f"{i}.in", i)
+    found = one_worker.map_reduce(lambda i: [(path := step(folder(), i)) and path.read_text()], operator.add, range(4))
+    files = {path.name: path.read_text() for path in folder().iterdir()}
+    assert found == [files.get(step(folder(), i).name) for i in range(4)] == ["0", "1", "2", "3"]
 
 
 def test_a_log_that_each_item_begins_anew_is_no_output(one_worker, tmp_path):

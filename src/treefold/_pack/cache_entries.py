@@ -6,7 +6,6 @@ import functools
 import itertools
 import os
 import re
-import tempfile
 import types
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path, PurePath
@@ -30,13 +29,10 @@ _GIVE_ADDRESSES = {
 _GIVE_DESCRIPTORS = {"fileno", "mkstemp", "O_RDONLY", "O_WRONLY", "O_RDWR"}
 _GIVE_WORK_PATHS = {"mkdtemp", "mkstemp", "mktemp", "TemporaryDirectory", "NamedTemporaryFile"}
 _GIVE_PIDS = {"getpid", "current_process"}
-_GIVE_UNIQUE_NAMES = {"uuid1", "uuid4", "token_hex", "urandom"}
-_GIVE_THE_TEMPORARY_FOLDER = {"gettempdir", "TMPDIR"}
-_GIVE_TIMES = {"now", "utcnow", "today", "time", "time_ns", "strftime"}
-_MAKE_UP_NAMES = _GIVE_WORK_PATHS | _GIVE_PIDS | _GIVE_UNIQUE_NAMES | _GIVE_THE_TEMPORARY_FOLDER | _GIVE_TIMES
+_GIVE_UNIQUE_NAMES = {"uuid1", "uuid4", "token_hex"}
+_MAKE_UP_NAMES = _GIVE_WORK_PATHS | _GIVE_PIDS | _GIVE_UNIQUE_NAMES
 _MOST_FILES = 1000
 _UNIQUE_NAME = re.compile("[0-9a-f]{8}")
-_UNIQUE_NAME_OR_TIME = re.compile(rf"{_UNIQUE_NAME.pattern}|(\d\D?){{6}}")
 _LONGEST_PATH = 4096
 _MOST_LOOKED_AT = 64
 _SET_BY_FUNCTOOLS = {*functools.WRAPPER_ASSIGNMENTS, "__wrapped__", "cache_parameters", "_abc_impl"}
@@ -96,7 +92,7 @@ def worth_sending(entries: list[Entry], function: Any, names: Collection[str]) -
     has_descriptors, bounds = not _GIVE_DESCRIPTORS.isdisjoint(names), functools.cache(_mapped_bounds)
 
     def is_local(part: Any) -> bool:
-        if _may_be_a_path(part):
+        if type(part) is str or issubclass(type(part), PurePath):
             return _is_work_path(part, names)
         if type(part) is int and part >= least_address:
             return bisect.bisect(bounds(), part) % 2 == 1
@@ -104,7 +100,7 @@ def worth_sending(entries: list[Entry], function: Any, names: Collection[str]) -
 
     def stays_here(value: Any) -> bool:
         is_a_sign = any(type(value) is type(each) and is_immutable(value) and value == each for each in signs)
-        if value is None or is_a_sign or type(value) is types.ModuleType or _is_temporary(value, names):
+        if value is None or is_a_sign or type(value) is types.ModuleType:
             return True
         if is_compiled and (has_effects or is_immutable(value)):
             return True
@@ -134,9 +130,7 @@ def made_up_in(entries: list[Entry], sent: list[Entry], names: Collection[str]) 
         return None
     paths = [path for entry in entries for path in work_paths_in(entry.value, makers)]
     parts = [each for entry in sent for each in _near(entry.value)]
-    texts = [os.path.normpath(each) for each in parts if _may_be_a_path(each) and len(str(each)) <= _LONGEST_PATH]
-    labels = {*filter((_UNIQUE_NAME if _GIVE_TIMES.isdisjoint(makers) else _UNIQUE_NAME_OR_TIME).search, texts)}
-    labels |= {str(each) for each in parts if _is_temporary(each, makers)}
+    labels = {each for each in parts if type(each) is str and _UNIQUE_NAME.search(each)}
     if not _GIVE_PIDS.isdisjoint(makers):
         labels |= {str(each) for each in parts if type(each) is int and each == os.getpid()}
     files = sorted({name for path in paths for name in files_under(path)}) if paths else None
@@ -144,19 +138,8 @@ def made_up_in(entries: list[Entry], sent: list[Entry], names: Collection[str]) 
 
 
 def work_paths_in(value: Any, names: Collection[str]) -> set[str]:
-    if _is_temporary(value, names) and PurePath(value) != PurePath(tempfile.gettempdir()):
-        return {str(value)}
-    return {str(each) for each in _near(value) if _may_be_a_path(each) and _is_work_path(each, names)}
-
-
-def _may_be_a_path(value: Any) -> bool:
-    return type(value) is str or issubclass(type(value), PurePath)
-
-
-def _is_temporary(value: Any, names: Collection[str]) -> bool:
-    """Each worker has a temporary folder of its own. What only holds such a path travels, since it may have changed."""
-    is_asked_for = any(each in names for each in _GIVE_THE_TEMPORARY_FOLDER)
-    return is_asked_for and _may_be_a_path(value) and PurePath(value).is_relative_to(tempfile.gettempdir())
+    texts = (each for each in _near(value) if type(each) is str or issubclass(type(each), PurePath))
+    return {str(each) for each in texts if _is_work_path(each, names)}
 
 
 def files_under(path: str) -> Iterator[str]:

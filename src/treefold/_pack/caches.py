@@ -10,7 +10,6 @@ from typing import Any
 from treefold._libraries.row import Recipe
 from treefold._libraries.table import recipe_of_kernel
 from treefold._pack import cache_entries
-from treefold._pack.cached_set_ups import Waiting
 from treefold._python.frames import add_to_recursion_limit
 
 ONE_COPY_ONLY = ""
@@ -63,17 +62,13 @@ def is_listened_to(cache: Any) -> bool:
 
 def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:
     frames = 1 + (getattr(function, "__globals__", None) is vars(cache_entries))  # `fillable` has a wrapper too.
-    waiting = Waiting(function, is_typed=parameters["typed"])
 
     def fill(*arguments: Any, **keywords: Any) -> Any:
         add_to_recursion_limit(frames)
         try:
-            if entry := waiting.take(own(), arguments, keywords):
-                value = entry.value
-            else:
-                with filling(getattr(own(), "__name__", ""), (*arguments, *keywords.values())) as examine:
-                    value = function(*arguments, **keywords)
-                    examine(value, functools.partial(function, *arguments, **keywords))
+            with filling(getattr(own(), "__name__", ""), (*arguments, *keywords.values())) as examine:
+                value = function(*arguments, **keywords)
+                examine(value, functools.partial(function, *arguments, **keywords))
         finally:
             add_to_recursion_limit(-frames)
         for listener in fill_listeners:

@@ -21,7 +21,7 @@ from treefold._libraries.jax import kept_traces
 from treefold._libraries.numba import may_hold_an_address, numba_overloads
 from treefold._libraries.row import OpenFile
 from treefold._libraries.table import row_of
-from treefold._pack import cache_entries, cached_set_ups, caches
+from treefold._pack import cache_entries, caches
 from treefold._pack.arrays import MOST_KEPT_BYTES, ArrayLayout, SentMemory, array_at, extent_of
 from treefold._pack.buffers import memory_of
 from treefold._pack.bundles import LEAST_ARRAYS, Bundles
@@ -410,12 +410,10 @@ class Shipment:
         if not (entries := cache_entries.entries_of(cache) if entries is None else entries) or type(entries) is Call:
             return [Call(cache_entries.fill, cache, entries)] if entries else []
         reach = self.stamp(cache)[1]
-        names = reach.names | reach.strings & {"TMPDIR"}
-        sent = cache_entries.worth_sending(entries, cache.__wrapped__, names | reach.modules)
+        sent = cache_entries.worth_sending(entries, cache.__wrapped__, reach.names | reach.modules)
         sent = [each for each in sent if not self.failure(each)] if self.failure(sent) else sent
-        is_a_set_up = cached_set_ups.sets_a_library_up(cache.__wrapped__, set())
-        calls = [Call(cached_set_ups.deliver if is_a_set_up else cache_entries.fill, cache, sent)] if sent else []
-        made_up = cache_entries.made_up_in(entries, sent, names)
+        calls = [Call(cache_entries.fill, cache, sent)] if sent else []
+        made_up = cache_entries.made_up_in(entries, sent, reach.names)
         return [*calls, Call(receive, "add_made_up", cache, *made_up)] if made_up else calls
 
     def failure(self, value: Any, *, as_item: bool = False) -> str:

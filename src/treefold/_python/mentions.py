@@ -122,33 +122,6 @@ def effects_of(function: Any) -> tuple[bool, list[Any]]:
 
 
 @functools.lru_cache(maxsize=1024)
-def dropped_calls(code: types.CodeType) -> list[list[str]]:
-    """The names in each statement of the form `a.b.c(...)`."""
-    steps, paths = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"], []
-    calls = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
-    for call, after in itertools.pairwise(steps):
-        if call.opname in calls and after.opname == "POP_TOP":
-            own = [each for each in steps if _start(each) == _start(call)]
-            names = [each.argval for each in own if each.opname.startswith("LOAD_") and type(each.argval) is str]
-            is_plain = all(each.positions == call.positions for each in own if each.opname in calls)
-            if names and is_plain and not any(each.opname in ("BEFORE_WITH", "LOAD_SPECIAL") for each in own):
-                paths.append(names)
-    return paths
-
-
-@functools.lru_cache(maxsize=1024)
-def imported_as(code: types.CodeType) -> dict[str, str]:
-    """By each variable that an import statement in it binds: the module that the statement names."""
-    found, last = {}, None
-    for step in dis.get_instructions(code):
-        if step.opname == "IMPORT_NAME":
-            last = step
-        elif last and step.opname in ("STORE_FAST", "STORE_DEREF") and step.positions == last.positions:
-            found[step.argval] = last.argval
-    return found
-
-
-@functools.lru_cache(maxsize=1024)
 def counted_in(code: types.CodeType) -> frozenset[str]:
     """The attributes that it counts up or down, as in `x.n += 1` or `x.n = getattr(x, "n", 0) + 1`."""
     found = set[str]().union(*map(counted_in, nested_code(code)))

@@ -12,7 +12,7 @@ from typing import Any, ClassVar, NamedTuple
 
 from treefold._libraries import lazy as lazy_objects
 from treefold._libraries.cachetools import is_a_cached_function
-from treefold._pack import cached_set_ups, caches
+from treefold._pack import caches
 from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.packages import is_library_module
 from treefold._pack.variables import Telling
@@ -190,5 +190,5 @@ def install() -> None:
 
     functools.lru_cache = lru_cache
     caches.fill_listeners.append(_function_filled)
-    caches.filling, cached_set_ups.not_counted = generators.filling, generators.not_counted
+    caches.filling = generators.filling
     lazy_objects.callers_globals = callers_globals

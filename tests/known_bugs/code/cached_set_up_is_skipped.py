@@ -1,4 +1,4 @@
-"""No worker runs a cached set-up of the standard library that the script has run. With `--control` it has not."""
+"""No worker runs a cached set-up of a library that the script has run. With `--control` it has not."""
 
 import functools
 import mimetypes
