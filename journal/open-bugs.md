@@ -90,7 +90,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `one_series_under_two_keys_is_added_twice` | Only a numpy array gets a copy for each mention. | Tried: a copy for each mention of anything, as under `treefold.add`. That mends the script, but a value that holds itself then fails. |
 | `two_dead_shots_widen_the_sum` | `np.add(0, 0)` is an int64, and only a tree adds the two to each other. | [One dead shot is mended](bugs/dead-shots-zero-widened-the-sum.md). To add two Python numbers without the ufunc would change the tree's value for other jobs. |
 | `unlisted_library_beside_a_file_is_refused` | A library counts as a writer [unless it is listed](bugs/value-that-names-a-file-was-refused.md). | List more. To trust all of them would run a compiled write twice. |
-| `helper_that_adds_zeros_is_refused` | [Only the kernel's own code](bugs/kernel-that-added-zeros-was-refused.md) shows that it has added zeros. | None. |
+| `kernel_that_adds_zeros_is_refused` | An image that is still zero passes for one that was not added to. | [To trust an `image +=` in the kernel lost shots](bugs/kernel-that-added-zeros-was-refused.md), and was taken out. |
+| `none_beside_two_totals_leaves_views_stale` | Two arrays in `initial` [make all of a value's views come apart](bugs/slice-was-added-twice.md), even in the part that replaces a None. b040fc4 is wrong too. | Decide for each part of `initial`. Not tried. To let any None keep the views would add a slice twice beside a `"best": None`. |
+| `gathered_views_are_copied_apart` | With `initial={}`, entries come apart even for an `op` that only gathers, as at b040fc4. | Spare the ops that are known to write to no entry. Not tried. |
 | `op_whose_class_can_read_hdf5_is_refused` | A compiled library's writes have to be [foreseen](bugs/op-near-files-was-not-tried.md), and `File` in any special method counts. So does pyarrow, if a value names a file. | Read the mode from the call. Not built: a wrong guess runs `op`'s writes twice, while the refusal names `check_op=False`. |
 | `generator_inside_a_cached_value_is_drained_again` | A generator has no pickle, so a mark takes it not to change. | [A cached value that is itself one](bugs/cached-generator-was-drained-again.md) is now refused. Not extended to those inside a value, since a library's object may advance one of its own on a read. Its frame's locals need not show a step. |
 | `cached_value_arrives_altered` | [An entry travels](bugs/cache-travelled-empty.md) by its library's pickle, and nothing shows whether the caller has changed it. b040fc4 computed it again, and was right here. | Tried, for values that are a library's objects: to compute them again mended the script, but lost the caller's change to a cached frame, 1 for 10. To do so and keep the worker's value only if both pickle alike mended it too, but every such loader then ran again: one that counts its loads was refused, and one that saves a random table overwrote the caller's file. Both were taken out. Left: a reducer for each kind, which would mend captured ones too. |

@@ -16,6 +16,13 @@ def adds_to_a_copy(shot, image):
     return image, 0.5
 
 
+def adds_in_one_branch(shot, image):
+    if shot:
+        return image + 1, 0.5
+    image += 1
+    return image, 0.5
+
+
 def adds_the_image_to_another(shot, image):
     patch = np.ones(3)
     patch += image
@@ -28,6 +35,7 @@ def adds_the_image_to_another(shot, image):
         (lambda shot, image: (image + 1, 0.5), 3),
         (lambda shot, images: images["pp"] + 1, {"pp": 3}),
         (adds_to_a_copy, 3),
+        (adds_in_one_branch, 3),
         (adds_the_image_to_another, 3),
     ],
 )
@@ -42,19 +50,6 @@ def test_a_kernel_that_has_added_may_return_what_it_added(cluster):
         return patch, 0.5
 
     assert treefold.accumulate(kernel, range(5), shape=3, cluster=cluster).tolist() == [10] * 3
-
-
-def test_a_kernel_that_adds_a_dead_shots_zeros_may_return_an_array(cluster):
-    def whole(shot, image):
-        image += shot
-        return 0.5, np.ones(3)
-
-    def by_parts(shot, image):
-        image[:] += shot
-        return 0.5, np.ones(3)
-
-    for kernel in (whole, by_parts):
-        assert treefold.accumulate(kernel, range(5), shape=3, cluster=cluster).tolist() == [10] * 3
 
 
 @pytest.mark.parametrize("place", [".", "/dev/shm"])

@@ -298,6 +298,10 @@ def test_frames_with_two_columns_of_one_name(anywhere, starts_from_a_frame):
     assert found.to_numpy().tolist() == [[300, 0]]
 
 
+def test_python_numbers_widen_the_narrow_ones_beside_them(anywhere):
+    assert anywhere(lambda i: np.float16(1) if i % 2 else 1e5, np.add, range(40), initial=0.0) == 2_000_020
+
+
 @pytest.mark.parametrize(("kind", "dead"), [("float32", 5), ("int32", 6), ("float32", 0)])
 def test_a_python_zero_widens_a_ufuncs_sum_only_where_it_does_a_loops(anywhere, kind, dead):
     def fn(shot):
@@ -330,6 +334,8 @@ def test_a_quantity_beside_a_files_name_is_no_write(anywhere, paths):
     assert anywhere(lambda path: (1 * units.Jy, path), max, paths) == (1 * units.Jy, paths[-1])
     with pytest.raises(treefold.NotAssociative, match="it uses astropy"):
         anywhere(lambda path: (1 * units.Jy, path), lambda a, b: b or a[0].write(b[1]), paths)
+    with pytest.raises(treefold.NotAssociative, match="it uses astropy"):
+        anywhere(lambda path: (1 * units.Jy, path), lambda a, b: b or a[0].write_table_hdf5(b[1]), paths)
 
 
 def test_files_that_xarray_has_opened_are_no_write(tmp_path):
@@ -382,7 +388,19 @@ def test_only_the_methods_that_op_can_reach_count_as_its_writes(anywhere, paths)
         anywhere(Shot, lambda a, b: a.append(b), paths)
 
 
-@pytest.mark.parametrize("op", [append, append_by_a_program, append_by_compiled_code])
+@pytest.mark.parametrize("wrap", ["toolz.curry", "pydantic.validate_call"])
+def test_a_librarys_wrapper_hides_no_write_of_ops(paths, wrap):
+    library, name = wrap.split(".")
+    with pytest.raises(treefold.NotAssociative, match="may write files"):
+        treefold.serial_map_reduce(str, getattr(pytest.importorskip(library), name)(append_by_compiled_code), paths)
+
+
+@np.errstate(over="ignore")
+def append_under_a_decorator(a, b):
+    return append_by_compiled_code(a, b)
+
+
+@pytest.mark.parametrize("op", [append, append_by_a_program, append_by_compiled_code, append_under_a_decorator])
 def test_an_op_that_writes_files_is_refused_and_not_run_on_trial(anywhere, paths, op):
     with pytest.raises(treefold.NotAssociative, match=r"may write files .* check_op=False"):
         anywhere(str, op, paths)

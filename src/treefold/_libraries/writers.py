@@ -8,12 +8,12 @@ from typing import Any
 ONLY_BY_NAME = frozenset(
     {"numpy", "scipy", "pandas", "polars", "xarray", "torch", "jax", "sklearn", "numba", "numexpr", "treefold"}
     | {"astropy", "PIL", "pydantic", "pydantic_core", "attr", "attrs", "tqdm", "pint", "uncertainties", "sympy"}
-    | {"mpmath", "networkx", "shapely", "dateutil", "pytz", "cftime", "sortedcontainers", "toolz", "jaxlib"}
+    | {"mpmath", "networkx", "shapely", "dateutil", "pytz", "cftime", "sortedcontainers", "jaxlib"}
     | {"awkward", "awkward_cpp", "hist", "boost_histogram"}
 )
 """These do so only in the functions of `WRITERS`, or as `BY_WRITE` says."""
 BY_WRITE = frozenset({"astropy"})
-"""Their `write` can use h5py or pyarrow."""
+"""Their functions that are named for writing can use h5py or pyarrow."""
 READING = "xarray.backends"
 """The objects of these modules hold files of other libraries, and only the functions of `WRITERS` write to those."""
 CACHING = "numba.core.caching"

@@ -9,7 +9,6 @@ import numpy as np
 
 from treefold._ops.bad_items import OnError
 from treefold._python.containers import children_of, container_kind, replace_leaves, with_children
-from treefold._python.in_place_code import adds_to_argument
 from treefold._python.notes import add_note
 
 _LONGEST_BLOCK = 16
@@ -23,7 +22,7 @@ def add_block(kernel: Callable[[Any, Any], object], shape: Any, dtype: Any, bloc
     image = zeros(shape, dtype)
     for index, item in enumerate(block[1], block[0]):
         try:
-            if _is_new_image(returned := kernel(item, image), image) or _holds_a_lost_part(returned, image, kernel):
+            if _is_new_image(returned := kernel(item, image), image) or _holds_a_lost_part(returned, image):
                 raise TypeError("the kernel returned a new image, which would be lost. Add in place: `image += ...`.")
             del returned
         except BaseException as error:
@@ -70,7 +69,7 @@ def block_length(count: int, length: int | None) -> int:
     return length
 
 
-def _holds_a_lost_part(returned: Any, image: Any, kernel: Any) -> bool:
+def _holds_a_lost_part(returned: Any, image: Any) -> bool:
     """Whether it holds, in any place, what looks like a sum onto a part of the image to which nothing was added."""
     if returned is None or returned is image:
         return False
@@ -79,7 +78,7 @@ def _holds_a_lost_part(returned: Any, image: Any, kernel: Any) -> bool:
         alike = [part for part in parts if part.shape == array.shape]
         is_new = alike and array.ndim and not any(np.may_share_memory(array, part) for part in parts)
         if is_new and not any(part.any() for part in alike) and array.any():
-            return len(parts) > 1 or not adds_to_argument(kernel, 1)  # It may have added a dead shot's zeros.
+            return True
     return False
 
 

@@ -89,7 +89,7 @@ def _compiled_writer(op: Any, value: Any) -> str:
     backends = [part for part in parts if str(type(part).__module__).startswith(READING)]
     only_read = {*map(id, reachable(backends))}
     names, libraries, _ = _mentioned([op, *{type(part) for part in parts if id(part) not in only_read}])
-    harmless = ONLY_BY_NAME - BY_WRITE if "write" in names else ONLY_BY_NAME
+    harmless = ONLY_BY_NAME - BY_WRITE if any("write" in name for name in names) else ONLY_BY_NAME
     libraries -= (sys.stdlib_module_names - {"ctypes", "dbm"}) | harmless
     if writers := names & WRITERS:
         return min(writers)
@@ -160,6 +160,8 @@ def _mentioned(
             # A library's wrapper, such as a dataclass's `__repr__`, bears the name of the user's module.
             home = each.__module__ or "builtins"
             libraries.add(getattr(each, "__globals__", {}).get("__name__", home) if _names_users_module(home) else home)
+            if type(each) is types.FunctionType and "__wrapped__" in vars(each):
+                pending.append(vars(each)["__wrapped__"])
         elif type(each).__name__ == "fortran":
             libraries.add("Fortran")
         else:

@@ -55,8 +55,8 @@ def promote(initial: Any, value: Any, *, op: Any, leafwise: bool, is_first: bool
         if not isinstance(op, np.ufunc) or (start := number_type(initial)) is None or np.asarray(value).dtype == object:
             return value
         wide = np.result_type(start, value).type(value)
-        # In a loop only the first value meets a Python `initial`. A later number takes the type of the total.
-        return wide.item() if type(initial) in PYTHON_NUMBERS and not is_first else wide
+        # In a loop only the first value meets a Python `initial`. A later zero takes the type of the total.
+        return wide.item() if type(initial) in PYTHON_NUMBERS and not (is_first or value) else wide
     if isinstance(initial, np.ndarray) and type(value) in (list, tuple):
         value = np.asarray(value)
     if op in (operator.iadd, operator.imul) and type(initial) is np.ndarray and isinstance(value, np.ma.MaskedArray):
