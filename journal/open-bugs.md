@@ -58,6 +58,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members, and a library's own registry [shows nothing](bugs/subclass-of-a-librarys-class-was-the-imports.md). | To send every class with a library's base would send, or refuse, models that the job never uses. |
 | `type_of_a_large_unnamed_global_differs` | `vars()` gives a stand-in for a large global, and `type` does not ask it. It [travels](bugs/type-passed-over-a-large-global.md) only if that function names its class, and not after `submit`. | To send it for any `type` would slow a job that lists its numeric settings. |
 | `import_begins_in_another_folder` | Nothing records the folder in which the caller's import began. Only [a `chdir` into the present folder](bugs/import-failed-on-its-link-or-folder.md) is skipped. | Note it in the caller's audit hook, for modules that are imported after treefold. Not tried. |
+| `lazily_imported_plug_in_is_refused` | A package that only workers import is marked when its own import ends, before the submodule's top level has run. b040fc4 was right. | Mark it when the outermost import statement ends. Not tried. |
 | `late_import_registers_twice` | The job's globals [stay in place for other threads](bugs/late-import-gave-threads-the-imports-globals.md), so the import meets the caller's registry. | None. Nothing shows that an idle thread will stay so, and to take the globals out gave wrong answers. |
 | `late_import_fetches_a_first_use_global` | Beside another thread, an import [gets the caller's value](bugs/late-import-was-refused-for-a-first-use.md) of a global that is set on first use. A registry holds the class that is yet to be made, and a connection has no pickle. | Tried: fetch only flags. The import then sets the global among the job's, which is refused, and so would a plain lazy table be. Such an import needs globals of its own. |
 | `own_handler_keeps_records_from_the_caller` | `dictConfig` removes the forwarder, and [with it back](bugs/console-config-kept-records-from-the-caller.md) such a handler would run twice. | To leave the handler to the caller [lost rows](bugs/own-handler-lost-its-rows.md). Name it in the record, as beside a rotating file. Not tried. |
@@ -100,6 +101,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `cached_work_folder_is_shared_by_workers` | The [makers of unique names](bugs/cached-unique-name-meant-otherwise.md) lack `gettempdir`, `$TMPDIR`, `urandom` and the clocks, so the entry travels and is not watched. b040fc4 was right. | Tried: workers compute such a path again, and watch a name with the time. That [lost outputs and hid inputs](bugs/cached-folder-in-tmpdir-was-shared.md), and was taken out. |
 | `modules_redirected_output_is_folded` | A worker [puts `sys.stdout` back](bugs/workers-shared-a-modules-log-handlers.md) after an import, so the rows are forwarded as console output. b040fc4 was right. | Not tried: keep a stream that appends to a file while the caller's is that file too, and end the worker with the job. |
 | `module_that_rewrites_its_settings_is_refused` | An import may only read a database that exists, and SQLite refuses a statement before it knows that no row would change. b040fc4 let it write. | Not tried: run it in a transaction, compare, and roll back. |
+| `pytables_store_in_memory_is_refused` | [The guard of PyTables](bugs/store-in-its-default-mode-was-refused.md) ignores the driver. | Tried: leave such a store its mode. In mode "a" workers then failed now and then to open the file, which HDF5 locks, so it was taken out. |
 | `cached_generator_of_one_item_is_refused` | To drain it [changes a cached value](bugs/cached-generator-was-drained-again.md), and a worker cannot tell whether another item uses its key. | None. To allow it gave wrong answers. |
 | `loser_that_has_written_its_batch_is_waited_for` | The writer's list is shorter and the file has not grown, since zlib holds the rows, so they count as [on their way](bugs/batch-in-a-local-was-lost.md). A tester saw `JobError` after 69 s, and three runs that still waited at 100 s or more. The delay is not traced: the worker's retries may count as work. | Compare the compressor's `tell()` too. Not tried. The rule stays, since rows were lost without it. |
 | `fill_that_keeps_no_kernels_draw_is_refused` | A fill is tried under other seeds only for the generators that Python code watches, and [not for numba's](bugs/cache-fill-drew-in-a-kernel.md). | Seed numba's states for those trials too. Not tried. |

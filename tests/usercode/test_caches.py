@@ -166,7 +166,7 @@ def test_a_cached_unique_path_is_for_work_and_not_for_outputs(cluster, tmp_path,
 
 @pytest.mark.parametrize(
     "step",
-    [lambda folder, i: write(folder, f"{i}.out", i), lambda folder, i: next(folder.glob(f"{i}.*"), None)],
+    [lambda folder, i: write(folder, f"{i}.out", i), lambda folder, i: next(folder.glob(f"{i}.i*"), None)],
     ids=["outputs_that_are_read_back", "inputs_that_are_listed"],
 )
 def test_a_cached_fixed_name_in_the_temporary_folder_is_the_callers(one_worker, tmp_path, monkeypatch, step):
