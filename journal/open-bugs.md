@@ -26,7 +26,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `finished_calls_purged_outputs_are_listed_short` | `adopt` marks outputs as lost only for an unfinished call, since a program of the script's may have removed a finished one's. | To mark a finished call's too was tried. It failed the restart of rounds that clear up with `rm`. Record which outputs are gone as each later call begins. Not tried. |
 | `volume_from_a_template_is_read_half_empty` | A killed run's items write on after the last save, so the volume has always changed, and nothing records which bytes the saved items wrote. | [A volume of zeros is now seen](bugs/other-items-writes-hid-a-loss.md). To count any change would redo every such job, as the last release did. |
 | `table_cut_between_rounds_is_read_short` | A program of the script's may have thinned out or moved a finished call's table, and then a later round's rows rightly stand alone. | [Mended where a later call's save shows the cut](bugs/other-items-writes-hid-a-loss.md). For the rest, record the table's size as each call begins. Not tried. |
-| `guarded_rename_of_logs_fails_the_restart` | The script might read the logs under their new name, and the next run would skip the rename that replaces them. | None. [An unguarded rename passes](bugs/renamed-logs-kept-a-job-from-ending.md). |
+| `renamed_logs_fail_the_restart` | Nothing shows whether the script will read the logs under their new name. | [Allowing the rename](bugs/script-read-too-few-workers-logs.md) gave a short answer. |
+| `requeued_job_with_renamed_logs_never_ends` | The same refusal ends each resumed run, and each fresh one meets its time limit. | [To allow the rename and refuse reads under the new name](bugs/renamed-logs-kept-a-job-from-ending.md) was tried and undone. Scripts then read 32 lines of 48 with no error, or failed at every later run. |
 | `wide_guard_fails_the_restart` | Any `if not ...exists(...):` around a rename passes for its guard. | To read only the line above [gave wrong files](bugs/redone-rounds-spilled-into-a-later-folder.md). Checking that the test names the rename's target was not tried. |
 | `handler_in_memory_gets_no_records` | A module's own handler stays in the worker, since it may need the record as it was made. | Running it in the caller was tried, and lost the rows of handlers that read `args` or use SQLite. |
 | `listing_for_removal_redoes_rounds` | A listing that no removal by name follows cannot be told from one whose names or count the script uses. | None. To pass over such listings [gave short answers](bugs/script-listed-too-few-outputs.md). |

@@ -1,7 +1,7 @@
-# A requeued job that renamed its cleared logs never ended
-- **Found by:** an independent model tester (`requeued_job_with_renamed_logs_never_ends`).
+# A requeued job that renames its cleared logs never ends (open)
+- **Found by:** an independent model tester (`requeued_job_with_renamed_logs_never_ends`). Another broke our fix (`moved_logs_are_read_short_after_the_refusal`, `program_reads_renamed_logs_short`, `renamed_logs_fail_every_later_run`).
 - **How it showed:** The script cleared `logs/` as it started, and renamed it at its end. Each resumed run ended with `InputChanged`, and each fresh one met its time limit.
-- **Cause:** [The rename counted as a read](script-read-too-few-workers-logs.md) of the lost logs.
-- **Fix:** The rename passes, and reading one of the call's other logs under its new name is refused. If there are no others, or a guard would make the next run skip it, the rename is still refused.
-- **Cost:** Another program can read too few lines there, as it can without a rename. If the script does read them, the refusal now comes after the rename, so the next run finds the new name taken, as any second run would.
-- **Test:** `tests/checkpoints/test_own_writes.py::test_logs_that_the_script_has_cleared_may_be_renamed_but_not_read`
+- **Cause:** [The rename counts as a read](script-read-too-few-workers-logs.md) of the lost logs.
+- **Fix:** None. We let the rename pass and refused reads under the new name, and have undone that. The short logs stayed under that name, where `cat` read 32 lines of 48 with no error. So did the next run after `shutil.move`, and with `os.rename` every later run failed on the taken name. The tests that came with the attempt removed or guarded that name, which hid this, so the earlier test is back.
+- **Cost:** The bug [stays open](../open-bugs.md).
+- **Test:** `tests/checkpoints/test_own_writes.py::test_a_folder_is_not_renamed_without_the_logs_that_the_script_has_cleared` holds the refusal, and `tests/known_bugs/checkpoints/requeued_job_with_renamed_logs_never_ends.py` shows the bug.

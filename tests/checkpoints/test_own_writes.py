@@ -190,16 +190,12 @@ def test_a_listing_is_not_for_removal_because_of_part_of_a_word(tmp_path, name):
     assert run(text, folder).stdout == "False\n96\n"
 
 
-@pytest.mark.parametrize("log", ['f"out/{os.getpid()}.log"', '"out/run.log"'])
-@pytest.mark.parametrize("rename", ['os.rename("out", "kept")', 'os.rename("out", "new"); os.rename("new", "kept")'])
-def test_logs_that_the_script_has_cleared_may_be_renamed_but_not_read(tmp_path, log, rename):
-    start = 'import shutil; shutil.rmtree("out", ignore_errors=True); os.mkdir("out"); os.system("rm -rf kept")'
-    text, folder = interrupted(start, f"append({log}, i)", tmp_path)
-    text += f'{rename}; print("renamed")\n'
-    text += 'print(len({x for each in pathlib.Path("kept").iterdir() for x in open(each)}))'
-    again = run(text, folder)
-    assert again.stdout == "True\nrenamed\n" and "InputChanged: your script reads" in again.stderr
-    assert run(text, folder).stdout == "False\nrenamed\n96\n"
+def test_a_folder_is_not_renamed_without_the_logs_that_the_script_has_cleared(tmp_path):
+    start = 'import shutil; shutil.rmtree("out", ignore_errors=True); os.mkdir("out")'
+    text, folder = interrupted(start, 'append(f"out/{os.getpid()}.log", i)', tmp_path)
+    text += 'os.rename("out", "kept"); print(len({x for each in pathlib.Path("kept").iterdir() for x in open(each)}))'
+    assert "InputChanged: your script reads" in run(text, folder).stderr
+    assert run(text, folder).stdout == "False\n96\n"
 
 
 def test_cleared_logs_are_not_filed_away_for_good(tmp_path):

@@ -224,23 +224,7 @@ def _moved_with(source: str, target: str) -> list[str]:
             fates.add(MOVED_TO, [target], 0)
         _add(MOVED, moved)
         return [source, *(path for path in moved if path in script.outdated or path in script.shortened)]
-    logs = _pass_on_doubts_of_logs(moved, source, target)  # Under a guard, no later run would replace them.
-    _add(READ, logs)
-    return [source, *(path for path in moved if path not in logs)]
-
-
-def _pass_on_doubts_of_logs(moved: dict[str, Output], source: str, target: str) -> dict[str, Output]:
-    """Logs that lack the saved items' lines may be filed away, but not read under their new names. It gives those."""
-    logs = {path: each for path, each in moved.items() if is_a_log(path) and (LOST, path) in each.fates.known}
-    calls = {each.fates for each in logs.values()}
-    there = {it: each for it, each in moved.items() if each.fates in calls and is_a_log(it) and os.path.lexists(it)}
-    for path, each in there.items():
-        script.outputs[new := target + path.removeprefix(source)] = each
-        script.outputs_in.setdefault(os.path.dirname(new), set()).add(new)
-        script.outdated[new] = Outdated(each.left, set(), each.fates, is_cut=True)
-        each.fates.known[LOST, new] = 0  # For a further rename.
-    watched = {each.fates for each in there.values()}
-    return there | {path: each for path, each in logs.items() if each.fates in watched}
+    return [source, *moved]
 
 
 def _is_done_only_once(places: list[Place]) -> bool:

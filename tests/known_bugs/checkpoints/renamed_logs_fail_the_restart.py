@@ -1,4 +1,4 @@
-"""The script clears its logs as it starts, and files them away unread, under a guard. --control is not killed."""
+"""The script clears its logs as it starts, and files them away unread after the call. --control is not killed."""
 
 import sys
 
@@ -11,8 +11,7 @@ def log(i):
     with open(f"logs/{os.getpid()}.log", "a") as file:
         print(i, file=file)
 call(log)
-if not os.path.exists("kept"):
-    os.rename("logs", "kept")
+os.rename("logs", "kept")
 print("finished")
 """
 sys.exit(_restart.restart(BODY) != "finished")
