@@ -77,6 +77,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `new_worker_imports_another_value` | A module that only `fn` imports stays in its worker. Of what its top level reads, a worker sees only Python's opens and listings, variables that your code asks for by name, and import statements outside functions. It misses `os.path.exists`, compiled code, programs and libraries' variables. | [What it sees is compared](bugs/new-worker-imported-another-value.md). Tried: a new worker after every such import that reads. Four jobs at once then took 46 s for 11 s. Tried: a new import in each job. `set_start_method` failed the second time. The import's tracer could tell of the other files. |
 | `brief_resets_keep_a_whole_result_from_arriving` | `resuming` gives up after a refused dial. The collector then drops what it has of a whole value, and the next round starts at byte 0. | Keep the part across rounds, with a proof that the bytes are the same. Not tried. |
 | `reset_sends_a_late_global_again` | A node forgets a job without finished items 2 s after a reset. It keeps the job's blocks, but not its answers. | Keep the answers for as long. Not tried. |
+| `absent_node_still_makes_maps_too_large` | If no node answers, a map is copied unless it [alone exceeds all of `--memory`](bugs/absent-node-made-a-map-too-large.md). A smaller one also marks its device as unshared. While the only node restarts, no memory is known. | Tried: go by the memory of the node that has gone. That [failed calls after a restart with more](bugs/gone-nodes-memory-limited-a-call.md), and was taken out. Not tried: wait for a node before packing a map. |
+| `drain_beside_a_node_that_sits_out` | `Session._staying` counts nodes that sit the call out. After SIGTERM a node [asks only whether the present stage needs it](bugs/drain-did-not-wait-with-a-checkpoint.md), which the script does not show. | Count only the nodes that can run the call. Not tried. |
 | `drain_beside_another_kind_loses_work` | `Kinds` takes a leaving node for gone, so the job [changes its kind at once](bugs/restart-beside-another-kind-failed-the-job.md). | Give it a minute to find an heir of its kind. To wait for ever would hang a job that the other kind can finish. Not tried. |
 | `bad_item_waits_for_a_busy_restarted_node` | An item is reopened on a node that has been away, and only a spare try is taken back from a busy node. | Not changed: to take it back could give a good item a stand-in, if the nodes on which it failed share a fault. |
 | `item_kills_its_node_again_and_again` | A node that is lost before it has tried an item [is asked again](bugs/second-restart-let-a-sick-node-replace-good-items.md), up to four times. | Tell a node that died during the item from one that died before it. Not tried. |

@@ -83,8 +83,12 @@ def _installs_in(folder: str, _changed_at: int) -> frozenset[tuple[str, int]]:
 @functools.lru_cache(maxsize=8)
 def _scan(installed: Installs) -> dict[str, str]:
     folders = [folder for folder, _ in installed]
-    found = [(each.metadata, each) for each in importlib.metadata.distributions(path=folders)]
-    return {canonical(entry["Name"]): build_of(each) for entry, each in reversed(found) if "Name" in entry}
+    builds: dict[str, str] = {}
+    for each in importlib.metadata.distributions(path=folders):
+        with contextlib.suppress(Exception):  # Its metadata is unreadable, which matters only to a job that uses it.
+            if "Name" in (entry := each.metadata):
+                builds.setdefault(canonical(entry["Name"]), build_of(each))
+    return builds
 
 
 def raise_descriptor_limit() -> None:

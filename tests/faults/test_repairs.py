@@ -8,6 +8,7 @@ import time
 from collections import Counter
 from concurrent.futures import wait
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -15,6 +16,8 @@ from stage import BULK, DRIVER, MBIT, PHASES, SEED
 from traced_job import MB, TracedJob, this_host, wait_until
 
 import treefold
+from treefold._core.job.rounds import LEAST_CHUNKS
+from treefold._driver.run import Run
 
 LOSSES = {
     "killed": lambda stage, host: stage.kill(host),
@@ -83,6 +86,30 @@ def test_lost_items_that_take_no_time_cost_the_round_no_further_piece(stage, los
         enter = replace(enter, job=replace(enter.job, model_bytes=BULK))
     takers, siblings_holder = lose_a_node(stage, loss, enter)
     assert takers == {siblings_holder}
+
+
+def test_the_driver_takes_a_striped_round_for_no_slower_than_it_was(stage):
+    """That rate prices a further piece. A slow machine lowers both sides alike."""
+    job, trace = PHASES["striped_round"].job, stage.trace
+
+    def rates(cluster):
+        command, before, seen, measured = Run._command, [], [], []
+
+        def noting(run, now):
+            reduction, (round_id, chunks) = run.coordinator.reduction, run._collector.progress()
+            if not reduction.rounds:
+                before.append(now)
+            elif round_id == reduction.rounds and len(chunks) >= LEAST_CHUNKS:
+                seen.append(sum(stop - start for start, stop in list(chunks)) / (now - before[-1]))
+            command(run, now)
+            measured.append(reduction.root_rate)
+
+        with mock.patch.object(Run, "_command", noting):
+            job.run(cluster, trace, rebalance=False)
+        return measured[-1], max(seen)
+
+    measured, seen = stage.cluster.run(rates)
+    assert measured >= seen
 
 
 def test_a_checkpointed_calls_report_tells_the_lives_of_a_restarted_node_apart(stage):

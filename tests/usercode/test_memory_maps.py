@@ -1,17 +1,22 @@
 """A large read-only memory map is opened by path, but only where that gives the very file."""
 
+import contextlib
 import operator
 import os
 import pickle
+import secrets
 import signal
+import subprocess
+import sys
 import time
 import types
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 import treefold
-from tests.memory.gauge import WatchedNode
+from tests.memory.gauge import WatchedNode, wait_until
 from treefold import _file_stamps
 from treefold._call.packed_job import PackedJob
 from treefold._options import with_defaults
@@ -70,6 +75,38 @@ def test_such_a_map_while_the_node_is_paused(tmp_path):
         finally:
             os.kill(node.pid, signal.SIGCONT)
         assert job.result() == 9
+
+
+@pytest.mark.parametrize("large", ["map", "item"])
+def test_a_node_that_has_gone_sets_no_limit_for_one_that_has_more_memory(tmp_path, monkeypatch, large):
+    monkeypatch.setenv("TREEFOLD_KEY", secrets.token_hex(32))
+    survey, items = np.ones(1), [b"x" * 10] * 300_000
+    if large == "map":
+        np.memmap(tmp_path / "survey", "f4", "w+", shape=80_000_000)[0] = 1
+        survey = np.memmap(tmp_path / "survey", "f4", "r")
+    else:
+        items[123_457] = bytes(200_000_000)
+    with contextlib.ExitStack() as stack:
+
+        def start(address, memory):
+            command = [sys.executable, "-m", "treefold", "node", "--listen", address, "--workers=1", "--memory", memory]
+            node = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+            stack.callback(node.send_signal, signal.SIGINT)
+            return node, node.stdout.readline().split()[-1]
+
+        node, address = start("127.0.0.1:0", "300MB")
+        cluster = stack.enter_context(treefold.Cluster(address))
+        node.send_signal(signal.SIGINT)
+        node.wait()
+        wait_until(lambda: not cluster._session.links.by_node)
+        if large == "map":
+            job = cluster.submit(lambda item: len(item) * int(survey[0]), operator.add, items)
+            np.memmap(tmp_path / "survey", "f4", "r+")[0] = 0  # The job has its copy.
+        else:  # `submit` would measure every item beforehand.
+            job = stack.enter_context(ThreadPoolExecutor()).submit(cluster.map_reduce, len, operator.add, items)
+            wait_until(lambda: cluster._session.runs or job.done())
+        start(address, "4GB")
+        assert job.result() == sum(map(len, items))
 
 
 @pytest.mark.parametrize("name", ["survey.npy", "survey.npy (deleted)", None])

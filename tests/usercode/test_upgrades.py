@@ -152,9 +152,12 @@ def test_a_new_worker_with_the_new_build_adds_nothing_to_the_sum(start_node, gat
             job.result()
 
 
+@pytest.mark.parametrize("encoding", ["utf-8", "latin-1"], ids=["plain", "beside unreadable metadata"])
 def test_a_node_that_restarts_during_a_job_has_the_libraries_of_an_added_folder(
-    start_node, gate, tmp_path, monkeypatch
+    start_node, gate, tmp_path, monkeypatch, encoding
 ):
+    (unused := tmp_path / "added" / "tools.egg-info").mkdir(parents=True)
+    (unused / "PKG-INFO").write_text("Metadata-Version: 1.1\nName: tools\nVersion: 1.0\nAuthor: José\n", encoding)
     install(tmp_path / "added", 1)
     monkeypatch.syspath_prepend(tmp_path / "added")
     node = start_node(tmp_path / "site")

@@ -312,8 +312,7 @@ class Cluster:
         links = list(self._session.links.by_node.values())
         gpus = given["gpus_per_worker"]
         workers = max(sum(slots_of(link.facts.workers, link.facts.gpus, threads, gpus) for link in links), 1)
-        nodes = [link.facts for link in links] or [node for node, _ in self._session.links.lately_gone()]
-        memory = max((node.memory for node in nodes), default=sys.maxsize)
+        memory = max((link.facts.memory for link in links), default=sys.maxsize)  # A gone node may return with more.
         answering = list(links)
         preflight = Preflight(call, sink)
         states_on_nodes = functools.partial(self._states_on_nodes, preflight.tick)
