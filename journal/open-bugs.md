@@ -28,6 +28,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `table_cut_between_rounds_is_read_short` | A program of the script's may have thinned out or moved a finished call's table, and then a later round's rows rightly stand alone. | [Mended where a later call's save shows the cut](bugs/other-items-writes-hid-a-loss.md). For the rest, record the table's size as each call begins. Not tried. |
 | `renamed_logs_fail_the_restart` | Nothing shows whether the script will read the logs under their new name. | [Allowing the rename](bugs/script-read-too-few-workers-logs.md) gave a short answer. |
 | `requeued_job_with_renamed_logs_never_ends` | The same refusal ends each resumed run, and each fresh one meets its time limit. | [To allow the rename and refuse reads under the new name](bugs/renamed-logs-kept-a-job-from-ending.md) was tried and undone. Scripts then read 32 lines of 48 with no error, or failed at every later run. |
+| `volume_of_true_zeros_is_refused` | `_note_losses` takes a changed volume that holds only zeros for one that was made anew. Nothing records which bytes the saved items wrote. The last release started afresh. | None. Without that check, [a volume was read half empty](bugs/other-items-writes-hid-a-loss.md). |
+| `last_rounds_whole_volume_is_refused` | An interrupted round's volume is marked as short, and nothing shows that a program has since made it anew. A table is refused too if a second kill comes after the short round and before the last one's first save. The last release gave the right answer. | [Mended for a table that the same run writes and then removes](bugs/fresh-table-was-refused-as-short.md). For the rest, record the file's state as each call begins. Not tried. |
 | `wide_guard_fails_the_restart` | Any `if not ...exists(...):` around a rename passes for its guard. | To read only the line above [gave wrong files](bugs/redone-rounds-spilled-into-a-later-folder.md). Checking that the test names the rename's target was not tried. |
 | `handler_in_memory_gets_no_records` | A module's own handler stays in the worker, since it may need the record as it was made. | Running it in the caller was tried, and lost the rows of handlers that read `args` or use SQLite. |
 | `listing_for_removal_redoes_rounds` | A listing that no removal by name follows cannot be told from one whose names or count the script uses. | None. To pass over such listings [gave short answers](bugs/script-listed-too-few-outputs.md). |

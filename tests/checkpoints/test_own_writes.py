@@ -250,6 +250,24 @@ def test_a_later_round_does_not_hide_that_a_table_has_lost_earlier_rounds(tmp_pa
     assert again.stdout.endswith("\n128\n"), again.stderr
 
 
+@pytest.mark.parametrize(
+    ("before", "after", "rows"),
+    [("rm rows", "true", 8), ("true", "true", 104), ("mv rows aside", "mv aside rows", 96)],
+)
+def test_a_short_table_may_be_read_once_a_later_round_has_made_it_anew(tmp_path, before, after, rows):
+    text, folder = interrupted('os.system("rm -f rows")', 'append("rows", i)', tmp_path)
+    add = "None" if "aside" in before else 'append("rows", i)'
+    text += f"""    os.system("{before}")
+    cluster.map_reduce(lambda i: {add} or 1, max, range(100, 108), checkpoint="saved")
+os.system("{after}")
+print({COUNT})"""
+    again = run(text, folder)
+    if before != "rm rows":
+        assert "InputChanged: your script reads" in again.stderr
+        again = run(text, folder)
+    assert again.stdout == f"{before == 'rm rows'}\n{rows}\n", again.stderr
+
+
 def test_a_backup_by_hard_links_stops_no_record_of_outputs(tmp_path):
     text, folder = interrupted('os.makedirs("out", exist_ok=True)', 'pathlib.Path(f"out/{i}").touch()', tmp_path)
     assert run(text + 'open("out/0")', folder).returncode == 0

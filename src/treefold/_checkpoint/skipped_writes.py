@@ -64,6 +64,9 @@ class SkippedWrites:
         gone = (path for path, each in self._files.items() if each.found == {MISSING})
         self._folders = {os.path.dirname(it): it for it in gone if not self._files[it].fates.was_removed_by_now(it)}
         self._misread, self._short = "", {*script.shortened}
+        written = (path for path in self._short if path in script.written and path not in self._files)
+        self._removed = {path for path in written if not os.path.lexists(path)}
+        """Short tables that this run has written and then removed, as an uninterrupted one would have."""
         self._fates, self._left = Fates(), defaultdict[str, set[str]](set)
         self._outdated: dict[str, Outdated] = {}
         self._cut: dict[str, Outdated] = {}
@@ -237,6 +240,8 @@ class SkippedWrites:
             script.outputs_in.setdefault(os.path.dirname(path), set()).add(path)
             if not ((file := script.outdated.get(path)) and file.is_cut and APPENDED in left):
                 script.outdated.pop(path, None)
+            if path in self._removed and os.path.exists(path):  # Made anew, it owes nothing to earlier calls.
+                script.shortened[path] = [it for it in script.shortened.get(path, ()) if it.fates is self._fates]
             outputs.watch_the_script()
         script.outdated |= self._outdated | self._cut
 
