@@ -76,7 +76,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
-| `new_worker_imports_another_value` | A module that only `fn` imports stays in its worker. Of what its top level reads, a worker sees only Python's opens and listings, variables that your code asks for by name, and import statements outside functions. It misses `os.path.exists`, compiled code, programs and libraries' variables. | [What it sees is compared](bugs/new-worker-imported-another-value.md). Tried: a new worker after every such import that reads. Four jobs at once then took 46 s for 11 s. Tried: a new import in each job. `set_start_method` failed the second time. The import's tracer could tell of the other files. |
+| `new_worker_imports_another_value` | A module that only `fn` imports stays in its worker, whatever variable or file its top level has read. A later worker reads the new one. | [Three cures were tried](bugs/new-worker-imported-another-value.md): a new import in each job, a new worker after each import that reads, and a new worker once what it read has changed. The last gave a running job two imports' values, and was taken out. The old value may be gone from the file, so only a refusal could be right. |
+| `other_jobs_import_fails_a_pure_job` | Every job watches the modules that only workers import. When another job takes them for itself, or adds a submodule to one, that looks like a write. | Tried: mark everything anew at each change of jobs. That [took another job's writes silently](bugs/import-in-one-job-failed-another.md), and was taken out. |
+| `caught_import_error_maps_items_twice` | A task in which [a second import has raised](bugs/second-call-had-two-copies-of-a-module.md) goes to a new worker, after it has run to its end. b040fc4 was right. | To keep the task's result was tried, and let `on_error` replace sound items. Not tried: end the worker at the failed import. What the item had done until then would still be repeated. |
 | `brief_resets_keep_a_whole_result_from_arriving` | `resuming` gives up after a refused dial. The collector then drops what it has of a whole value, and the next round starts at byte 0. | Keep the part across rounds, with a proof that the bytes are the same. Not tried. |
 | `reset_sends_a_late_global_again` | A node forgets a job without finished items 2 s after a reset. It keeps the job's blocks, but not its answers. | Keep the answers for as long. Not tried. |
 | `absent_node_still_makes_maps_too_large` | If no node answers, a map is copied unless it [alone exceeds all of `--memory`](bugs/absent-node-made-a-map-too-large.md). A smaller one also marks its device as unshared. While the only node restarts, no memory is known. | Tried: go by the memory of the node that has gone. That [failed calls after a restart with more](bugs/gone-nodes-memory-limited-a-call.md), and was taken out. Not tried: wait for a node before packing a map. |

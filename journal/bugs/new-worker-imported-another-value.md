@@ -3,6 +3,9 @@
 - **Found by:** an independent model tester.
 - **How it showed:** A module that only `fn` imports read a gain from a variable or a file. The script changed it between two calls, and one node was restarted. Half the items had the old gain and half the new.
 - **Cause:** Such a module stays in its worker for later jobs, whatever its import has read.
-- **Fix:** A worker notes the variables, files and folders that the import reads. When it turns to another job it compares them, and gives way to a new worker if one has changed. So each call has what an import in the caller would give at that time. To replace the worker after every such read was tried: jobs that ran at once got a new worker for nearly each item. Reads that Python does not tell of [are still open](../open-bugs.md).
-- **Cost:** One `stat` for each such file at each change of jobs, and new workers after a change. A script that relied on the first call's value now gets the present one.
-- **Test:** `tests/usercode/test_workers_own_modules.py`
+- **Fix:** None, so it is [still open](../open-bugs.md). Three cures were tried:
+  - A new import in each job. All items then had the new value, where a loop has the old, and `set_start_method` failed the second time.
+  - A new worker after each import that reads. Four jobs at once took 46 s for 11 s.
+  - A new worker at a change of jobs, if a variable, file or folder that the import had read was no longer the same. This was taken out after a tester found three new bugs. A running job got two imports' values, `{2: 148, 1: 2}` for `{1: 150}`, when the script edited the file and made any other call. Jobs that wrote to a folder which the import had listed used 21 workers for 1. A second call failed after `os.chdir`.
+- **Cost:** None.
+- **Test:** `tests/known_bugs/engine/new_worker_imports_another_value.py` shows the bug. `tests/usercode/test_workers_own_modules.py::test_a_running_job_keeps_its_import_when_the_file_changes` fails with the third cure.

@@ -15,7 +15,6 @@ from treefold._pack.moment import environment
 from treefold._pack.packages import is_library_module
 from treefold._pack.settings import is_the_nodes_own, swap_variables
 from treefold._python.frames import callers
-from treefold._worker import import_inputs
 
 _PASS_THE_NAME_ON = ("collections", "_collections_abc", "collections.abc", "string")
 _WRITE_FOR_US = (*_PASS_THE_NAME_ON, "os")
@@ -63,12 +62,10 @@ def install() -> None:
             return reads.thread_counts[name] if type(key) is str else os.fsencode(reads.thread_counts[name])
         if reads.on_read:
             reads.on_read(name, reads.listed.get(key) is key)
-        is_an_imports = import_inputs.under_way and name and reads.listed.get(key) is not key
-        if is_an_imports and not (is_the_nodes_own(name) or is_library_module(_asker_among(callers()))):
-            import_inputs.note(_jobs_value_of, name)
         is_new = name and name not in reads.settled and reads.listed.get(key) is not key
         if is_new and not is_the_nodes_own(name):
-            if not is_library_module(asker := _asker_among(callers())):
+            asker = next((each for each in callers() if not _passes_it_on(*each)), ("os",))[0]
+            if not is_library_module(asker):
                 reads.fetch(name)
             if name not in reads.callers:
                 reads.note(name, asker)
@@ -105,12 +102,6 @@ def value_of(name: str) -> str | None:
     """Without a fetch."""
     value = environment().get(os.fsencode(name))
     return None if value is None else os.fsdecode(value)
-
-
-def _jobs_value_of(name: str) -> str | None:
-    if name not in reads.settled:
-        reads.fetch(name)
-    return value_of(name)
 
 
 def undo_writes(left: dict[str, str | None]) -> None:
@@ -158,10 +149,6 @@ def _wrap_starters() -> None:
 def _is_for_the_user(askers: Iterator[tuple[str, str]]) -> bool:
     asker = next((module for module, _ in askers if module not in _WRITE_FOR_US), "os")
     return asker == "subprocess" or not is_library_module(asker)
-
-
-def _asker_among(calls: Iterator[tuple[str, str]]) -> str:
-    return next((module for module, function in calls if not _passes_it_on(module, function)), "os")
 
 
 def _passes_it_on(module: str, function: str) -> bool:

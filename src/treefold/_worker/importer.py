@@ -21,7 +21,7 @@ from treefold._pack.packages import is_user_spec, top_of
 from treefold._pack.settings import LIBRARIES, Settings, apply_settings
 from treefold._python.import_hooks import call_after_import, find_elsewhere
 from treefold._python.mentions import mentions
-from treefold._worker import builds, files, generators, import_guard, import_inputs, leftovers, namespaces
+from treefold._worker import builds, files, generators, import_guard, leftovers, namespaces, second_imports
 from treefold._worker.callers_folders import CallersFolders
 
 
@@ -76,7 +76,7 @@ def _contained(module: types.ModuleType, is_callers: bool) -> Iterator[None]:
             stack.enter_context(namespaces.importing(module))
             stack.enter_context(generators.not_counted())
         else:
-            stack.enter_context(import_inputs.watching(module.__name__))
+            stack.enter_context(second_imports.noting(module.__name__))
         with import_guard.protected(module.__name__, finder.nodes_temp_folder, files.flush_all, is_callers=is_callers):
             yield
 

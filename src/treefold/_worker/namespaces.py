@@ -206,13 +206,9 @@ def _empty(name: str) -> None:
 def note_workers_own(module: types.ModuleType, imports: set[str]) -> None:
     _workers_own[module.__name__] = module
     if job := Namespaces.current:
-        job.on_new_variables([*_variables_of(module.__name__, module), *_members_in([module])])
+        job.watch(module.__name__, module)
         if job.has_any_of({*imports, module.__name__.rpartition(".")[0]}) or not imports.isdisjoint(_emptied):
             job.keep_workers_own_modules()  # It may have read or changed this job's values.
-
-
-def serves_all_jobs(module: str) -> bool:
-    return module in _workers_own
 
 
 class Namespaces:
@@ -232,6 +228,8 @@ class Namespaces:
         self._members: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The job's while it is out, and those that they replaced while it is in."""
         self._own_modules: dict[str, types.ModuleType] = {}
+        self._watched: dict[str, types.ModuleType] = {}
+        """Those of `_workers_own` whose variables it has been told of."""
         self._quick: list[dict[str, Any]] = []
         self._any_name: set[int] = set()
         self.listed: set[Space] = set()
@@ -253,6 +251,9 @@ class Namespaces:
             sys.modules.update(self._own_modules)
             self._swap_members()
             Namespaces.current = self
+            for name, module in [*_workers_own.items()]:
+                if self._watched.get(name) is not module:  # Another job has imported it.
+                    self.watch(name, module)
 
     def leave(self) -> None:
         if Namespaces.current is self:
@@ -350,6 +351,10 @@ class Namespaces:
 
     def put_module(self, name: str, replacement: Any) -> None:
         sys.modules[name] = self._own_modules[name] = replacement
+
+    def watch(self, name: str, module: types.ModuleType) -> None:
+        self._watched[name] = module
+        self.on_new_variables([*_variables_of(name, module), *_members_in([module])])
 
     def has_any_of(self, modules: set[str]) -> bool:
         """As its own, which other jobs import anew."""

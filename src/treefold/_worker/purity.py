@@ -18,12 +18,11 @@ from treefold._ops.fold import Hold
 from treefold._pack.variables import quoted
 from treefold._partials.plain_data import PlainData
 from treefold._values.compare import digest
-from treefold._worker import generators, import_inputs
+from treefold._worker import generators
 from treefold._worker.cached_values import CachedValues
 from treefold._worker.environ import reads
 from treefold._worker.left_variables import LeftVariables
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
-from treefold._worker.namespaces import Namespaces, serves_all_jobs
 from treefold._worker.patches import refusing_patches
 from treefold._worker.precision import check_precision
 from treefold._worker.watch import Watch, Write
@@ -58,10 +57,7 @@ class Guard:
             self._discard(self.job)
             del self.job, self._watch
             self._begin()
-        was_out = Namespaces.current is not self.job.namespaces
         self.job.enter()
-        if was_out:
-            self._watch.after_another_job()
         reads.replaced.clear()
         self._check_s, CachedValues.current = 0.0, self._watch.cached
 
@@ -105,9 +101,6 @@ class Guard:
             return value
         finally:
             CachedValues.current = None
-
-    def check_earlier_imports(self) -> None:
-        import_inputs.check(serves_all_jobs, self._enter)
 
     def take_times(self) -> Checking:
         """Gives the times that have been spent since the last call."""

@@ -20,7 +20,6 @@ from treefold._pack.snapshot import Snapshot
 from treefold._pack.variables import Mark, Variables, changes, is_a_generator, leaves, quoted, take_marks
 from treefold._python.objects import walk
 from treefold._values.arrays import Array
-from treefold._worker import import_inputs
 from treefold._worker.cached_values import CachedValues, tell_of_fills
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 
@@ -68,12 +67,6 @@ class Watch:
         self.look_s = 0.0
         """The processor time of the last look."""
         job.on_new_variables = self._add
-
-    def after_another_job(self) -> None:
-        """That may have added to the modules that only workers import, or taken some for itself."""
-        if import_inputs.imported:
-            self._marks, self._bindings = {}, {}
-            self._mark([*self._job.variables()])
 
     def before_first_item(self) -> None:
         self._page = self._digests(self._job.page_files), self._digests(self._job.page_overlaps)

@@ -1,4 +1,4 @@
-"""A module that only fn imports looks for a file, which is made between two calls. --control: no node joins."""
+"""A module that only fn imports reads a variable, which changes between two calls. --control: no node joins between."""
 
 import operator
 import os
@@ -10,7 +10,7 @@ from _nodes import node
 
 import treefold
 
-Path("solver.py").write_text("import os\nGAIN = 1 + os.path.exists('calibrated')")
+Path("solver.py").write_text("import os\nGAIN = os.environ['GAIN']")
 sys.path.insert(0, os.getcwd())
 
 
@@ -22,10 +22,11 @@ def fn(_):
 
 
 with treefold.Cluster(first := node("127.0.0.1:0")) as cluster:
-    assert cluster.map_reduce(fn, operator.or_, range(4)) == {1}
+    os.environ["GAIN"] = "1"
+    assert cluster.map_reduce(fn, operator.or_, range(4)) == {"1"}
     if "--control" not in sys.argv:
         node("127.0.0.1:0", "--join", first)
         while len(cluster.status()) < 2:
             time.sleep(0.1)
-    Path("calibrated").touch()
-    assert len(cluster.map_reduce(fn, operator.or_, range(32))) == 1
+    os.environ["GAIN"] = "2"
+    assert cluster.map_reduce(fn, operator.or_, range(32)) == {"1"}
