@@ -77,7 +77,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
 | `new_worker_imports_another_value` | A module that only `fn` imports stays in its worker, whatever variable or file its top level has read. A later worker reads the new one. | [Three cures were tried](bugs/new-worker-imported-another-value.md): a new import in each job, a new worker after each import that reads, and a new worker once what it read has changed. The last gave a running job two imports' values, and was taken out. The old value may be gone from the file, so only a refusal could be right. |
-| `other_jobs_import_fails_a_pure_job` | Every job watches the modules that only workers import. When another job takes them for itself, or adds a submodule to one, that looks like a write. | Tried: mark everything anew at each change of jobs. That [took another job's writes silently](bugs/import-in-one-job-failed-another.md), and was taken out. |
+| `other_jobs_import_fails_a_pure_job` | Every job watches the modules that only workers import. When another job takes them for itself, that looks like a write. | Tried: mark everything anew at each change of jobs. That [took another job's writes silently](bugs/import-in-one-job-failed-another.md), and was taken out. |
 | `caught_import_error_maps_items_twice` | A task in which [a second import has raised](bugs/second-call-had-two-copies-of-a-module.md) goes to a new worker, after it has run to its end. b040fc4 was right. | To keep the task's result was tried, and let `on_error` replace sound items. Not tried: end the worker at the failed import. What the item had done until then would still be repeated. |
 | `brief_resets_keep_a_whole_result_from_arriving` | `resuming` gives up after a refused dial. The collector then drops what it has of a whole value, and the next round starts at byte 0. | Keep the part across rounds, with a proof that the bytes are the same. Not tried. |
 | `reset_sends_a_late_global_again` | A node forgets a job without finished items 2 s after a reset. It keeps the job's blocks, but not its answers. | Keep the answers for as long. Not tried. |

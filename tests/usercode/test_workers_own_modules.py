@@ -59,12 +59,13 @@ def test_a_worker_is_kept_while_no_import_fails(alone, write_module, text):
     assert len({alone.map_reduce(look, max, ["solver"]) for _ in range(3)}) == 1
 
 
-def test_a_job_is_not_blamed_for_anothers_import(alone, write_module, tmp_path):
-    for file in "solver.py", "plain.py", "earlier.py":
+@pytest.mark.parametrize("name", ["plain", "solver.waves"])
+def test_a_job_is_not_blamed_for_anothers_import(alone, write_module, tmp_path, name):
+    for file in "solver/__init__.py", "solver/waves.py", "plain.py", "earlier.py":
         write_module(file, "GAIN = 1")
     alone.map_reduce(look, max, ["earlier"])
     with counting_gains(alone, tmp_path) as job:
-        assert alone.map_reduce(look, max, ["plain"])[0] == 1
+        assert alone.map_reduce(look, max, [name])[0] == 1
     assert job.result() == {1: 1000}
 
 
