@@ -28,6 +28,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `table_cut_between_rounds_is_read_short` | A program of the script's may have thinned out or moved a finished call's table, and then a later round's rows rightly stand alone. | [Mended where a later call's save shows the cut](bugs/other-items-writes-hid-a-loss.md). For the rest, record the table's size as each call begins. Not tried. |
 | `renamed_logs_fail_the_restart` | Nothing shows whether the script will read the logs under their new name. | [Allowing the rename](bugs/script-read-too-few-workers-logs.md) gave a short answer. |
 | `requeued_job_with_renamed_logs_never_ends` | The same refusal ends each resumed run, and each fresh one meets its time limit. | [To allow the rename and refuse reads under the new name](bugs/renamed-logs-kept-a-job-from-ending.md) was tried and undone. Scripts then read 32 lines of 48 with no error, or failed at every later run. |
+| `table_put_together_again_is_read_short` | [A table that a later round makes anew](bugs/fresh-table-was-refused-as-short.md) loses its mark, and a move by a program looks like a removal. The last release is wrong too. | To keep the mark refused right tables, and kept requeued jobs from ending. |
+| `rerun_with_fresh_tables_is_refused` | Only a table that this run has written [loses its mark](bugs/fresh-table-was-refused-as-short.md), and a finished round writes nothing. | Record the file's state as each call begins. Not tried. |
 | `volume_of_true_zeros_is_refused` | `_note_losses` takes a changed volume that holds only zeros for one that was made anew. Nothing records which bytes the saved items wrote. The last release started afresh. | None. Without that check, [a volume was read half empty](bugs/other-items-writes-hid-a-loss.md). |
 | `last_rounds_whole_volume_is_refused` | An interrupted round's volume is marked as short, and nothing shows that a program has since made it anew. A table is refused too if a second kill comes after the short round and before the last one's first save. The last release gave the right answer. | [Mended for a table that the same run writes and then removes](bugs/fresh-table-was-refused-as-short.md). For the rest, record the file's state as each call begins. Not tried. |
 | `wide_guard_fails_the_restart` | Any `if not ...exists(...):` around a rename passes for its guard. | To read only the line above [gave wrong files](bugs/redone-rounds-spilled-into-a-later-folder.md). Checking that the test names the rename's target was not tried. |
@@ -97,7 +99,10 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `slice_is_added_twice_after_none` | A value's views [come apart only if `initial` has totals](bugs/slice-was-added-twice.md). After None, `op` may keep the first value, whose views must stay, or copy it. The other way round, an `op` that keeps a value in the place of totals misses its views. | The rule by `initial` was built, and cannot tell these apart. Only running `op` on each value would, which doubles its cost and its effects. |
 | `one_series_under_two_keys_is_added_twice` | Only a numpy array gets a copy for each mention. | Tried: a copy for each mention of anything, as under `treefold.add`. That mends the script, but a value that holds itself then fails. |
 | `two_dead_shots_widen_the_sum` | `np.add(0, 0)` is an int64, and only a tree adds the two to each other. | [One dead shot is mended](bugs/dead-shots-zero-widened-the-sum.md). To add two Python numbers without the ufunc would change the tree's value for other jobs. |
+| `op_reaches_its_writer_through_a_field` | Compiled writes have to be foreseen, and the search does not open objects or nested tables. The last release did not try such an `op`. | [Wrappers, defaults and flat tables are followed](bugs/wrapper-hid-the-writes-of-op.md). To follow all that `op` can reach would refuse any that names the job's settings. Not tried. |
 | `unlisted_library_beside_a_file_is_refused` | A library counts as a writer [unless it is listed](bugs/value-that-names-a-file-was-refused.md). | List more. To trust all of them would run a compiled write twice. |
+| `timed_op_is_refused` | As the row above, for a library that a decorated helper uses. | The same. |
+| `unused_packages_record_fails_the_call` | The caller reads every package's `RECORD` to find a module's owner. | Skip one that cannot be read, as a node does. Not tried. |
 | `kernel_that_adds_zeros_is_refused` | An image that is still zero passes for one that was not added to. | [To trust an `image +=` in the kernel lost shots](bugs/kernel-that-added-zeros-was-refused.md), and was taken out. |
 | `none_beside_two_totals_leaves_views_stale` | Two arrays in `initial` [make all of a value's views come apart](bugs/slice-was-added-twice.md), even in the part that replaces a None. b040fc4 is wrong too. | Decide for each part of `initial`. Not tried. To let any None keep the views would add a slice twice beside a `"best": None`. |
 | `gathered_views_are_copied_apart` | With `initial={}`, entries come apart even for an `op` that only gathers, as at b040fc4. | Spare the ops that are known to write to no entry. Not tried. |

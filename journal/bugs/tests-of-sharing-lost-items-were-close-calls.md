@@ -11,3 +11,4 @@
 - **Cost:** Three tests take 15 s longer. On a link far slower than 1 Gbit/s, a job like the first can still make a piece more than is best. To time a whole root as it arrives would mend that, and is work on speed.
 - **Test:** Those two, and `tests/core/test_stories.py::test_lost_items_are_shared_only_if_that_pays_even_in_a_close_case`. Its rows fail if the assumed rate is ten times as high, or the measured one 30% lower.
   An independent model tester found that with items of 4 s, a real driver that capped its measured rate at 5 MB/s passed. `test_the_driver_takes_a_striped_round_for_no_slower_than_it_was` now holds that rate against the bytes that arrived.
+- **Review:** Two independent model testers found the longer items less strict about the measured rate of a round. A further test catches a cap on that rate, but not a collector that lists only half of its chunks, which the items of 1.5 s did catch. That affects speed only.

@@ -400,7 +400,26 @@ def append_under_a_decorator(a, b):
     return append_by_compiled_code(a, b)
 
 
-@pytest.mark.parametrize("op", [append, append_by_a_program, append_by_compiled_code, append_under_a_decorator])
+@functools.singledispatch
+def append_by_type(a, b):
+    return a + b
+
+
+append_by_type.register(str, append_by_compiled_code)
+APPENDERS = {str: append_by_compiled_code}
+APPENDING_OPS = {
+    "Python": append,
+    "a program": append_by_a_program,
+    "compiled code": append_by_compiled_code,
+    "a decorator": append_under_a_decorator,
+    "singledispatch": append_by_type,
+    "a table": lambda a, b: APPENDERS[type(a)](a, b),
+    "a default": lambda a, b, how=append_by_compiled_code: how(a, b),
+    "a partial's argument": functools.partial(lambda a, b, how: how(a, b), how=append_by_compiled_code),
+}
+
+
+@pytest.mark.parametrize("op", APPENDING_OPS.values(), ids=APPENDING_OPS)
 def test_an_op_that_writes_files_is_refused_and_not_run_on_trial(anywhere, paths, op):
     with pytest.raises(treefold.NotAssociative, match=r"may write files .* check_op=False"):
         anywhere(str, op, paths)

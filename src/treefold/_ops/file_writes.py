@@ -7,7 +7,7 @@ import sys
 import sysconfig
 import threading
 import types
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from treefold._errors import NotAssociative
@@ -17,12 +17,13 @@ from treefold._python.frames import callers
 from treefold._python.mentions import mentions
 from treefold._python.objects import reachable, referents
 
-_PATHS_LOOKED_FOR = 16
+_PATHS_LOOKED_FOR, _ENTRIES_LOOKED_AT = 16, 64
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _CHANGES = {f"os.{name}" for name in ("remove", "rename", "truncate", "rmdir", "link", "symlink")} | {"sqlite3.connect"}
 _PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"}
 _NO_FILES = ("/dev/null", "/dev/std", "/dev/tty", ":memory:")
 _OWN_WRITES = ("importlib", "_frozen_importlib", "logging", CACHING)
+_FUNCTIONS = (types.FunctionType, functools._lru_cache_wrapper)
 _trial = threading.local()
 
 
@@ -109,16 +110,17 @@ def reach_of(function: Any, *arguments: Any, with_unnamed: bool = False) -> tupl
         if _names_users_module(getattr(inner, "__module__", None) or "builtins")
         else [getattr(inner, "__name__", "")]
     )
-    names, _, objects = _mentioned([function, *given], with_special=False, with_unnamed=with_unnamed)
+    names, _, objects = _mentioned([function, *given], with_special=False, with_unnamed=with_unnamed, with_held=False)
     return names.union(own), objects
 
 
 def _mentioned(
-    pending: list[Any], *, with_special: bool = True, with_unnamed: bool = True
+    pending: list[Any], *, with_special: bool = True, with_unnamed: bool = True, with_held: bool = True
 ) -> tuple[set[str], set[str], list[Any]]:
     """The names in the user's code that these reach, the libraries that it uses, and the objects on the way.
 
-    `with_unnamed` takes in the methods that only a `getattr` could lead to.
+    `with_unnamed` takes in the methods that only a `getattr` could lead to, and `with_held` the functions that are
+    called under another name.
     """
     names: set[str] = set()
     libraries: set[str] = set()
@@ -134,6 +136,8 @@ def _mentioned(
         if id(each := pending.pop()) in seen:
             continue
         seen[id(each)] = each
+        if with_held:
+            pending += _functions_held_by(each)
         if isinstance(each, types.FunctionType) and _is_users(each.__code__.co_filename):
             found = mentions(each.__code__)
             names |= found.names
@@ -160,13 +164,31 @@ def _mentioned(
             # A library's wrapper, such as a dataclass's `__repr__`, bears the name of the user's module.
             home = each.__module__ or "builtins"
             libraries.add(getattr(each, "__globals__", {}).get("__name__", home) if _names_users_module(home) else home)
-            if type(each) is types.FunctionType and "__wrapped__" in vars(each):
-                pending.append(vars(each)["__wrapped__"])
         elif type(each).__name__ == "fortran":
             libraries.add("Fortran")
         else:
             pending.append(type(each))
     return names, {name.partition(".")[0] for name in libraries}, [*seen.values()]
+
+
+def _functions_held_by(holder: Any) -> list[Any]:
+    """As a wrapper, a default, a partial's argument or a table's entry. A library's own do not count."""
+    held: Iterable[Any] = ()
+    if type(holder) is dict and "__module__" not in holder:  # Since Python 3.14, annotations hold their class's.
+        held = itertools.islice(holder.values(), _ENTRIES_LOOKED_AT)
+    elif type(holder) in (list, tuple):
+        held = holder[:_ENTRIES_LOOKED_AT]
+    elif type(holder) is functools.partial:
+        held = [*holder.args, *holder.keywords.values()]
+    elif type(holder) in _FUNCTIONS:
+        defaults = [
+            *(getattr(holder, "__defaults__", None) or ()),
+            *(getattr(holder, "__kwdefaults__", None) or {}).values(),
+        ]
+        registry = vars(holder).get("registry")  # `singledispatch` has one
+        dispatched = registry.values() if type(registry) is types.MappingProxyType else ()
+        held = [*defaults, *dispatched, vars(holder).get("__wrapped__")]
+    return [each for each in [*held] if type(each) in _FUNCTIONS and _names_users_module(each.__module__)]
 
 
 def _names_users_module(name: str) -> bool:
