@@ -81,6 +81,10 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `new_worker_imports_another_value` | A module that only `fn` imports stays in its worker, whatever variable or file its top level has read. A later worker reads the new one. | [Three cures were tried](bugs/new-worker-imported-another-value.md): a new import in each job, a new worker after each import that reads, and a new worker once what it read has changed. The last gave a running job two imports' values, and was taken out. The old value may be gone from the file, so only a refusal could be right. |
 | `other_jobs_import_fails_a_pure_job` | Every job watches the modules that only workers import. When another job takes them for itself, that looks like a write. | Tried: mark everything anew at each change of jobs. That [took another job's writes silently](bugs/import-in-one-job-failed-another.md), and was taken out. |
 | `caught_import_error_maps_items_twice` | A task in which [a second import has raised](bugs/second-call-had-two-copies-of-a-module.md) goes to a new worker, after it has run to its end. b040fc4 was right. | To keep the task's result was tried, and let `on_error` replace sound items. Not tried: end the worker at the failed import. What the item had done until then would still be repeated. |
+| `next_call_takes_an_unchecked_write` | A task that raises, or has `scratch=True`, is not checked for writes, so the module that it changed stays for later jobs. b040fc4 is wrong too. | Give the job all such modules after such a task. Not tried: they would be imported again, which has the bugs of the next three rows. |
+| `second_import_repeats_its_effects` | A module that only workers import goes with its job if it imports one of the caller's. What its import did to libraries stays. b040fc4 is wrong too. | A new worker for each such job. Not tried. |
+| `first_job_is_denied_a_new_worker` | A failed second import replaces the worker only for a job other than its first. b040fc4 is wrong too. | Replace it for that one as well, with a bound. Not tried. |
+| `jobs_at_once_get_a_worker_an_item` | Each change of job fails a second import, and replaces the worker. At b040fc4 the jobs failed. | Keep such jobs on different workers. Not tried. |
 | `brief_resets_keep_a_whole_result_from_arriving` | `resuming` gives up after a refused dial. The collector then drops what it has of a whole value, and the next round starts at byte 0. | Keep the part across rounds, with a proof that the bytes are the same. Not tried. |
 | `reset_sends_a_late_global_again` | A node forgets a job without finished items 2 s after a reset. It keeps the job's blocks, but not its answers. | Keep the answers for as long. Not tried. |
 | `absent_node_still_makes_maps_too_large` | If no node answers, a map is copied unless it [alone exceeds all of `--memory`](bugs/absent-node-made-a-map-too-large.md). A smaller one also marks its device as unshared. While the only node restarts, no memory is known. | Tried: go by the memory of the node that has gone. That [failed calls after a restart with more](bugs/gone-nodes-memory-limited-a-call.md), and was taken out. Not tried: wait for a node before packing a map. |

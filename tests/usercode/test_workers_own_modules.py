@@ -26,11 +26,11 @@ def look(name):
 
 
 @contextlib.contextmanager
-def counting_gains(cluster, folder):
-    """A job that has imported `solver`, and is slow until the block ends."""
+def counting_gains(cluster, folder, imports_late=False):
+    """A job that is slow until the block ends. It imports `solver` at once, or only then."""
 
     def fn(_):
-        gain = importlib.import_module("solver").GAIN
+        gain = 1 if imports_late and not (folder / "ended").exists() else importlib.import_module("solver").GAIN
         (folder / "begun").touch()
         time.sleep(0 if (folder / "ended").exists() else 0.1)
         return Counter([gain])
@@ -78,8 +78,9 @@ def test_a_running_job_keeps_its_import_when_the_file_changes(alone, write_modul
     assert job.result() == {1: 1000}
 
 
+@pytest.mark.parametrize("imports_late", [False, True])
 @pytest.mark.parametrize("scratch", [False, True])
-def test_a_running_job_never_takes_anothers_write(alone, write_module, tmp_path, scratch):
+def test_a_running_job_never_takes_anothers_write(alone, write_module, tmp_path, scratch, imports_late):
     def trial(gain):
         importlib.import_module("solver").GAIN = gain
         if not scratch:
@@ -87,7 +88,7 @@ def test_a_running_job_never_takes_anothers_write(alone, write_module, tmp_path,
         return 0
 
     write_module("solver.py", "GAIN = 1")
-    with counting_gains(alone, tmp_path) as job, contextlib.suppress(ValueError):
+    with counting_gains(alone, tmp_path, imports_late) as job, contextlib.suppress(ValueError):
         alone.map_reduce(trial, max, [2], **({"scratch": True} if scratch else {}))
     with contextlib.suppress(treefold.ImpureFunction):
         assert job.result() == {1: 1000}

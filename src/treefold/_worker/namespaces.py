@@ -44,6 +44,8 @@ _emptied: dict[str, tuple[types.ModuleType, dict[str, Any]]] = {}
 """The modules that jobs fill, with what each holds between jobs."""
 _workers_own: dict[str, types.ModuleType] = {}
 """The user's modules that the caller has not imported, and so has no values for."""
+_unchecked: set[str] = set()
+"""Those of `_workers_own` that a task may have changed unseen."""
 _lock = threading.RLock()
 
 
@@ -205,10 +207,15 @@ def _empty(name: str) -> None:
 
 def note_workers_own(module: types.ModuleType, imports: set[str]) -> None:
     _workers_own[module.__name__] = module
+    _unchecked.discard(module.__name__)
     if job := Namespaces.current:
         job.watch(module.__name__, module)
         if job.has_any_of({*imports, module.__name__.rpartition(".")[0]}) or not imports.isdisjoint(_emptied):
             job.keep_workers_own_modules()  # It may have read or changed this job's values.
+
+
+def note_unchecked_task() -> None:
+    _unchecked.update(_workers_own)
 
 
 class Namespaces:
@@ -252,7 +259,7 @@ class Namespaces:
             self._swap_members()
             Namespaces.current = self
             for name, module in [*_workers_own.items()]:
-                if self._watched.get(name) is not module:  # Another job has imported it.
+                if self._watched.get(name) is not module and name not in _unchecked:  # Another job has imported it.
                     self.watch(name, module)
 
     def leave(self) -> None:

@@ -23,6 +23,7 @@ from treefold._worker.cached_values import CachedValues
 from treefold._worker.environ import reads
 from treefold._worker.left_variables import LeftVariables
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
+from treefold._worker.namespaces import note_unchecked_task
 from treefold._worker.patches import refusing_patches
 from treefold._worker.precision import check_precision
 from treefold._worker.watch import Watch, Write
@@ -87,6 +88,9 @@ class Guard:
                 may_be_listed = any(_can_be_listed(*each) for each in writes)
                 raise _refusal(writes, may_be_listed and self._repeats(values, page))
             return values
+        except BaseException:
+            note_unchecked_task()
+            raise
         finally:
             CachedValues.current = None
 
@@ -99,6 +103,9 @@ class Guard:
             if not is_plain_sum and (writes := self._look([])):
                 raise _refusal(writes, offers_scratch=False)
             return value
+        except BaseException:
+            note_unchecked_task()
+            raise
         finally:
             CachedValues.current = None
 
@@ -109,6 +116,8 @@ class Guard:
 
     def _look(self, draws: list[str]) -> list[tuple[str, Write]]:
         began = time.perf_counter()
+        if not self.job.manifest.check_fn:
+            note_unchecked_task()
         if unsteady := self._variables.unsteady:
             raise ImpureFunction(
                 f"fn or op reads, or starts a program with, {quoted(sorted(unsteady))} as an earlier item left it in "
