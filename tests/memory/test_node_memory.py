@@ -191,6 +191,7 @@ def test_a_node_needs_no_room_in_dev_shm(testbed):
     assert subprocess.check_output(command, cwd=os.path.dirname(__file__) + "/../..") == b""
 
 
+@pytest.mark.timeout(900)  # Each job has its own limit.
 def test_a_thousand_jobs_leave_a_node_as_ten_did():
     def settled():
         wait_until(lambda: not node.status()["jobs"])
@@ -200,7 +201,10 @@ def test_a_thousand_jobs_leave_a_node_as_ten_did():
     with WatchedNode(workers=2, memory=500 * MB) as node:
         assorted_jobs(node, range(10))
         memory, descriptors, processes = settled()
-        assorted_jobs(node, range(10, 1000))
+        for number in range(10, 1000):
+            began = time.monotonic()
+            assorted_jobs(node, [number])
+            assert time.monotonic() - began < 30
         later = settled()
         assert node.status()["cache_bytes"] <= 500 * MB / 4
     # One more idle worker, or a few more idle connections, is chance. A leak of any kind would be a hundred.
