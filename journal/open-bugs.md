@@ -80,6 +80,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
 | `new_worker_imports_another_value` | A module that only `fn` imports stays in its worker, whatever variable or file its top level has read. A later worker reads the new one. | [Three cures were tried](bugs/new-worker-imported-another-value.md): a new import in each job, a new worker after each import that reads, and a new worker once what it read has changed. The last gave a running job two imports' values, and was taken out. The old value may be gone from the file, so only a refusal could be right. |
 | `other_jobs_import_fails_a_pure_job` | Every job watches the modules that only workers import. When another job takes them for itself, that looks like a write. | Tried: mark everything anew at each change of jobs. That [took another job's writes silently](bugs/import-in-one-job-failed-another.md), and was taken out. |
+| `third_jobs_error_fails_a_pure_job` | After any job's task has raised, [no new module is trusted](bugs/import-in-one-job-failed-another.md). The last release was right. | None. Any task can have changed any such module. |
 | `caught_import_error_maps_items_twice` | A task in which [a second import has raised](bugs/second-call-had-two-copies-of-a-module.md) goes to a new worker, after it has run to its end. b040fc4 was right. | To keep the task's result was tried, and let `on_error` replace sound items. Not tried: end the worker at the failed import. What the item had done until then would still be repeated. |
 | `next_call_takes_an_unchecked_write` | A task that raises, or has `scratch=True`, is not checked for writes, so the module that it changed stays for later jobs. b040fc4 is wrong too. | Give the job all such modules after such a task. Not tried: they would be imported again, which has the bugs of the next three rows. |
 | `second_import_repeats_its_effects` | A module that only workers import goes with its job if it imports one of the caller's. What its import did to libraries stays. b040fc4 is wrong too. | A new worker for each such job. Not tried. |
@@ -106,6 +107,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `op_reaches_its_writer_through_a_field` | Compiled writes have to be foreseen, and the search does not open objects or nested tables. The last release did not try such an `op`. | [Wrappers, defaults and flat tables are followed](bugs/wrapper-hid-the-writes-of-op.md). To follow all that `op` can reach would refuse any that names the job's settings. Not tried. |
 | `unlisted_library_beside_a_file_is_refused` | A library counts as a writer [unless it is listed](bugs/value-that-names-a-file-was-refused.md). | List more. To trust all of them would run a compiled write twice. |
 | `timed_op_is_refused` | As the row above, for a library that a decorated helper uses. | The same. |
+| `settings_with_a_saver_refuse_a_pure_op` | [Any function in a table that `op` names](bugs/wrapper-hid-the-writes-of-op.md) counts as called. The last release was right. | Follow only the entries that its keys could select. Not tried. Without the rule, the trial ran on real files. |
 | `unused_packages_record_fails_the_call` | The caller reads every package's `RECORD` to find a module's owner. | Skip one that cannot be read, as a node does. Not tried. |
 | `kernel_that_adds_zeros_is_refused` | An image that is still zero passes for one that was not added to. | [To trust an `image +=` in the kernel lost shots](bugs/kernel-that-added-zeros-was-refused.md), and was taken out. |
 | `none_beside_two_totals_leaves_views_stale` | Two arrays in `initial` [make all of a value's views come apart](bugs/slice-was-added-twice.md), even in the part that replaces a None. b040fc4 is wrong too. | Decide for each part of `initial`. Not tried. To let any None keep the views would add a slice twice beside a `"best": None`. |

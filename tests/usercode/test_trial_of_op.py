@@ -412,6 +412,7 @@ APPENDING_OPS = {
     "a program": append_by_a_program,
     "compiled code": append_by_compiled_code,
     "a decorator": append_under_a_decorator,
+    "a decorated partial": np.errstate(over="ignore")(functools.partial(append_by_compiled_code)),
     "singledispatch": append_by_type,
     "a table": lambda a, b: APPENDERS[type(a)](a, b),
     "a default": lambda a, b, how=append_by_compiled_code: how(a, b),

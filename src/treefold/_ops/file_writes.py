@@ -164,6 +164,8 @@ def _mentioned(
             # A library's wrapper, such as a dataclass's `__repr__`, bears the name of the user's module.
             home = each.__module__ or "builtins"
             libraries.add(getattr(each, "__globals__", {}).get("__name__", home) if _names_users_module(home) else home)
+            if with_held and type(each) is types.FunctionType and "__wrapped__" in vars(each):
+                pending.append(vars(each)["__wrapped__"])  # It may be a method, a partial or an object.
         elif type(each).__name__ == "fortran":
             libraries.add("Fortran")
         else:
