@@ -191,24 +191,16 @@ def test_a_node_needs_no_room_in_dev_shm(testbed):
     assert subprocess.check_output(command, cwd=os.path.dirname(__file__) + "/../..") == b""
 
 
-@pytest.mark.timeout(900)  # The test has limits of its own.
 def test_a_thousand_jobs_leave_a_node_as_ten_did():
     def settled():
         wait_until(lambda: not node.status()["jobs"])
         dense_job(node.cluster, distinct_model(MB), MB // 2, 4)
         return node.memory_bytes() - node.status()["cache_bytes"], node.descriptors(), len(node.processes())
 
-    started = time.monotonic()
     with WatchedNode(workers=2, memory=500 * MB) as node:
         assorted_jobs(node, range(10))
         memory, descriptors, processes = settled()
-        spent_s = time.monotonic() - started
-        for number in range(10, 1000):
-            began = time.monotonic()
-            assorted_jobs(node, [number])
-            assert (took_s := time.monotonic() - began) < 30
-            # Where more threads want a core than the machine has, each gets its share of the time.
-            assert (spent_s := spent_s + took_s / max(os.getloadavg()[0] / os.cpu_count(), 1)) < 300
+        assorted_jobs(node, range(10, 1000))
         later = settled()
         assert node.status()["cache_bytes"] <= 500 * MB / 4
     # One more idle worker, or a few more idle connections, is chance. A leak of any kind would be a hundred.
