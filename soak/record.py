@@ -26,7 +26,9 @@ class Recorder:
 
 def read(path: Path) -> list[Event]:
     """What follows the last newline was cut short by a kill, and is dropped."""
-    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+    lines = path.read_text().split("\n")[:-1]
+    # Workers share a file, so the next one's event can follow on the line of a write that a kill has cut short.
+    return [json.loads(line[max(line.rfind('{"event": '), 0) :]) for line in lines]
 
 
 def fingerprint(value: Any) -> str:

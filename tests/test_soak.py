@@ -348,6 +348,13 @@ def test_an_attempt_that_is_killed_is_recorded_up_to_its_death(tmp_path, monkeyp
     assert start + PULSE_S < stop == events[-1]["at"]
 
 
+def test_the_event_after_a_write_that_was_cut_short_is_read(tmp_path):
+    events = [{"event": "attempt", "at": 1}, {"event": "end", "error": {"message": '{"event": "quoted"}'}}]
+    lines = ['{"event": "attempt", "sta' + json.dumps(events[0]), json.dumps(events[1]), ""]
+    (tmp_path / "record").write_text("\n".join(lines))
+    assert read(tmp_path / "record") == events
+
+
 def test_a_killed_driver_needs_no_endings():
     record = SoundRecord()
     record.without(record.raises["end"], record.exit)
