@@ -10,7 +10,7 @@ from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.stand_ins import Makers
 from .._core.tree import Span
 
-VERSION = 7
+VERSION = 8
 OUTPUT_WINDOW_BYTES = 256 << 10
 """So much of its workers' output may be on its way from a node."""
 
