@@ -3,7 +3,8 @@
 import inspect
 import numbers
 import os
-from collections.abc import Callable, Iterable
+import re
+from collections.abc import Callable, Iterable, Sequence
 from types import FunctionType, MethodType
 from typing import Annotated, Any, TypedDict, TypeVar, cast, get_args
 
@@ -14,6 +15,8 @@ from ._report.model import Progress
 from ._sizes import parse_size
 
 MOST_NAME_LENGTH = 200
+_URL = re.compile(r"(\w+::)*[A-Za-z][A-Za-z0-9+.-]*:/")
+"""With one slash too, as `Path` leaves it, and with fsspec's chains."""
 ProgressOption = bool | Callable[[Progress], None] | None
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
@@ -71,7 +74,12 @@ class CallOptions(TypedDict, total=False):
         "a folder to save the work in. The same call resumes from it after a death.",
     ]
     same_inputs: Annotated[
-        bool, False, "True vouches that what `fn` reads from files has not changed since the checkpoint was saved."
+        bool, False, "True vouches that what `fn` reads from files or servers has not changed since the last save."
+    ]
+    ignore_files: Annotated[
+        Sequence[str | os.PathLike[str]],
+        (),
+        'patterns, as in `["logs/*"]`, for files that `fn` writes and that may be lost, changed or left unfinished.',
     ]
     check_op: Annotated[bool, True, "False if `op` depends on the grouping, and the tree's value is wanted."]
 
@@ -91,6 +99,10 @@ def with_defaults(options: CallOptions) -> CallOptions:
             raise ValueError(f"{name} must be a whole number of at least {least}, not {given[name]!r}")
     if (folder := given["checkpoint"]) is not None and not (isinstance(folder, str | os.PathLike) and folder):
         raise TypeError(f"checkpoint must be the path of a folder, not {folder!r}")
+    if folder is not None and _URL.match(os.fsdecode(folder)):
+        raise ValueError(f"checkpoint must be a folder on a mounted file system, not a URL such as {folder!r}")
+    if not (isinstance(patterns := given["ignore_files"], list | tuple) and all(map(_is_a_pattern, patterns))):
+        raise TypeError(f'ignore_files must be a list of patterns, as in ignore_files=["logs/*"], not {patterns!r}')
     if type(given["same_inputs"]) is not bool:
         raise TypeError(f"same_inputs must be True or False, not {given['same_inputs']!r}")
     gpus = given["gpus_per_worker"]
@@ -123,6 +135,11 @@ def item_bytes(given: CallOptions) -> int:
     if size is not None and not _is_an_amount(size):
         raise ValueError(f'memory_per_item must be a number of bytes or a size such as "30GB", not {size!r}')
     return int(size or 0)
+
+
+def _is_a_pattern(value: object) -> bool:
+    text = os.fspath(value) if isinstance(value, os.PathLike) else value
+    return isinstance(text, str) and text != "" and "\0" not in text
 
 
 def _is_an_amount(value: object) -> bool:

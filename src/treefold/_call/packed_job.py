@@ -26,6 +26,7 @@ from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
 from treefold._errors import JobError, JobTimeout, WorkerCrashed
 from treefold._gpus import GPU
+from treefold._ignored_files import IgnoredFiles
 from treefold._libraries.arithmetic import dispatch, for_a_job, processor
 from treefold._ops import joins
 from treefold._ops.bad_items import BadItems, warning_for
@@ -161,6 +162,7 @@ class PackedJob:
             separates_views=has_separate_totals(op, initial),
             verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
             patches=patches_in_reach(shipment.reach, builds),
+            ignored_files=IgnoredFiles.of(options["ignore_files"]),
         )
         self._manifest, self._loaded_modules = manifest, set(shipment.reach.loaded_modules)
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]

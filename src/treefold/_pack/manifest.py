@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from treefold._ignored_files import IgnoredFiles
 from treefold._pack.packages import Builds
 from treefold._pack.packet import Packet, Payload
 from treefold._pack.patches import Patch
@@ -28,6 +29,7 @@ class Manifest(NamedTuple):
     separates_views: bool
     verified: list[int]
     patches: list[Patch]
+    ignored_files: IgnoredFiles
 
 
 class Imports(NamedTuple):
