@@ -7,6 +7,10 @@ from testbed import Testbed, Unavailable
 from treefold._launch.resources import available_cores, available_memory
 
 
+def pytest_addoption(parser):
+    parser.addoption("--all-layouts", action="store_true", help="run each case of tests/answers on every layout")
+
+
 def pytest_xdist_auto_num_workers():
     """Most tests start a cluster, so beyond eight at once each gets two cores and 6 GB."""
     cores = available_cores()

@@ -1,12 +1,34 @@
+import collections
 import contextlib
 import functools
 import secrets
 import warnings
+import zlib
 
 import pytest
-from program_tables import LAYOUTS, Check, run_script, standing_node
+from program_tables import LAYOUTS, Check, Layout, run_script, standing_node
 
 import treefold
+
+ABOUT_THE_SCHEDULE = {"test_call_counts", "test_draws_of_imports", "test_random_jobs", "test_shared_between_items"}
+
+
+@pytest.hookimpl(trylast=True)  # after `-k`, which may name a layout
+def pytest_collection_modifyitems(config, items):
+    """Keep one layout for each case. A program meets one as a script and the next as a module."""
+    if config.getoption("all_layouts"):
+        return
+    cases, spare = collections.defaultdict(list), set()
+    for item in items:
+        params = item.callspec.params if hasattr(item, "callspec") else {}
+        if isinstance(params.get("layout"), Layout) and item.path.stem not in ABOUT_THE_SCHEDULE:
+            home = params.get("home", "")
+            cases[item.nodeid.replace(str(params["layout"]), "").replace(home, ""), home].append(item)
+    for (program, home), runs in cases.items():
+        del runs[(zlib.crc32(program.encode()) + (home == "module")) % len(runs)]
+        spare.update(runs)
+    config.hook.pytest_deselected(items=list(spare))
+    items[:] = [item for item in items if item not in spare]
 
 
 @pytest.fixture(scope="module")
