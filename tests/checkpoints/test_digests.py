@@ -10,9 +10,9 @@ import numpy as np
 import pytest
 
 from treefold._checkpoint.data_files import DataFiles
-from treefold._checkpoint.digests import Digester
 from treefold._evidence import Use, state_of
 from treefold._pack.code import Shipment
+from treefold._pack.digests import Digester
 
 Pair = collections.namedtuple("Pair", "x y")
 

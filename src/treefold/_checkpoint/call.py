@@ -22,7 +22,6 @@ from treefold._call.instructions import split_facts
 from treefold._call.packed_job import PackedJob
 from treefold._checkpoint.contents import StatesOnNodes
 from treefold._checkpoint.data_files import DataFiles, FileList
-from treefold._checkpoint.digests import DIGEST_BYTES
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import TIMES, Identity, types_in
 from treefold._core.messages import Stage
@@ -36,6 +35,7 @@ from treefold._ops.initial import NO_INITIAL
 from treefold._ops.plan import OpPlan
 from treefold._ops.trial import FirstValue, Operand, WithTrials, runs_within, trial_stop
 from treefold._options import CallOptions
+from treefold._pack.digests import DIGEST_BYTES
 from treefold._pack.packet import payload_for, to_message
 from treefold._partials.encoding import encode
 from treefold._partials.plain_data import PlainData

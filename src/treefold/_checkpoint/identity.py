@@ -14,9 +14,9 @@ import sys
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from treefold._checkpoint.digests import DIGEST_BYTES, Digester
 from treefold._machine import ALWAYS_COMPARED, build_of, core_versions
 from treefold._pack.code import Shipment
+from treefold._pack.digests import DIGEST_BYTES, Digester
 from treefold._pack.identity import globals_of
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_library_module, requirements
