@@ -29,8 +29,9 @@ from treefold._pack.packages import is_library_module, top_of
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._supervision.tempfolder import devitos_caches
-from treefold._worker import landlock, tracing
-from treefold._worker.damage import is_precious
+from treefold._tracing import tracing
+from treefold._tracing.damage import is_precious
+from treefold._worker import landlock
 
 _REMEDY = 'Each worker imports it again, so do that in a function, or under `if __name__ == "__main__":`.'
 _PATH_EVENTS = {"os.remove": ((0, 1),), "os.rename": ((0, 2), (1, 3)), "os.truncate": ((0, None),)}

@@ -26,7 +26,8 @@ from treefold._pack.settings import NOWHERE, missing_folder
 from treefold._pack.working_folder import Found, Look, Standpoint, find, standpoint
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, glob_under_way
-from treefold._worker import tracing, untraced_programs
+from treefold._tracing import tracing
+from treefold._worker import untraced_programs
 from treefold._worker.unseen_looks import Retimed, UnseenLook, UnseenLooks
 from treefold._worker.untraced_programs import is_shown
 

@@ -21,7 +21,7 @@ from treefold._evidence import (
     look_at,
     state_of,
 )
-from treefold._worker.system_calls import path_of
+from treefold._tracing.system_calls import path_of
 
 
 @dataclass

@@ -39,10 +39,10 @@ from treefold._evidence import (
 )
 from treefold._file_stamps import is_in_memory, with_any_ctime
 from treefold._pack.packages import is_user_spec, top_of
+from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
 from treefold._worker.child_pythons import ChildPythons
 from treefold._worker.made_files import MadeFiles
 from treefold._worker.own_files import OwnFiles
-from treefold._worker.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
 
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from pathlib import PurePath
 from typing import NamedTuple
 
-from treefold._worker.system_calls import flags_of_an_open, path_in, path_of, text_at, width_of_a_path
+from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, text_at, width_of_a_path
 
 _AT_SYMLINK_NOFOLLOW = 0x100
 _BATCH_BYTES = 1 << 15

@@ -35,6 +35,7 @@ from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import LIBRARIES, missing_folder
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
+from treefold._tracing.tracing import watch_from_birth
 from treefold._worker.builds import builds_of
 from treefold._worker.environ import reads
 from treefold._worker.files import flush_all
@@ -51,7 +52,6 @@ from treefold._worker.recorder import (
     VARIABLE,
     Recorder,
 )
-from treefold._worker.tracing import watch_from_birth
 
 _IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_frozen_importlib_external", "treefold"}
 _PASS_ON = re.compile(r"genericpath|pathlib(\..*)?|codecs|treefold\._worker\.files")

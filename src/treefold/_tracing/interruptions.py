@@ -14,7 +14,7 @@ import struct
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from treefold._worker.system_calls import WAIT_FOR_ALL, bytes_at, path_of, ptrace
+from treefold._tracing.system_calls import WAIT_FOR_ALL, bytes_at, path_of, ptrace
 
 _RESULT, _CALL, _PLACE, _ARGUMENTS = 10, 15, 16, (14, 13, 12, 7, 9, 8)  # Only x86-64 keeps the first argument.
 _READ, _WRITE, _CLOSE, _READV, _WRITEV, _SENDFILE = 0, 1, 3, 19, 20, 40

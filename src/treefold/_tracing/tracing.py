@@ -13,8 +13,8 @@ from typing import Any
 
 from treefold._environment import VARIABLES_AT_START
 from treefold._supervision.orphans import unmark
-from treefold._worker.system_calls import MACHINES, install_filter, names_of_calls
-from treefold._worker.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
+from treefold._tracing.system_calls import MACHINES, install_filter, names_of_calls
+from treefold._tracing.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
 
 _PR_SET_PTRACER, _LEAKS = 0x59616D61, "LSAN_OPTIONS"
 _PROGRAM = """
@@ -23,7 +23,7 @@ if posix.fork():  # Before it grows, since a child counts as the worker's memory
     posix._exit(0)
 package = sys.modules["treefold"] = type(sys)("treefold")  # Its own text would import numpy.
 package.__path__ = [sys.argv[1]]
-from treefold._worker.tracer import become_the_tracer
+from treefold._tracing.tracer import become_the_tracer
 become_the_tracer(0, 1)
 """
 _COMMAND = (sys.executable, "-I", "-S", "-c", _PROGRAM, os.path.dirname(os.path.dirname(__file__)))

@@ -15,9 +15,9 @@ import signal
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NoReturn, Protocol
 
-from treefold._worker.damage import Damage
-from treefold._worker.interruptions import STOP_SIGNALS, Interruptions, shield
-from treefold._worker.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, ptrace, put_bytes
+from treefold._tracing.damage import Damage
+from treefold._tracing.interruptions import STOP_SIGNALS, Interruptions, shield
+from treefold._tracing.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, ptrace, put_bytes
 
 REQUEST, ANSWERED, MESSAGE_BYTES = 0x7F01D, b"!", 1 << 16
 """A traced thread asks by a `faccessat` with this descriptor, a buffer and a length. The answer replaces the pickle."""

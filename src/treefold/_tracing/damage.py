@@ -9,7 +9,7 @@ import stat
 import sys
 from collections.abc import Sequence
 
-from treefold._worker.system_calls import bytes_at, flags_of_an_open, path_in, path_of, width_of_a_path
+from treefold._tracing.system_calls import bytes_at, flags_of_an_open, path_in, path_of, width_of_a_path
 
 _WRITES: dict[str, tuple[int, int | None]] = dict.fromkeys(("write", "writev", "sendfile"), (0, None))
 _WRITES |= dict.fromkeys(("splice", "copy_file_range"), (2, 3))

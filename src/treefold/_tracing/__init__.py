@@ -1,0 +1,1 @@
+"""The tracer, which stops a process at its system calls, and the guards that rest on it."""
