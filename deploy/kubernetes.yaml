@@ -5,6 +5,9 @@
 #
 # A caller's pod, in the same namespace and from the same image, takes TREEFOLD_KEY from that secret and sets
 # TREEFOLD_CLUSTER to the value of --join below.
+#
+# With cgroup v2, the kernel kills the whole container if it passes its memory limit, and the node's work is mapped again.
+# Where you can configure the kubelet, `singleProcessOOMKill: true` makes that cost only one worker.
 apiVersion: v1
 kind: Service
 metadata:
@@ -34,6 +37,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       shareProcessNamespace: true # gives the pod an init process, which reaps what user code leaves behind
+      terminationGracePeriodSeconds: 180 # a leaving node hands over its finished work, and the default 30 s is too short
       containers:
         - name: node
           image: your-image-with-treefold

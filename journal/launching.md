@@ -67,6 +67,11 @@ The script's own host gets no `qrsh`, since with `job_is_first_task` its slot ma
 **PBS and LSF** were not to be had. OpenPBS's `pbs_tmrsh` passes no standard input, by its source, so PBS uses ssh. We first multiplied a host's lines by `$NCPUS`. But `pbs_resources` says
 that `$NCPUS` defaults to the whole chunk's cores, which with `mpiprocs=32` would give 1,024 workers. The larger of the two is too few for a hybrid job, but not too many for equal chunks.
 
+**Sites that end more than what failed.** These come from reading, and none was run on the real system. We had unset `SLURM_OOM_KILL_STEP`, guessing that unset meant off.
+From Slurm 24.11 it means the site's choice, so under `OOMKillStep` one worker killed for memory would end every node. It is now set to 0. The variable serves all versions, where `--oom-kill-step=0` would need a test of the version.
+PBS Pro and LSF end a job that loses a host, and only the submission can say otherwise, so the manual does. Kubernetes with cgroup v2 kills a whole container for memory, and only the kubelet can say otherwise.
+Its 30 s of grace were less than a handover of ten 400 MB partials at 1 Gbit/s, so the manifest asks for 180 s.
+
 **A jump host** with sshd's default `MaxStartups` let 39, 38 and 37 of 60 hosts start, in 2 s. With eight logins at a time and retries, all 60 start in 4.6 to 4.7 s. A login's turn ends when the
 remote shell prints its first line, and not when Python has started. Retries serve a jump host that others use too: all 60 also start at `MaxStartups=4`. A refused key is never retried.
 

@@ -51,6 +51,27 @@ def test_version_1_in_a_container_that_sees_only_its_own_group(machine):
     assert machine(files) == (4, 3_000_000)
 
 
+def test_version_1_with_a_limit_on_a_parent_that_is_hidden(machine):
+    files = {
+        "cgroup": "4:memory:/task/container",
+        "mountinfo": "2 0 0:2 /task/container ROOT/memory ro - cgroup cgroup rw,memory",
+        "memory/memory.limit_in_bytes": "9223372036854771712",
+        "memory/memory.stat": "rss 1\nhierarchical_memory_limit 3000000\nhierarchical_memsw_limit 4000000",
+    }
+    assert machine(files) == (HOST_CORES, 3_000_000)
+
+
+def test_a_group_whose_name_is_escaped_in_the_table_of_mounts(machine):
+    files = {
+        "cgroup": r"1:cpu,memory:/machine.slice/my\x2djob.scope",
+        "mountinfo": r"1 0 0:1 /machine.slice/my\134x2djob.scope ROOT/v\0401 rw - cgroup cgroup rw,cpu,memory",
+        "v 1/cpu.cfs_quota_us": "200000",
+        "v 1/cpu.cfs_period_us": "100000",
+        "v 1/memory.limit_in_bytes": "3000000",
+    }
+    assert machine(files) == (2, 3_000_000)
+
+
 def test_version_1_without_limits(machine):
     files = {
         "cgroup": "1:cpu,memory:/",

@@ -174,6 +174,17 @@ def test_a_site_that_polls_memory_does_not_kill_the_job_for_a_shared_model(testb
     assert (printed, "UsePss" in messages) == ("250000000\n", is_told), messages
 
 
+def test_a_worker_that_is_killed_for_memory_is_not_to_end_the_step(site, tmp_path):
+    bed, slurm = site
+    (python := tmp_path / "python").write_text(
+        f'#!/bin/sh\necho $SLURM_OOM_KILL_STEP > {tmp_path}/choice\nexec {sys.executable} "$@"'
+    )
+    python.chmod(0o755)
+    command = ["env", "SLURM_OOM_KILL_STEP=1", *TREEFOLD, "run", "--python", python, *TREEFOLD, "status"]
+    salloc(bed, slurm, "--nodes=1 --mem=1000", *command).communicate()
+    assert (tmp_path / "choice").read_text() == "0\n"
+
+
 def test_slurms_signals_reach_the_nodes(site, tmp_path):
     bed, slurm = site
     launcher = salloc(bed, slurm, "-N3 --mem=1000", *TREEFOLD, "up")

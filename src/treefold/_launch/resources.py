@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
 
@@ -31,6 +32,8 @@ def available_memory(proc: Path = _OWN_PROC, share: Share | None = None) -> int:
     for group in _groups("memory", proc):
         for name in ("memory.max", "memory.high", "memory.limit_in_bytes"):
             limits += [int(word) for word in _words(group / name) if word.isdigit()]
+        # Version 1 also tells the least limit of the ancestors that a container cannot see.
+        limits += map(int, re.findall(r"^hierarchical_memory_limit (\d+)", _read(group / "memory.stat"), re.MULTILINE))
     return min(limits)
 
 
@@ -45,7 +48,7 @@ def _groups(controller: str, proc: Path) -> Iterator[Path]:
             own_group["cgroup"] = PurePosixPath(path)
 
     for line in _read(proc / "mountinfo").splitlines():
-        fields = line.split(" ")
+        fields = [_unescaped(field) for field in line.split(" ")]
         mounted_group, mount_point, kind, options = fields[3], Path(fields[4]), fields[-3], fields[-1]
         if kind not in own_group or (kind == "cgroup" and controller not in options.split(",")):
             continue
@@ -53,6 +56,11 @@ def _groups(controller: str, proc: Path) -> Iterator[Path]:
         if own_group[kind].is_relative_to(mounted_group):
             below = own_group[kind].relative_to(mounted_group)
             yield from (mount_point / group for group in (below, *below.parents))
+
+
+def _unescaped(field: str) -> str:
+    """mountinfo writes spaces and backslashes in octal, and systemd puts backslashes in groups' names."""
+    return re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), field)
 
 
 def _words(path: Path) -> list[str]:

@@ -30,9 +30,11 @@ _SRUN = (
 # srun takes these as options. They would shrink a node to one task's share, or redirect its input and output.
 _UNWANTED_VARIABLES = re.compile(
     r"(SLURM|SRUN)_((?!JOB_).*_PER_.*|NTASKS|NPROCS|GPUS|GRES|(GPU|TRES|MEM)_BIND.*|HINT|DISTRIBUTION|EXACT|EXCLUSIVE|HOSTFILE"
-    r"|STD(OUT|ERR)MODE|OUTPUT|ERROR|OOM_KILL_STEP"
+    r"|STD(OUT|ERR)MODE|OUTPUT|ERROR"
     r"|UNBUFFEREDIO)"  # a terminal, which would echo the key
 )
+# A site may end the whole step when one worker is killed for memory. An srun before 24.11 would refuse the option.
+_SPARE_THE_STEP = "SLURM_OOM_KILL_STEP=0"
 _TASKS_ENDED = re.compile(r"srun: error: (\S+): tasks? [\d,-]+: (.+)")
 _MACHINES_LOST = re.compile(r"srun: error: Node failure on (\S+)")
 _LAUNCH_FAILED = re.compile(r"Task launch for \S+ failed on node (\S+):")
@@ -99,4 +101,5 @@ def _step(machines: dict[str, Machine], task: Sequence[str], devices: str) -> La
     unset = [f"--unset={name}" for name in os.environ if _UNWANTED_VARIABLES.fullmatch(name)]
     count = len(machines)
     where = [f"--nodes={count}", f"--ntasks={count}", "--ntasks-per-node=1", f"--nodelist={','.join(machines)}"]
-    return _Step("srun", ["env", *unset, *_SRUN, *where, *devices.split(), *task], machines, task=task, devices=devices)
+    command = ["env", *unset, _SPARE_THE_STEP, *_SRUN, *where, *devices.split(), *task]
+    return _Step("srun", command, machines, task=task, devices=devices)
