@@ -71,7 +71,7 @@ def _is_undisturbed(world: Cluster, run: Run) -> bool:
 def _mapped_items_twice(world: Cluster, run: Run) -> bool:
     """Racing a slow item does so on purpose. What a node mapped before it proved too small is lost."""
     members = [member for member in run.coordinator.members.values() if not is_too_small(world, run, member.id)]
-    mapped = sum(member.status.work.items for member in members if member.status)
+    mapped = sum(member.heard.status.work.items for member in members if member.heard.status)
     return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
 
 
@@ -111,7 +111,7 @@ def _has_no_sound_node(world: Cluster, run: Run, mishaps: list[Mishap], *, count
     """A node that mapped items before it ran out of memory counts, since the error then has to be `OutOfMemory`."""
 
     def may_pass_over(small: Member) -> bool:
-        return not (counts_small and small.work.returned)
+        return not (counts_small and small.heard.work.returned)
 
     driver = world.drivers[run.spec.driver]
     since = world.clock.now - TRIED_WITHIN_S - 2 * world.scenario.latency_s

@@ -27,7 +27,7 @@ def main() -> None:
     world = World(replace(scenario, jobs=jobs, faults=faults, heal_at=CHURN_S, link_rate=options.gbit * 125e6))
     world.run_jobs()
     members = world.ended["job0"].coordinator.members.values()
-    mapped, outcomes = sum(member.work.items for member in members), Counter(member.outcome for member in members)
+    mapped, outcomes = sum(member.heard.work.items for member in members), Counter(member.outcome for member in members)
     print(f"{world.clock.now:.0f} s, each item mapped {mapped / ITEMS:.2f} times, nodes {dict(outcomes)}")
 
 

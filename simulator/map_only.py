@@ -63,7 +63,9 @@ class PlainNode:
             job="job",
             serial=self._serial,
             clock=now,
-            state="ready",
+            state="admitted",
+            may_map=True,
+            has_inputs=True,
             pieces=[],
             unstarted=ranges.subtract(self._backlog.wanted, self._begun),
             mapping=mapping,
@@ -100,7 +102,7 @@ def play_map(
     assignment = Assignment(admit, roster, Attempts(job.count, 0, roster), Policy(costs=job.costs), link_rate)
     nodes = {f"{at:04}": PlainNode(job, workers, slowdown) for at, slowdown in enumerate(slowdowns)}
     for name in nodes:
-        roster.add(Member(name, f"host{name}", workers, 0.0, 0.0, PATIENCE_S))
+        roster.add(Member(name, f"host{name}", workers, 0.0, PATIENCE_S))
     doomed, now = [f"{at:04}" for at in lost], 0.0
     while doomed or any(node.running for node in nodes.values()) or ranges.size(roster.done()) < job.count:
         now += beat / STEPS_A_BEAT

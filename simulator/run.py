@@ -86,7 +86,7 @@ class Run:
 
     def heard(self, node: NodeId, status: Status) -> None:
         self.coordinator.heard(node, status, self._clock.now)
-        if status.state == "ready":
+        if status.may_map:
             self._world.reached("map")
         self._decide_soon()
 
@@ -150,7 +150,7 @@ class Run:
     def _redial_the_silent(self) -> None:
         for member in self.coordinator.members.values():
             if Cause.SILENT in member.causes and (link := self._driver.links.get(member.id)):
-                link.silent |= link.heard_at <= max(member.heard_at, self._clock.now - PATIENCE_S)
+                link.silent |= link.heard_at <= max(member.heard.at, self._clock.now - PATIENCE_S)
                 if self._clock.now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > DIAL_S:
                     link.redial()
 

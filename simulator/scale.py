@@ -57,7 +57,7 @@ def balance(scenario: Scenario) -> tuple[float, Counter[NodeId]]:
     """The share of cores that were busy from the first node's start to the round's, and each node's pieces."""
     run: Run = _run(World(scenario)).ended["job0"]
     coordinator, cores = run.coordinator, sum(node.workers for node in scenario.nodes)
-    map_s = coordinator.reduction.reducing_since - min(member.ready_at for member in coordinator.members.values())
+    map_s = coordinator.reduction.reducing_since - min(member.heard.ready_at for member in coordinator.members.values())
     return run.spec.elapsed_s[-1] / cores / map_s, Counter(coordinator.reduction.holders.values())
 
 

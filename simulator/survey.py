@@ -97,7 +97,7 @@ def play(survey: Survey) -> dict:
     gc.set_threshold(100_000, 50, 1000)  # or the driver would be charged for the whole world
     if survey.map_only:
         wall_s, members = play_map(job, survey.workers, slowdowns.tolist(), rate, lost, lost_at)
-        made = [count_pieces(member.wanted, job.count) for member in members]
+        made = [count_pieces(member.ordered.wanted, job.count) for member in members]
         figures = {"wall_s": wall_s, "pieces_made": np.mean(made), "most_made": max(made)}
     else:
         faults = [Fault("power_off", "map", lost_at, None, lost, 0)] if lost else []
@@ -121,7 +121,9 @@ def _play_world(survey: Survey, job: JobSpec, slowdowns: np.ndarray, rate: float
     world.run_jobs()
     coordinator, wall_s = world.ended["job0"].coordinator, world.clock.now
     pieces = Counter(coordinator.reduction.holders.values())
-    sent = sum(member.status.traffic.partials_sent for member in coordinator.members.values() if member.status)
+    sent = sum(
+        member.heard.status.traffic.partials_sent for member in coordinator.members.values() if member.heard.status
+    )
     return {
         "wall_s": wall_s,
         "round_s": wall_s - coordinator.reduction.reducing_since,

@@ -1,11 +1,11 @@
-from collections import Counter, namedtuple
+from collections import Counter
 
 import pytest
 from generated import for_all
 from hypothesis import strategies as st
 
 from treefold._core.blocks import TREES
-from treefold._core.job.fanout import choose_sources
+from treefold._core.job.fanout import Node, choose_sources
 from treefold._core.messages import DRIVER
 
 NODES = [f"node{index:02}" for index in range(24)]
@@ -13,13 +13,12 @@ roles = st.dictionaries(st.sampled_from(NODES), st.sampled_from(["relay", "relay
 cuts = st.sets(st.frozensets(st.sampled_from(NODES), min_size=2, max_size=2), max_size=60)
 
 
-Node = namedtuple("Node", "id rack role state")
 rack_sizes = st.sampled_from([0, 1, 2, 3, 5, 20])
 
 
 def sources_for(role_of, cut_pairs, rack_size=0, ready=()):
     racks = {node: str(int(node[4:]) // rack_size) if rack_size else "" for node in sorted(role_of)}
-    nodes = [Node(node, rack, role_of[node], "ready" if node in ready else "fetching") for node, rack in racks.items()]
+    nodes = [Node(node, rack, role_of[node], node in ready) for node, rack in racks.items()]
     return choose_sources(nodes, lambda node, source: {node, source} in cut_pairs)
 
 

@@ -17,7 +17,7 @@ def play(*faults, kind="striped", item_s=0.5, **job):
     world = World(replace(scenario, jobs=jobs, faults=list(faults), heal_at=900))
     world.play()
     members = list(world.ended["job0"].coordinator.members.values())
-    return members, sum(member.work.items for member in members) - COUNT
+    return members, sum(member.heard.work.items for member in members) - COUNT
 
 
 def notice(at_s, *nodes, kind="terminate", replaced_in_s=0.5, notice_s=600):
@@ -47,7 +47,7 @@ def test_a_node_whose_adds_hang_is_not_waited_for():
 @pytest.mark.parametrize(("kind", "mapped"), [("drain", 2), ("terminate", 0)])
 def test_only_a_drained_node_waits_for_long_items(kind, mapped):
     members, _ = play(notice(1, 1, kind=kind), item_s=20)
-    assert (members[1].outcome, members[1].work.items) == ("left", mapped)
+    assert (members[1].outcome, members[1].heard.work.items) == ("left", mapped)
 
 
 @pytest.mark.parametrize("kind", ["drain", "terminate"])

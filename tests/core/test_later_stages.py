@@ -20,7 +20,7 @@ def stage(history, nodes):
 )
 def test_a_node_that_lacks_them_turns_to_the_driver_only_if_no_other_has_had_them(nodes, fed):
     member = stage(history := History(), ["old"]).members["old"]
-    member.state = "ready"
+    member.heard.has_inputs = True
     history.note(member)
     coordinator = stage(history, nodes)
     sent = (each for tick in range(20) for each in coordinator.decide(tick / 20) if isinstance(each, Send))

@@ -117,7 +117,7 @@ def test_a_task_of_many_items_that_outgrows_the_node_leaves_no_estimate():
     run, usual = long_map(node), node.scheduler.jobs["job"].worker_bytes
     node.scheduler.measured(run.worker, 2 * GB)
     node.decide()
-    assert (node.scheduler.jobs["job"].state, node.scheduler.jobs["job"].worker_bytes) == ("ready", usual)
+    assert (node.scheduler.jobs["job"].may_map, node.scheduler.jobs["job"].worker_bytes) == (True, usual)
 
 
 def test_slow_items_are_not_charged_for_what_a_merge_has_needed():
@@ -202,7 +202,7 @@ def test_a_large_node_that_restarts_is_awaited_beside_one_that_is_too_small(kind
     scenario = replace(scenario, nodes=[scenario.nodes[0], replace(scenario.nodes[1], memory=300 * MB)])
     restart = Fault(kind, "map", delay_s, 1.0, (0,), 0, notice_s=30)
     _, coordinator = play(scenario, restart, partial_bytes=120 * MB)
-    assert max(member.work.items for member in coordinator.members.values()) == 16
+    assert max(member.heard.work.items for member in coordinator.members.values()) == 16
 
 
 def test_a_terminated_node_waits_one_minute_for_all_its_jobs():

@@ -24,7 +24,7 @@ def play(scenario, *faults, **job):
 
 def pieces_made(coordinator):
     members = [member for member in coordinator.members.values() if member.live]
-    return Counter(count_pieces(member.wanted, coordinator.admit.count) for member in members)
+    return Counter(count_pieces(member.ordered.wanted, coordinator.admit.count) for member in members)
 
 
 @pytest.mark.parametrize("link_rate", [12.5e6, 125e6, 1.25e9])
@@ -64,7 +64,7 @@ def test_a_pause_is_not_taken_for_an_items_cost():
     pause = Fault("pause", "map", 1.05, 2.0, (0,), 0)
     _, coordinator = play(healthy_job(1, 1, 30, 0.1, "even"), pause, partial_bytes=8)
     (member,) = coordinator.members.values()
-    assert member.pause[0] >= 2.0
+    assert member.heard.pause[0] >= 2.0
     assert member.pace.mapped_s == pytest.approx(3.0, abs=0.3)
 
 
@@ -89,7 +89,7 @@ def test_items_reach_the_nodes_that_start_them(monkeypatch, nodes, sound, items,
     fault = Fault("slow_node", "start", 0.0, None, (0,), 0)  # without any, a second piece on a node is a violation
     scenario = healthy_job(nodes, 2, items, 0.1, "even")
     wall_s, coordinator = play(scenario, fault, partial_bytes=16 * MB, rebalance=rebalance)
-    assert sum(member.work.items for member in coordinator.members.values()) == items
+    assert sum(member.heard.work.items for member in coordinator.members.values()) == items
     assert wall_s < 60
 
 

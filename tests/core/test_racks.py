@@ -18,7 +18,7 @@ def broadcast(**racks):
     world = World(replace(scenario, jobs=[job], link_rate=RATE, **racks))
     world.run_jobs()
     members = world.ended["job0"].coordinator.members.values()
-    return max(m.ready_at for m in members), [m.address for m in members if m.role != "relay" or m.cut_from]
+    return max(m.heard.ready_at for m in members), [m.address for m in members if m.role != "relay" or m.cut_from]
 
 
 @pytest.mark.parametrize(("tells_racks", "links", "most"), [(True, 1.2, 1.1), (False, 4, 1.1), (True, 0.2, 6)])

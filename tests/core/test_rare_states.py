@@ -81,7 +81,7 @@ def test_a_node_that_recovered_while_it_was_cut_off_is_tried():
     ],
 )
 def test_a_node_that_was_set_aside_is_recalled_though_it_waits_for_memory(causes, left):
-    roster, member = Roster(), Member("node", "host", slots=1, joined_at=0, heard_at=0, patience_s=1)
+    roster, member = Roster(), Member("node", "host", slots=1, joined_at=0, patience_s=1)
     roster.add(member)
     for cause in causes:
         roster.mark(member, cause, 0)

@@ -16,9 +16,9 @@ FORM = Form(400 * MB, b"alike", 400 * MB)
 
 
 def cluster(nodes):
-    members = {
-        f"n{i:03}": Member(f"n{i:03}", f"host{i}", 1, 0.0, 0.0, 1.5, pieces={(i, i + 1): FORM}) for i in range(nodes)
-    }
+    members = {f"n{i:03}": Member(f"n{i:03}", f"host{i}", 1, 0.0, 1.5) for i in range(nodes)}
+    for i, member in enumerate(members.values()):
+        member.heard.pieces = {(i, i + 1): FORM}
     roster = Roster()
     roster.members |= members
     reduction = Reduction(Admit("job", nodes, [1], 0, 0, 0, b""), roster)
@@ -31,7 +31,7 @@ def relayed_after_cutting_all(members, reduction, now):
         member.cut_from = set(members) - {member.id}
     reduction.collection_broke(reduction.rounds, now - 1)
     assert reduction.plan(list(members.values()), now, changed=True)
-    return sum(flow.peer.via_driver for member in members.values() for flow in member.round.inbound)
+    return sum(flow.peer.via_driver for member in members.values() for flow in member.ordered.round.inbound)
 
 
 def test_a_few_cut_links_are_relayed_at_once():
@@ -52,17 +52,17 @@ def strip(start, stop, **changes):
 
 
 def lose_a_holder(members, form):
-    members["n000"].pieces |= {(1, 2): form}
-    members["n001"].pieces = {}
+    members["n000"].heard.pieces |= {(1, 2): form}
+    members["n001"].heard.pieces = {}
 
 
 def make_a_piece_again(members, form):
-    members["n001"].pieces = {(1, 2): form}
-    members["n001"].status = SimpleNamespace(since=7.0, state="ready")
+    members["n001"].heard.pieces = {(1, 2): form}
+    members["n001"].heard.status = SimpleNamespace(since=7.0)
 
 
 def make_a_spare_copy(members, form):
-    members["n002"].pieces |= {(1, 2): form}
+    members["n002"].heard.pieces |= {(1, 2): form}
 
 
 @pytest.mark.parametrize(
@@ -82,7 +82,7 @@ def make_a_spare_copy(members, form):
 )
 def test_chunks_are_kept_only_where_no_replaced_piece_has_a_part_in_them(event, before, after, kept):
     members, reduction = cluster(3)
-    members["n001"].pieces = {(1, 2): before}
+    members["n001"].heard.pieces = {(1, 2): before}
     first = reduction.plan(list(members.values()), 0, changed=True)
     reduction.collected(first.part.id, [(at * MB, (at + 1) * MB) for at in range(1, 9)], 1)
     event(members, after)

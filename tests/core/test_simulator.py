@@ -11,6 +11,7 @@ from simulator.scale import healthy_job
 from simulator.scenario import FIRST_WITH_DEPARTURES, Fault, draw
 from simulator.seeds import try_seed
 from simulator.values import Violation
+from simulator.workers import Workers
 from simulator.world import World
 from treefold._core.job.assignment import Assignment
 from treefold._core.job.attempts import Attempts
@@ -20,6 +21,7 @@ from treefold._core.messages import Admit
 from treefold._core.node.budget import MemoryBudget
 from treefold._core.node.commands import StartTask
 from treefold._core.node.folding import Folding
+from treefold._core.node.job import NodeJob
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.tree import length, parent
 
@@ -210,3 +212,16 @@ def test_planted_blame_on_sick_nodes_word_is_caught(monkeypatch, sickness, items
     plant_blame_on_one_witness(monkeypatch.setattr)
     with pytest.raises(Violation, match="needless error"):
         World(scenario).play()
+
+
+def test_seeds_keep_every_promise_if_nodes_map_before_they_have_all_inputs(monkeypatch):
+    early, run = [], Workers.run
+
+    def run_and_note(self, task, worker):
+        early.append(not self._scheduler.jobs[task.job].has_inputs)
+        run(self, task, worker)
+
+    monkeypatch.setattr(NodeJob, "may_map", property(lambda job: job.admitted and not job.unnamed_bytes))
+    monkeypatch.setattr(Workers, "run", run_and_note)
+    assert [failure for seed in range(40) if (failure := try_seed(seed))] == []
+    assert sum(early) > 100

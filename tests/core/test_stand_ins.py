@@ -44,7 +44,7 @@ def test_a_node_repeats_only_the_stand_ins_that_its_driver_has_yet_to_acknowledg
     world, coordinator = play(healthy_job(1, 1, 400, 3.0, "even"), on_error=dead, partial_bytes=8, heal_at=2000)
     (member,) = coordinator.members.values()
     assert world.ended["job0"].bad_items == {*dead}
-    assert member.work.maps_with_stand_ins > 100 > len(member.status.stand_ins)
+    assert member.heard.work.maps_with_stand_ins > 100 > len(member.heard.status.stand_ins)
 
 
 def test_a_million_stand_ins_take_little_room():

@@ -26,7 +26,7 @@ def play(scenario, *faults, heal_at=600, **job):
 
 
 def mapped(coordinator):
-    return [member.status.work.items for member in coordinator.members.values()]
+    return [member.heard.status.work.items for member in coordinator.members.values()]
 
 
 def test_large_items_cross_the_drivers_link_once():
@@ -74,7 +74,7 @@ def test_resets_that_look_like_the_end_of_every_node_do_not_move_items_that_are_
 def test_a_node_whose_link_alone_keeps_being_reset_loses_the_items_that_it_awaits():
     members, (link,), _ = fetch_through_resets(1, 0.6)
     assert Cause.FLAPPING in members[link.node.id].past_causes
-    assert not members[link.node.id].work.items
+    assert not members[link.node.id].heard.work.items
 
 
 def test_a_long_item_that_was_raced_in_vain_splits_no_piece():
@@ -154,7 +154,7 @@ def test_a_node_whose_worker_cannot_be_stopped_counts_as_lost():
 def test_nodes_that_lose_all_their_workers_once_stay_in_the_job():
     faults = [Fault("crash_always", "map", 0.35, 0.1, (0, 1, 2), 0)]
     _, coordinator = play(healthy_job(4, 8, 512, 0.2, "even"), *faults, partial_bytes=8)
-    assert sum(member.work.crashes for member in coordinator.members.values()) >= 24
+    assert sum(member.heard.work.crashes for member in coordinator.members.values()) >= 24
     assert causes(coordinator) == [None] * 4
 
 
@@ -204,7 +204,9 @@ def test_a_node_that_flapped_early_in_the_map_is_reported_as_such():
 def test_padding_is_echoed_no_more_often_than_it_is_sent(monkeypatch):
     """On a slow link, many heartbeats leave before the driver's word that one echo has come."""
     sent, echoed, orders, update = [], [], Member.orders, Member.update
-    monkeypatch.setattr(Member, "orders", lambda self, *args: sent.append(self.owes_echo) or orders(self, *args))
+    monkeypatch.setattr(
+        Member, "orders", lambda self, *args: sent.append(self.ordered.owes_echo) or orders(self, *args)
+    )
     monkeypatch.setattr(Member, "update", lambda self, *args: echoed.append(args[0].padding) or update(self, *args))
     scenario = replace(healthy_job(3, 1, 300, 0.1, "even"), latency_s=0.4)
     play(scenario, Fault("pause", "map", 1.0, 3.0, (1,), 0), partial_bytes=8)
@@ -260,7 +262,7 @@ def test_nodes_that_first_turn_a_job_away_cost_its_driver_no_second_model(monkey
     world = World(replace(scenario, jobs=jobs, link_rate=25e6))
     world.run_jobs()
     members = [member for run in world.ended.values() for member in run.coordinator.members.values()]
-    assert any(Cause.WAITING in member.past_causes and member.ready_at for member in members)
+    assert any(Cause.WAITING in member.past_causes and member.heard.ready_at for member in members)
     assert set(sent.values()) == {20 * MB}
 
 

@@ -32,7 +32,7 @@ def test_a_node_that_recovered_while_the_caller_was_paused_is_tried(workers):
     """First seen in seed 50425. With three workers, a node has more failures to tell of than one status holds."""
     faults = Fault("raise_always", "start", 0.0, None, (0, 1, 2, 3), 0), Fault("pause_driver", "map", 0.02, None, (), 0)
     _, coordinator = play(healthy_job(4, workers, 256, 0.1, "even"), *faults, heal_at=18, partial_bytes=8)
-    assert [member.work.items for member in coordinator.members.values()] == [256, 0, 0, 0]
+    assert [member.heard.work.items for member in coordinator.members.values()] == [256, 0, 0, 0]
 
 
 @pytest.mark.parametrize("nodes", [4, 6])
@@ -54,7 +54,7 @@ def test_merges_that_hang_on_several_nodes_do_not_double_the_wait_at_each(monkey
 def test_a_merge_that_stalls_once_does_not_cost_a_node_hours_of_work():
     hang = Fault("hang_merge", "map", 500, None, (1,), 0)
     _, coordinator = play(healthy_job(2, 1, 1200, 1.0, "even"), hang, heal_at=2000, kind="whole", partial_bytes=8)
-    assert sum(member.work.items for member in coordinator.members.values()) == 1200
+    assert sum(member.heard.work.items for member in coordinator.members.values()) == 1200
     assert blamed(coordinator) == {}
 
 

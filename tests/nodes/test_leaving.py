@@ -184,7 +184,7 @@ def test_what_is_finished_is_safe_before_a_running_item_ends(site):
 
         def inherited():
             heirs = [member for member in list(run.coordinator.members.values()) if member.address == second]
-            return {item for heir in heirs for items in heir.done for item in range(*items)}
+            return {item for heir in heirs for items in heir.heard.done for item in range(*items)}
 
         site.open(range(21, COUNT))
         wait_until(lambda: inherited() >= finished)

@@ -49,7 +49,7 @@ def test_scattered_pieces_are_gathered_before_the_round(cluster, monkeypatch, tm
             give(roster, roster.live[item % 3], (item, item + 1))
 
     def open_the_gate_when_sent(reduction, live, *args, **options):
-        sums = [span for member in live for span in member.pieces if length(span) > 1]
+        sums = [span for member in live for span in member.heard.pieces if length(span) > 1]
         if len(sums) > len(set(sums)):  # one has been made of a copy, and has been sent on
             gate.touch()
         return plan(reduction, live, *args, **options)

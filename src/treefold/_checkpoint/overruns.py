@@ -53,10 +53,10 @@ class Overrun:
 
 
 def running_maps(stage: Coordinator) -> list[Running]:
-    return [task for member in stage.members.values() if member.holds for task in member.running if task.is_map]
+    return [task for member in stage.members.values() if member.holds for task in member.heard.running if task.is_map]
 
 
 def begun_items(stage: Coordinator) -> ranges.Ranges:
     in_tasks = ((task.span[0], max(task.item or 0, task.span[0]) + 1) for task in running_maps(stage))
-    done = (member.done for member in stage.members.values() if member.holds)
+    done = (member.heard.done for member in stage.members.values() if member.holds)
     return ranges.intersect(ranges.union(in_tasks, *done), [(0, stage.admit.count)])

@@ -325,12 +325,19 @@ class Failure(Struct, frozen=True, array_like=True):
     exception: bytes = b""
 
 
+State = Literal["asked", "waiting", "admitted", "failed", "ended"]
+
+
 class Status(Message):
     job: JobId
     serial: int
     """That of the last orders that the node has seen."""
     clock: float
-    state: Literal["asked", "waiting", "fetching", "ready", "failed", "ended"]
+    state: State
+    may_map: bool
+    """Its workers can begin the job's tasks."""
+    has_inputs: bool
+    """It has every block, so it fetches no more and can be any node's source."""
     pieces: list[tuple[Span, Form]]
     unstarted: list[Span]
     mapping: list[Span]

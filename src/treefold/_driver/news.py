@@ -21,6 +21,6 @@ class NodeNews:
                     self._say(f"lost node {member.address}: {member.reason}. Its items are mapped again")
                 else:
                     self._say(f"node {member.address} has left: {member.reason}")
-            elif member.live and member.status and member.heard_at > self._missed.get(member.id, now):
+            elif member.live and member.heard.status and member.heard.at > self._missed.get(member.id, now):
                 del self._missed[member.id]
                 self._say(f"node {member.address} is back")

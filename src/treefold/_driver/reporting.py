@@ -39,14 +39,14 @@ def phase(coordinator: Coordinator) -> Phase:
         return "waiting"
     if coordinator.reduction.is_tiled:
         return "reduce"
-    return "map" if any(member.state == "ready" for member in coordinator.members.values()) else "broadcast"
+    return "map" if any(member.heard.may_map for member in coordinator.members.values()) else "broadcast"
 
 
 def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool = False) -> Progress:
     members, count = coordinator.members.values(), coordinator.admit.count
     live = [member for member in members if member.live]
     items_done = count if done or coordinator.reduction.is_tiled else coordinator.items_done()
-    mapping_s = now - min((member.ready_at for member in members if member.ready_at), default=now)
+    mapping_s = now - min((member.heard.ready_at for member in members if member.heard.ready_at), default=now)
     return Progress(
         phase="done" if done else phase(coordinator),
         items_done=items_done,
@@ -62,11 +62,15 @@ def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool =
 def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]) -> Report:
     members, pieces = coordinator.members.values(), len(coordinator.reduction.holders)
     reducing_at = coordinator.reduction.reducing_since or tally.ended_at
-    ready_at = min(median_low([member.ready_at for member in members if member.ready_at] or [reducing_at]), reducing_at)
+    ready_at = min(
+        median_low([member.heard.ready_at for member in members if member.heard.ready_at] or [reducing_at]), reducing_at
+    )
     marks = pairwise([tally.called_at, tally.admitted_at, ready_at, reducing_at, tally.ended_at])
     plan, map_phase = coordinator.reduction, (ready_at, reducing_at)
     # A piece that was copied to another node during the map counts for the node that made it.
-    makers = {span: m.id for m in members if m.live for span in m.pieces if ranges.contains(m.wanted, span)}
+    makers = {
+        span: m.id for m in members if m.live for span in m.heard.pieces if ranges.contains(m.ordered.wanted, span)
+    }
     partials = Counter(makers.get(span, holder) for span, holder in plan.holders.items())
     if pieces <= 1:
         reason = "one node held the whole result" if pieces else "the job ended before the map did"
@@ -76,7 +80,9 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         items=coordinator.admit.count,
         wall_s=tally.ended_at - tally.called_at,
         phases_s={name: b - a for name, (a, b) in zip(PHASES, marks, strict=True)},
-        longest_item_s=max((member.status.work.longest_item_s for member in members if member.status), default=0.0),
+        longest_item_s=max(
+            (member.heard.status.work.longest_item_s for member in members if member.heard.status), default=0.0
+        ),
         model_bytes=sum(coordinator.admit.buffer_sizes),
         result_bytes=tally.result_bytes,
         driver_model_bytes_sent=tally.model_sent,
@@ -110,7 +116,7 @@ def _node_report(
     map_phase: tuple[float, float],
     partials: int,
 ) -> NodeReport:
-    traffic, work = member.status.traffic if member.status else Traffic(), member.work
+    traffic, work = member.heard.status.traffic if member.heard.status else Traffic(), member.heard.work
     notes = [
         member.reason,
         coordinator.attempts.note(member),
@@ -121,7 +127,7 @@ def _node_report(
     ]
     return NodeReport(
         address=member.address,
-        workers=0 if member.cause is Cause.WAITING and member.ready_at is None else member.slots,
+        workers=0 if member.cause is Cause.WAITING and member.heard.ready_at is None else member.slots,
         processor=processor,
         outcome=member.outcome,
         note=next(filter(None, notes), ""),
@@ -148,20 +154,20 @@ def _node_report(
 
 
 def _idle_s(member: Member, map_began: float, map_ended: float) -> dict[IdleCause, float]:
-    if member.outcome == "sat out" or (member.cause is Cause.WAITING and member.ready_at is None):
+    if member.outcome == "sat out" or (member.cause is Cause.WAITING and member.heard.ready_at is None):
         return {}
     silent = [(start, stop) for (start, doing), (stop, _) in pairwise(member.timeline) if doing == "silent"]
-    began = min(max(member.ready_at or (silent[0][0] if silent else map_ended), map_began), map_ended)
+    began = min(max(member.heard.ready_at or (silent[0][0] if silent else map_ended), map_began), map_ended)
     late_s, has_waited = member.slots * (began - map_began), Cause.WAITING in member.past_causes
     silent_s = sum(max(min(stop, map_ended) - max(start, began), 0) for start, stop in silent)
     idle_s: dict[IdleCause, float] = {
-        "no items left": member.itemless_s,
-        "memory": member.work.for_memory_s,
-        "items on their way": member.work.for_items_s,
-        "other jobs": member.work.for_other_jobs_s + late_s * has_waited,
+        "no items left": member.heard.itemless_s,
+        "memory": member.heard.work.for_memory_s,
+        "items on their way": member.heard.work.for_items_s,
+        "other jobs": member.heard.work.for_other_jobs_s + late_s * has_waited,
         "late inputs": late_s * (not has_waited),
         "lost nodes": member.slots * silent_s,
-        "nodes that left": member.slots * (map_ended - max(member.heard_at, began)) * (member.outcome == "left"),
+        "nodes that left": member.slots * (map_ended - max(member.heard.at, began)) * (member.outcome == "left"),
     }
     return {cause: seconds for cause, seconds in idle_s.items() if seconds > 0}
 

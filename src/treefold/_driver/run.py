@@ -132,7 +132,7 @@ class Run:
         if packed := self._packed:
             packed.notes.update(status.notes)
         self.coordinator.heard(node, status, time.monotonic())
-        self.tally.item_times.add(self.coordinator.members[node].timings)
+        self.tally.item_times.add(self.coordinator.members[node].heard.timings)
         if self._yet_to_end is None:
             self._decide_soon()
         elif status.state == "ended":
@@ -264,7 +264,9 @@ class Run:
     def _check_kinds(self, packed: PackedJob) -> None:
         """A late page or global, or a worker's import, may have added to the libraries that the job began with."""
         if not self._libraries.issuperset(used := packed.requirements.keys() | packed.imported.copy()):
-            links = [self._known_links[each.id] for each in list(self.coordinator.members.values()) if each.work.items]
+            links = [
+                self._known_links[each.id] for each in list(self.coordinator.members.values()) if each.heard.work.items
+            ]
             packed.instructions.check([(it.processor_for(self._libraries), it.facts.dispatch) for it in links], used)
 
     def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
@@ -315,7 +317,7 @@ class Run:
                         link.send(message)
                 case CollectRoot(part):
                     self._kinds_warning = self.coordinator.kinds.warning()
-                    holder = self.coordinator.members[part.inbound[0].peer.id].status
+                    holder = self.coordinator.members[part.inbound[0].peer.id].heard.status
                     root = holder.root if holder and not part.chunk_bytes else b""
                     if holder and root:
                         makers = dict(holder.pieces)[0, self.coordinator.admit.count].makers
@@ -336,7 +338,7 @@ class Run:
         """After a partition, a new connection works long before TCP retries on the old one."""
         for member in self.coordinator.members.values():
             if Cause.SILENT in member.causes and (link := self._links.by_node.get(member.id)):
-                link.silent |= link.heard_at <= max(member.heard_at, now - PATIENCE_S)
+                link.silent |= link.heard_at <= max(member.heard.at, now - PATIENCE_S)
                 # The link has a clock of its own, since each job may be shorter than the wait.
                 if now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > DIAL_S:
                     link.wants_redial.set()

@@ -219,7 +219,7 @@ class Stages:
     def _needs_a_sound_item(self, stage: _Running, error: BaseException) -> bool:
         """Only that tells bad items from an outage, which is waited out, and for which `on_error` replaces none."""
         members = stage.coordinator.members.values() if stage.coordinator else ()
-        is_unproved = stage.sound_item is None and not any(member.work.returned for member in members)
+        is_unproved = stage.sound_item is None and not any(member.heard.work.returned for member in members)
         may_find_one = self._policy.replaces or bool(self._policy.retries and self._history.longest_item_s)
         return may_find_one and is_unproved and isinstance(error, WorkerCrashed | OSError | MemoryError)
 
@@ -458,11 +458,14 @@ def _is_running_out(coordinator: Coordinator | None) -> bool:
     """Whether a node will soon have none of this stage's items. Until half have begun, it can take another node's."""
     if coordinator is None:
         return False
-    ready = [member for member in coordinator.members.values() if member.live and member.state == "ready"]
-    if 2 * sum(ranges.size(member.done) + ranges.size(member.mapping) for member in ready) < coordinator.admit.count:
+    ready = [member for member in coordinator.members.values() if member.live and member.heard.may_map]
+    if (
+        2 * sum(ranges.size(member.heard.done) + ranges.size(member.heard.mapping) for member in ready)
+        < coordinator.admit.count
+    ):
         return coordinator.reduction.is_tiled
     lead_s = LEAD_BEATS * coordinator.admit.beat_s
-    paces = ((member, member.status.item_s if member.status else 0.0) for member in ready)
+    paces = ((member, member.heard.status.item_s if member.heard.status else 0.0) for member in ready)
     return any(ranges.size(each.unstarted) <= each.slots * (1 + lead_s / (item_s or lead_s)) for each, item_s in paces)
 
 

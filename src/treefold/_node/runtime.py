@@ -106,9 +106,9 @@ class Runtime:
                 "items": job.admit.stage.count if job.admit.stage else job.admit.count,
                 "items_before": job.admit.stage.items_before if job.admit.stage else 0,
                 "items_done": job.folding.work.items,
-                "items_waiting": ranges.size(job.folding.backlog.unstarted) if job.state == "ready" else 0,
+                "items_waiting": ranges.size(job.folding.backlog.unstarted) if job.may_map else 0,
                 "running": len(scheduler.workers.working_for(job)),
-                "state": job.state,
+                "state": "ready" if job.may_map else "fetching" if job.admitted else job.state,
             }
             for job in scheduler.jobs.values()
         ]

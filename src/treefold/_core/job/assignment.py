@@ -74,14 +74,14 @@ class Assignment:
         self._unordered: set[Member] = set()
 
     def heard(self, member: Member) -> None:
-        if member.timings:
-            cost = self._costs.total([(start, stop) for start, stop, _ in member.timings])
+        if member.heard.timings:
+            cost = self._costs.total([(start, stop) for start, stop, _ in member.heard.timings])
             window = 1.0 if self._costs.is_known else 0.1  # unknown costs drift from one region to the next
-            seconds = sum(seconds for _, _, seconds in member.timings)
+            seconds = sum(seconds for _, _, seconds in member.heard.timings)
             member.pace.add(cost, seconds, window)
             member.latest_pace.add(cost, seconds, window / 100)
             self._cost_left -= cost
-            self._forecast.times.add(member.timings)
+            self._forecast.times.add(member.heard.timings)
 
     def plan(self, live: list[Member], now: float) -> None:
         self._settle_offers()
@@ -96,8 +96,8 @@ class Assignment:
             first = ranges.intersect(member.unstarted, self._long)
             costs = self._forecast.costs
             order = sorted(first, key=lambda items: -costs.of(items) / length(items)) + order
-            if order != member.order:
-                member.order = order
+            if order != member.ordered.order:
+                member.ordered.order = order
                 self._roster.touched.add(member.id)
 
     def cover_orphans(self, live: list[Member], now: float) -> None:
@@ -112,7 +112,9 @@ class Assignment:
             self._lay_out(live)
             return
         holding = self._roster.holding
-        kept = ranges.union(*(member.wanted for member in holding), *(member.pieces for member in holding))
+        kept = ranges.union(
+            *(member.ordered.wanted for member in holding), *(member.heard.pieces for member in holding)
+        )
         loose = ranges.subtract([(0, self._count)], ranges.union(kept, self._attempts.items))
         # Nodes that are cut off together go silent, and come back, a moment apart.
         heard = [member for member in live if now - member.quiet_since < LAPSE_S]
@@ -125,8 +127,8 @@ class Assignment:
         self._roster.has_loose_items = orphans != loose
         if orphans:
             trusted = [member for member in live if not member.is_doubted] or live
-            proven = [member for member in trusted if member.work.items or not member.is_newcomer] or trusted
-            admitted = [member for member in proven if member.state != "asked"] or proven
+            proven = [member for member in trusted if member.heard.work.items or not member.is_newcomer] or trusted
+            admitted = [member for member in proven if member.heard.state != "asked"] or proven
             admitted = self._attempts.proven_for(orphans, admitted)
             takers = self._worth_using(admitted, orphans) or admitted
             orphans = ranges.subtract(orphans, self._give_left_items(orphans, takers))
@@ -150,7 +152,9 @@ class Assignment:
         waiting = [(items, holder) for holder in holders.values() for items in holder.unstarted[1:]]
         waiting.sort(key=lambda each: self._costs.of(each[0]))
         offered_to = {offer.taker for offer in self._offers}
-        for taker in (m for m in idle if not (m.work.items or m.is_doubted or m.role == "slow" or m in offered_to)):
+        for taker in (
+            m for m in idle if not (m.heard.work.items or m.is_doubted or m.role == "slow" or m in offered_to)
+        ):
             if waiting and self._is_new_to(taker, waiting[-1][0]):
                 items, holder = waiting.pop()
                 self._offer([items], holder, taker)
@@ -169,13 +173,19 @@ class Assignment:
 
     def _turned_away(self) -> Ranges:
         """The first spans of the nodes that have never admitted the job."""
-        return ranges.union(span for m, span in self._first_spans.items() if m.state == "waiting" and not m.ready_at)
+        return ranges.union(
+            span for m, span in self._first_spans.items() if m.heard.state == "waiting" and not m.heard.ready_at
+        )
 
     def _is_yet_to_answer(self, member: Member, now: float) -> bool:
         """Or it has turned the job away, and has yet to confirm that it will not map the items that it was given."""
         if now - member.joined_at >= ANSWER_S:
             return False
-        return member.state == "asked" if member.live else member.state == "waiting" and bool(member.may_be_mapping)
+        return (
+            member.heard.state == "asked"
+            if member.live
+            else member.heard.state == "waiting" and bool(member.may_be_mapping)
+        )
 
     def _settle_offers(self) -> None:
         returned, self._roster.returned = [member for member in self._roster.returned if member.live], []
@@ -184,7 +194,7 @@ class Assignment:
             # A leaving node finishes what it has begun, so one that is back has to give that up.
             stands = offer.holder.holds if offer.is_return else offer.holder.live and not returned
             is_void = not (stands and offer.taker.live)
-            if not is_void and offer.holder.acknowledged <= offer.serial:
+            if not is_void and offer.holder.heard.acknowledged <= offer.serial:
                 self._offers.append(offer)
             elif not is_void:
                 self._hand_over(offer)
@@ -192,20 +202,22 @@ class Assignment:
             self._offer_back(returned)
         for holder in {offer.holder for offer in offers}:
             offered = ranges.union(*(offer.items for offer in self._offers if offer.holder is holder))
-            if (offered := ranges.intersect(offered, holder.wanted)) != holder.offered:
-                kept = ranges.subtract(holder.offered, ranges.union(offered, holder.mapping, holder.done))
-                holder.offered, holder.unstarted = offered, ranges.union(holder.unstarted, kept)
+            if (offered := ranges.intersect(offered, holder.ordered.wanted)) != holder.ordered.offered:
+                kept = ranges.subtract(
+                    holder.ordered.offered, ranges.union(offered, holder.heard.mapping, holder.heard.done)
+                )
+                holder.ordered.offered, holder.unstarted = offered, ranges.union(holder.unstarted, kept)
                 self._roster.touched.add(holder.id)
 
     def drop_finished_elsewhere(self, live: list[Member], now: float) -> None:
         """Where two nodes have the same items, the first to finish counts."""
         if self._has_spares:
-            finished = ranges.union(*(member.pieces for member in live))
+            finished = ranges.union(*(member.heard.pieces for member in live))
             for member in live:
                 # To take away what only awaits a merge would split its piece for nothing.
-                to_do = ranges.union(member.outstanding, (task.span for task in member.running))
+                to_do = ranges.union(member.outstanding, (task.span for task in member.heard.running))
                 to_do = ranges.intersect(
-                    member.wanted if member.is_blocked(LEAST_OVERDUE_S) else to_do, member.unfinished
+                    member.ordered.wanted if member.is_blocked(LEAST_OVERDUE_S) else to_do, member.unfinished
                 )
                 if needless := ranges.intersect(to_do, finished):
                     self._drop(member, needless, live, now)
@@ -216,7 +228,7 @@ class Assignment:
         look_s = LOOK_S_PER_NODE * max(len(live) - 20, 0)
         self._next_look_at = now + look_s
         self.drop_finished_elsewhere(live, now)
-        ready = [member for member in live if member.state == "ready"]
+        ready = [member for member in live if member.heard.may_map]
         idle = [member for member in ready if not member.unstarted]
         is_planning = self._cost_left <= self._plan_at_cost and not self._offers
         is_looking_ahead = (
@@ -224,14 +236,14 @@ class Assignment:
         )
         if not (idle or is_looking_ahead or (is_planning and ready)):
             return
-        longest_s = max(member.longest_task_s for member in ready)
+        longest_s = max(member.heard.longest_task_s for member in ready)
         overdue_s = max(LEAST_OVERDUE_S, OVERDUE_TIMES * longest_s) if longest_s else BLIND_OVERDUE_S
         # All items come over the driver's link. To move those that are on their way would only load it further.
         supply_s = len(live) * MOST_PAGE_FETCHES * self._page_bytes / self.link_rate
         supplied = {
             member.id: member
             for member in ready
-            if not (member.unstarted and member.has_free_slot and member.stalled_s + longest_s < supply_s)
+            if not (member.unstarted and member.has_free_slot and member.heard.stalled_s + longest_s < supply_s)
         }
         if is_looking_ahead:
             self._hurry(live, supplied, now)
@@ -240,7 +252,7 @@ class Assignment:
         if self._rebalance and (idle or is_planning) and len(live) > 1 and any(member.unstarted for member in live):
             self._steal(live, supplied, 2 * look_s, now, ahead=is_planning)
         for member in supplied.values():
-            if not (member.awaits_items and member.stalled_s < BLOCKED_S):
+            if not (member.heard.awaits_items and member.heard.stalled_s < BLOCKED_S):
                 self._help(member, idle, overdue_s, now)
 
     def _foresee(self, live: list[Member], now: float) -> bool:
@@ -249,7 +261,7 @@ class Assignment:
         slots = sum(member.slots for member in live)
         if self._forecast.times.total_s < LEAST_MAPPED_S * slots:
             return False
-        self._forecast.update((task for member in live for task in member.running), slots, now)
+        self._forecast.update((task for member in live for task in member.heard.running), slots, now)
         return self._forecast.costs.is_known
 
     def _hurry(self, live: list[Member], supplied: dict[NodeId, Member], now: float) -> None:
@@ -275,7 +287,7 @@ class Assignment:
         costs = self._forecast.costs
         costs = costs.padded(sum(member.slots for member in live)) if ahead else costs
         # Nodes must not stay idle on a hint's word alone that some running item will outlast all others.
-        trusted_s = max(m.longest_task_s for m in live) if self._costs.is_known and not ahead else inf
+        trusted_s = max(m.heard.longest_task_s for m in live) if self._costs.is_known and not ahead else inf
         loads = self._loads(costs, live, now, trusted_s)
         slack_s = LATER_PLAN_SLACK * balanced_s(loads) if ahead and self._has_planned else 0.0
         if ahead:
@@ -289,9 +301,9 @@ class Assignment:
     def _move(self, moves: list[Move], supplied: dict[NodeId, Member], now: float) -> None:
         for move in moves:
             victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
-            is_free = (victim.id in supplied or victim.state != "ready") and not self._is_coming(victim, move.span)
+            is_free = (victim.id in supplied or not victim.heard.may_map) and not self._is_coming(victim, move.span)
             if is_free and self._is_new_to(thief, move.span) and self._is_as_proven(thief, victim, move.span):
-                self._relieve(victim, now, is_blocked=victim.state == "ready" and victim.is_blocked(0.0))
+                self._relieve(victim, now, is_blocked=victim.heard.may_map and victim.is_blocked(0.0))
                 self._offer([move.span], victim, thief, unit_s=move.unit_s if victim.pace.mapped_s else 0.0)
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
@@ -300,9 +312,13 @@ class Assignment:
             overdue_s = max(overdue_s, BLIND_OVERDUE_S)
         patience_s = min(overdue_s * 2 ** min(member.reliefs, MOST_DOUBLINGS), max(overdue_s, BLOCKED_S))
         # Items that wait behind a spinning one would keep the job from being nearly done, and so that from its stop.
-        is_overdue = member.stalled_s >= max(BUSY_STALL_S, overdue_s)
-        may_spin = member.unstarted and is_overdue and any(other.work.items for other in idle)
-        if not (may_spin or member.is_blocked(patience_s)) or member.offered or not self._roster.is_up_to_date(member):
+        is_overdue = member.heard.stalled_s >= max(BUSY_STALL_S, overdue_s)
+        may_spin = member.unstarted and is_overdue and any(other.heard.work.items for other in idle)
+        if (
+            not (may_spin or member.is_blocked(patience_s))
+            or member.ordered.offered
+            or not self._roster.is_up_to_date(member)
+        ):
             return
         free = [other for other in idle if other is not member and other.has_free_slot and not other.is_doubted]
         fewest = min((other.reliefs for other in free), default=0)
@@ -327,12 +343,15 @@ class Assignment:
     def _offer(
         self, items: Ranges, holder: Member, taker: Member, *, is_return: bool = False, unit_s: float = 0.0
     ) -> None:
-        holder.offered, holder.unstarted = ranges.union(holder.offered, items), ranges.subtract(holder.unstarted, items)
+        holder.ordered.offered, holder.unstarted = (
+            ranges.union(holder.ordered.offered, items),
+            ranges.subtract(holder.unstarted, items),
+        )
         self._roster.touched.add(holder.id)
-        self._offers.append(_Offer(items, holder, taker, holder.serial, is_return, unit_s))
+        self._offers.append(_Offer(items, holder, taker, holder.ordered.serial, is_return, unit_s))
 
     def _offer_back(self, returned: list[Member]) -> None:
-        claims = {member: ranges.union(member.wanted, member.pieces) for member in self._roster.holding}
+        claims = {member: ranges.union(member.ordered.wanted, member.heard.pieces) for member in self._roster.holding}
         shared = ranges.overlaps(claims.values())
         holders = {member: items for member in claims if (items := ranges.intersect(member.outstanding, shared))}
         for member in returned:
@@ -342,12 +361,12 @@ class Assignment:
 
     def _hand_over(self, offer: _Offer) -> None:
         holder, taker, roster = offer.holder, offer.taker, self._roster
-        items = ranges.intersect(offer.items, holder.wanted)
-        begun = ranges.intersect(items, ranges.union(holder.mapping, holder.done))
+        items = ranges.intersect(offer.items, holder.ordered.wanted)
+        begun = ranges.intersect(items, ranges.union(holder.heard.mapping, holder.heard.done))
         if offer.is_return:
             # The copy goes on, since it may have overwritten the first attempt's files.
             roster.take(taker, ranges.intersect(begun, taker.outstanding))
-            its_own = ranges.union(taker.wanted, taker.pieces)
+            its_own = ranges.union(taker.ordered.wanted, taker.heard.pieces)
             roster.take(holder, ranges.intersect(ranges.subtract(items, begun), its_own))
         elif items == offer.items and not begun:
             roster.take(holder, items, has_other_holder=True)
@@ -363,17 +382,17 @@ class Assignment:
     def _may_be_fetching(self, now: float) -> Ranges:
         """A firewall's reset looks like a node's end. If each one moved the items on their way, none might arrive."""
         lost = (m for m in self._roster.members.values() if not m.answers and now < m.quiet_since + PATIENCE_S)
-        return ranges.union(*(member.wanted for member in lost if self._roster.should_keep_fetching(member)))
+        return ranges.union(*(member.ordered.wanted for member in lost if self._roster.should_keep_fetching(member)))
 
     def _is_coming(self, member: Member, items: Span) -> bool:
         """Whether they are on their way to a node that is waiting for them, however slow the link has proved."""
-        if not (member.awaits_items and member.unstarted):
+        if not (member.heard.awaits_items and member.unstarted):
             return False
         ahead = ranges.subtract(member.unstarted, [(items[0], self._count)])
         return ranges.size(ahead) < MOST_PAGE_FETCHES * self._page_items
 
     def _is_new_to(self, member: Member, items: Span) -> bool:
-        return not (ranges.intersect([items], member.wanted) or self._attempts.has_failed_on(member, items))
+        return not (ranges.intersect([items], member.ordered.wanted) or self._attempts.has_failed_on(member, items))
 
     def _is_as_proven(self, thief: Member, victim: Member, items: Span) -> bool:
         return thief in self._attempts.proven_for([items], [thief, victim])
@@ -382,7 +401,7 @@ class Assignment:
         """A node with a slow link has to save the others more time than it takes to send a partial."""
         if all(member.role != "slow" for member in live):
             return live
-        partial_bytes = max(member.work.partial_bytes for member in live)
+        partial_bytes = max(member.heard.work.partial_bytes for member in live)
         cost = self._costs.total(orphans) + sum(self._costs.total(member.unstarted) for member in live)
         work_s = cost * Outlook(self._admit, self._costs).usual_unit_s(live)
         saved_s = work_s / sum(member.slots for member in live) ** 2  # by each further worker
@@ -402,11 +421,11 @@ class Assignment:
         members = self._roster.members
         outlook = Outlook(self._admit, costs := self._forecast.costs)
         loads, unit_s = outlook.loads(takers, now), outlook.usual_unit_s(takers)
-        price_s = PIECE_S + max(member.work.partial_bytes for member in members.values()) / self.link_rate
-        if not any(member.work.items for member in members.values()):
+        price_s = PIECE_S + max(member.heard.work.partial_bytes for member in members.values()) / self.link_rate
+        if not any(member.heard.work.items for member in members.values()):
             # Neither the items' time nor a piece's is known, so a further piece has to save half of a node's share.
             price_s = costs.total(items) * unit_s / sum(load.slots for load in loads) / 2
-            for load in loads if all(taker.state != "ready" for taker in takers) else ():
+            for load in loads if all(not taker.heard.may_map for taker in takers) else ():
                 load.free_in_s = 0.0
         shares = spread(items, costs, loads, unit_s, price_s, LATER_PLAN_SLACK * self._rebalance)
         is_worth_sharing = ranges.size(items) > 1 and costs.total(items) * unit_s > SHARED_PIECES * price_s

@@ -114,9 +114,9 @@ class Attempts:
     def proven_for(self, items: Ranges, members: list[Member]) -> list[Member]:
         """Work that has failed goes to nodes that have finished its like. Elsewhere it may hang again, for longer."""
         if any(ranges.contains(items, span) for span in self._merges):
-            members = [member for member in members if member.work.merges] or members
+            members = [member for member in members if member.heard.work.merges] or members
         if any(ranges.contains(items, span) for span in self._items):
-            members = [member for member in members if member.work.returned] or members
+            members = [member for member in members if member.heard.work.returned] or members
         return members
 
     def own_failure(self, member: Member) -> str:
@@ -173,13 +173,13 @@ class Attempts:
     def _stays(self, attempt: Attempt) -> bool:
         """An item that leaves splits its node's piece in a dozen, so where those are large it is tried there first."""
         member = attempt.member
-        is_large = member.work.partial_bytes >= LARGE_PARTIAL_BYTES
+        is_large = member.heard.work.partial_bytes >= LARGE_PARTIAL_BYTES
         return is_large and attempt.is_first and self._retries >= 2 and not (member.is_failing or attempt.stalled_s)
 
     def _stop(self, member: Member, task: Running, now: float) -> None:
         """Entering it takes the item away, or holds the merge, and the node then kills the task."""
         start = task.item if task.item is not None and task.span[0] <= task.item < task.span[1] else task.span[0]
-        span, probe = (start, start + 1) if task.is_map else task.span, member.retry_plan.probe
+        span, probe = (start, start + 1) if task.is_map else task.span, member.ordered.retry_plan.probe
         work: WorkKind = "probe" if probe and probe.item == task.span else "item" if task.is_map else "merge"
         # It failed when it began to hang, so any item begun since then speaks for its node.
         failure = FailedAttempt(task.task, task.task, span, work, "stalled", f"was stopped after {task.item_s:.0f} s")
@@ -195,7 +195,7 @@ class Attempts:
             return
         members = self._roster.members.values()
         self._done = self._roster.done()
-        sound = ranges.intersect(ranges.union(*(member.work.sound for member in members)), self._done)
+        sound = ranges.intersect(ranges.union(*(member.heard.work.sound for member in members)), self._done)
         self._sound = ranges.subtract(sound, self._replaced) or self._sound_elsewhere
         self._close_sound_items(now)
         self._search.give_back(is_over=not self._keeps_ranges)
@@ -225,7 +225,7 @@ class Attempts:
         if not (self._present or self._roster.holding or self._roster.set_aside()):
             return True
         returned = sum(
-            member.work.returned for member in self._roster.members.values() if Cause.UNLIKE not in member.causes
+            member.heard.work.returned for member in self._roster.members.values() if Cause.UNLIKE not in member.causes
         )
         if returned != self._outage[0] or self._outage[1] == inf:
             self._outage = returned, now
@@ -236,9 +236,9 @@ class Attempts:
             work = self._items.pop(span)
             self._spare_tries.pop(span, None)
             candidates = [work.runner, *self._roster.holding] if work.runner else self._roster.holding
-            winner = next(member for member in candidates if ranges.contains(member.done, span))
+            winner = next(member for member in candidates if ranges.contains(member.heard.done, span))
             self._roster.has_loose_items = True
-            is_a_stand_in = winner.status and self.stand_ins.has(winner.status.maker, span)
+            is_a_stand_in = winner.heard.status and self.stand_ins.has(winner.heard.status.maker, span)
             for attempt in () if is_a_stand_in else work.attempts:
                 if attempt.member is winner and not attempt.stalled_s:  # as when an outage has ended
                     self._records[winner].void_spells.add(attempt.spell)
@@ -253,7 +253,7 @@ class Attempts:
         roster = self._roster
         for member, record in self._records.items():
             record.review(member)
-        idle = [other for other in roster.live if other.state == "ready" and not (other.unstarted or other.is_doubted)]
+        idle = [other for other in roster.live if other.heard.may_map and not (other.unstarted or other.is_doubted)]
         for member, record in self._records.items():
             proof = member.live and not record.is_on_trial(member) and record.proof_of_sickness(member)
             if proof and any(other is not member and other.live for other in idle):
@@ -375,7 +375,7 @@ class Attempts:
         live = self._roster.live
         return (
             any(map(self._may_prove_sound, live))
-            or any(member.mapping for member in self._roster.holding if not member.live)
+            or any(member.heard.mapping for member in self._roster.holding if not member.live)
             or any(self._could_prove(member, work) for member in live for work in self._items.values())
         )
 
@@ -389,10 +389,10 @@ class Attempts:
         if self._sound:
             return not any(attempt.is_sound for attempt in self._records[member].recent)
         may_get_items = self._roster.changed or self._roster.has_loose_items  # those of a lost node
-        return bool(member.mapping or member.outstanding or may_get_items)
+        return bool(member.heard.mapping or member.outstanding or may_get_items)
 
     def _needs_a_probe(self, member: Member, record: NodeRecord, now: float) -> bool:
-        if not (member.live and (member.is_failing or (member.retry_plan.probe and record.recent))):
+        if not (member.live and (member.is_failing or (member.ordered.retry_plan.probe and record.recent))):
             return False
         if self._sound and not self._available:  # Only a probe that is repeated shows the end of an outage.
             return all(now >= attempt.at + RETRY_S for attempt in record.recent if attempt.failure.work == "probe")
@@ -474,7 +474,9 @@ class Attempts:
     def _give_up(self, failures: list[Attempt], now: float) -> None:
         """But first, nodes that have not been tried lately get a last chance."""
         failing = [member for member in self._present if self._records[member].recent]
-        stale = [m for m in failing if m.status and now - m.status.failed_at - self._clock_offsets[m] > RETRY_S]
+        stale = [
+            m for m in failing if m.heard.status and now - m.heard.status.failed_at - self._clock_offsets[m] > RETRY_S
+        ]
         done, chances = ranges.size(self._done), self._last_chances
         # One that has stood idle while others took their chances may have recovered meanwhile, so it gets a second.
         doubted = [m for m in self._roster.set_aside() if not chances[m, done]]
@@ -491,9 +493,9 @@ class Attempts:
     def _retry(self, work: WorkRecord, now: float) -> None:
         def rank(member: Member) -> tuple[int, ...]:
             failures = self._records[member].failures if member in self._records else 0
-            standing = (member.is_failing, work.tries_on_its_like(member), member.is_flapping, member.state != "ready")
-            load = (len(member.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
-            return (*standing, not member.work.returned, failures, *load)
+            standing = (member.is_failing, work.tries_on_its_like(member), member.is_flapping, not member.heard.may_map)
+            load = (len(member.ordered.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
+            return (*standing, not member.heard.work.returned, failures, *load)
 
         live, record = [m for m in self._available if m.live], self._records[work.attempts[-1].member]
         if not (record.stand_in in live and not any(rank(record.stand_in)[:6])):
@@ -515,11 +517,13 @@ class Attempts:
         member = last.member
         if not member.live:
             return True
-        if any(task.task == last.failure.task for task in member.running):
+        if any(task.task == last.failure.task for task in member.heard.running):
             return False
         untried = [other for other in (*self._present, *self._roster.set_aside()) if not work.tries_on(other)]
         credible = [attempt for attempt in failures if not attempt.member.is_failing]
-        witnesses = {attempt.member for attempt in credible if attempt.is_confirmed and attempt.member.work.merges}
+        witnesses = {
+            attempt.member for attempt in credible if attempt.is_confirmed and attempt.member.heard.work.merges
+        }
         if len(credible) > self._retries and (len(witnesses) > 1 or not untried):
             self.fatal = self.fatal or _typical(credible)
             return False
@@ -540,9 +544,9 @@ class Attempts:
 
     def _is_cheaper_elsewhere(self, merge: Attempt, untried: list[Member]) -> bool:
         """A second stall would take twice as long as the first, and nodes that can merge might map its items sooner."""
-        if merge.member.round:  # its merges move without its items
+        if merge.member.ordered.round:  # its merges move without its items
             return False
-        is_known_to_end = any(other.live and other.work.merges for other in untried)
+        is_known_to_end = any(other.live and other.heard.work.merges for other in untried)
         return is_known_to_end and self._roster.redo_s(merge.member) < 2 * merge.stalled_s
 
     def _plan_retries(self, sound: Ranges, now: float) -> None:
@@ -557,7 +561,7 @@ class Attempts:
         for work in self._merges.values():
             member = work.attempts[-1].member
             # A node that is set aside stays in its round until others have redone its items, and would try on and on.
-            if work in self._undecided_merges or (member.round and not member.live):
+            if work in self._undecided_merges or (member.ordered.round and not member.live):
                 plans[member].held.append(work.span)
         # There may be only one item to probe with, so a node that cannot start it gives it up.
         for member, record in sorted(self._records.items(), key=lambda each: each[0].is_failing):
@@ -568,15 +572,15 @@ class Attempts:
             if plan.only_retried and (trial := record.trial(member, now)):
                 plan.retried.append(trial)
             if (member in self._witnesses or self._needs_a_probe(member, record, now)) and not _is_blocked(member):
-                probe, serial = member.retry_plan.probe, record.last_serial
+                probe, serial = member.ordered.retry_plan.probe, record.last_serial
                 if probe and probe.after == serial:
                     plan.probe = probe
                 elif (member.is_idle or plan.only_retried) and sound and not probe:
                     plan.probe = Probe(item := (sound[0][0], sound[0][0] + 1), serial)
                     sound = ranges.subtract(sound, [item])
         for member in self._roster.members.values():
-            if member.retry_plan != plans[member]:
-                member.retry_plan = plans[member]
+            if member.ordered.retry_plan != plans[member]:
+                member.ordered.retry_plan = plans[member]
                 self._roster.touched.add(member.id)
 
 
@@ -586,7 +590,7 @@ def _is_present(member: Member, now: float) -> bool:
 
 
 def _is_blocked(member: Member) -> bool:
-    return bool(member.status and member.status.quiet_s > BLOCKED_S and not member.mapping)
+    return bool(member.heard.status and member.heard.status.quiet_s > BLOCKED_S and not member.heard.mapping)
 
 
 def _typical(attempts: list[Attempt]) -> Attempt:

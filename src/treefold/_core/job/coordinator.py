@@ -111,7 +111,7 @@ class Coordinator:
         if node not in self.members:
             slots = max(slots_of(workers, gpus, self.admit.threads, self.admit.gpus), 1)
             patience_s = max(PATIENCE_S, 5 * self.admit.beat_s)
-            member = Member(node, address, slots, now, now, patience_s, rack=rack, is_newcomer=self._started)
+            member = Member(node, address, slots, now, patience_s, rack=rack, is_newcomer=self._started)
             self._roster.add(member)
             member.role = "late" if self._started or self._history.is_behind(node) else "relay"
             member.was_missing = silent
@@ -128,7 +128,7 @@ class Coordinator:
             self.lags(node, lag_s)
         self.kinds.note(node, kind)
         member = self.members[node]
-        if (silent and not member.serial) or Cause.GONE in member.causes:
+        if (silent and not member.ordered.serial) or Cause.GONE in member.causes:
             self._roster.mark(member, Cause.SILENT, now)
             self._roster.clear(member, Cause.GONE, now)
         if Cause.UNFIT not in member.causes:
@@ -138,7 +138,7 @@ class Coordinator:
     def node_gone(self, node: NodeId, now: float, *, was_leaving: bool = False) -> None:
         """Its address refuses connections, or another node answers there. A broken connection alone proves nothing."""
         if member := self.members.get(node):
-            if was_leaving and not (member.done or member.mapping):  # it may have told only another job
+            if was_leaving and not (member.heard.done or member.heard.mapping):  # it may have told only another job
                 self._roster.mark(member, Cause.LEFT, now)
             if Cause.GONE not in member.causes:
                 self._note_absence(member, now)
@@ -157,7 +157,7 @@ class Coordinator:
     def heard(self, node: NodeId, status: Status, now: float) -> None:
         self._health.wake(now)
         member = self.members[node]
-        earlier, was_silent = member.status, not member.answers
+        earlier, was_silent = member.heard.status, not member.answers
         member.update(status, now)
         if self._over:
             return
@@ -175,8 +175,8 @@ class Coordinator:
         if not was_silent:
             self._relays.observe(member, status)
         for broken in status.broken:
-            if broken.serial > member.broken_serial:
-                member.broken_serial = broken.serial
+            if broken.serial > member.heard.broken_serial:
+                member.heard.broken_serial = broken.serial
                 self.reduction.collection_broke(broken.round or -1, now)
                 if not was_silent:
                     self._transfer_broke(member, broken, now)
@@ -228,7 +228,7 @@ class Coordinator:
     def _may_suit_other_nodes(self, fatal: Attempt, now: float) -> bool:
         """If `fn` has returned on no node of this kind, the job starts again on another, once for each."""
         kinds, members = self.kinds, self.members.values()
-        has_returned = any(member.work.returned for member in members if Cause.UNLIKE not in member.causes)
+        has_returned = any(member.heard.work.returned for member in members if Cause.UNLIKE not in member.causes)
         is_continued = self.admit.stage and self.admit.stage.items_before  # another kind would void the saved work
         if has_returned or not self._retries or fatal.failure.work != "item":
             return False
@@ -290,7 +290,7 @@ class Coordinator:
     def _hopeless(self, now: float) -> errors.JobError | None:
         if self._deadline is not None and now >= self._deadline:
             waiting = f", waiting for {self.waiting_for()}" if self.waiting_for() else ""
-            tasks = (task for member in self._roster.live for task in member.running if task.is_map)
+            tasks = (task for member in self._roster.live for task in member.heard.running if task.is_map)
             in_tasks = ((task.span[0], task.item) for task in tasks if task.item and task.item < task.span[1])
             done = ranges.union(self._roster.done(), (span for span in in_tasks if span[0] < span[1]))
             mapped = f"{ranges.size(done)} of {self.admit.count} items mapped"
@@ -308,7 +308,11 @@ class Coordinator:
                 return errors.NoNodesLeft(f"every node has refused connections for {NO_NODES_S:.0f} s: {addresses}")
         if left and all(member.cause in (Cause.UNFIT, Cause.FAILED) for member in left) and not self._may_restart(now):
             reasons = "; ".join(f"{member.address}: {member.reason}" for member in left[:3])
-            kinds = {member.status.failure.kind for member in left if member.status and member.status.failure}
+            kinds = {
+                member.heard.status.failure.kind
+                for member in left
+                if member.heard.status and member.heard.status.failure
+            }
             kind = errors.JobError if "broken" in kinds else errors.OutOfMemory if kinds else self._refusals[left[0].id]
             kind = errors.EnvironmentMismatch if "other files" in kinds else kind
             return kind(f"no node can run the job. {reasons}")
@@ -339,11 +343,13 @@ class Coordinator:
         """Nodes that lacked memory could not try the item, so the error may be only a sick node's."""
         members = self.members.values()
         small = [
-            each for each in members if each.status and each.status.failure and each.status.failure.kind == "memory"
+            each
+            for each in members
+            if each.heard.status and each.heard.status.failure and each.heard.status.failure.kind == "memory"
         ]
         reasons = "; ".join(f"{member.address}: {member.reason}" for member in small[:3])
         others = f" (other nodes sat the job out for lack of memory: {reasons})" * bool(small)
-        if attempt.member.is_failing and any(member.work.returned for member in small):
+        if attempt.member.is_failing and any(member.heard.work.returned for member in small):
             failing = f"{attempt.member.address} keeps failing: {attempt.summary}"
             self._fail(Fail(errors.OutOfMemory(f"no node can run the job. {reasons}; {failing}")))
         elif attempt.failure.kind == "raised":
@@ -364,14 +370,18 @@ class Coordinator:
             self._roster.mark(member, Cause.FAILED, now, failure.text)
 
     def _note_pieces(self, member: Member, earlier: Status | None, status: Status, now: float) -> None:
-        if (pieces := dict(status.pieces)).keys() != member.pieces.keys():
-            if not member.pieces.keys() <= pieces.keys():  # it has forgotten the job, and its part in the round too
+        if (pieces := dict(status.pieces)).keys() != member.heard.pieces.keys():
+            if (
+                not member.heard.pieces.keys() <= pieces.keys()
+            ):  # it has forgotten the job, and its part in the round too
                 self._roster.changed = True
-                self.reduction.collection_broke(member.round.id if member.round else -1, now)
-            self.reduction.held_items += ranges.size(pieces) - ranges.size(member.pieces)
-            member.pieces, self._pieces_changed = pieces, True
+                self.reduction.collection_broke(member.ordered.round.id if member.ordered.round else -1, now)
+            self.reduction.held_items += ranges.size(pieces) - ranges.size(member.heard.pieces)
+            member.heard.pieces, self._pieces_changed = pieces, True
             self.reduction.advanced(now)
-        if member.round and (status.running or status.failed or not earlier or earlier.traffic != status.traffic):
+        if member.ordered.round and (
+            status.running or status.failed or not earlier or earlier.traffic != status.traffic
+        ):
             self.reduction.moved(now)
 
     def _transfer_broke(self, member: Member, broken: Broken, now: float) -> None:
@@ -393,7 +403,7 @@ class Coordinator:
         member.cut_from.add(other.id)
         other.cut_from.add(member.id)
         self._relays.outdated = True
-        inbound = member.round.inbound if member.round and is_current else []
+        inbound = member.ordered.round.inbound if member.ordered.round and is_current else []
         if any(flow.peer.id == other.id and flow.peer.via_driver for flow in inbound):
             likelier = max(other, member, key=lambda each: len(each.cut_from))
             self._health.dead_end(likelier, "passing partials through the driver", self.reduction.progress_at, now)

@@ -2,13 +2,13 @@
 
 Half of the bytes go down each of two trees, which run through the nodes' shared order in opposite directions. Every
 source thus comes before its receiver, in every job and whatever has failed, so no node can wait for itself.
-The exception is a source that is ready, and so waits for nobody.
+The exception is a source that has all the inputs, and so waits for nobody.
 A relay has two children in all, so it sends no more than it receives.
 """
 
 from collections.abc import Callable, Sequence
 from itertools import groupby
-from typing import Protocol
+from typing import NamedTuple
 
 from ..blocks import TREES
 from ..messages import DRIVER, NodeId
@@ -17,15 +17,11 @@ BRANCHES = 3  # of the nesting, which gives the fewest hops
 NEIGHBOURS = 3
 
 
-class Node(Protocol):
-    @property
-    def id(self) -> NodeId: ...
-    @property
-    def rack(self) -> str: ...
-    @property
-    def role(self) -> str: ...
-    @property
-    def state(self) -> str: ...
+class Node(NamedTuple):
+    id: NodeId
+    rack: str
+    role: str
+    has_inputs: bool
 
 
 def choose_sources(
@@ -37,13 +33,13 @@ def choose_sources(
     neighbour, as a slow node does.
     """
     able = [node for node in nodes if node.role != "slow"]
-    runs = groupby(able, lambda node: node.role == "late" and node.state != "ready")
+    runs = groupby(able, lambda node: node.role == "late" and not node.has_inputs)
     groups = [[node for node in able if node.role == "relay"], *([*run] for is_late, run in runs if is_late)]
     trees = []
     for tree in TREES:
         parents = {node: parent for group in groups for node, parent in _tree(group, tree).items()}
         in_order = nodes[::-1] if tree else nodes
-        ready = [node.id for node in in_order if node.state == "ready" and node.role != "slow"]
+        ready = [node.id for node in in_order if node.has_inputs and node.role != "slow"]
         sources, passed = {}, list[NodeId]()
         for node in in_order:
             source = parents.get(node.id, DRIVER)

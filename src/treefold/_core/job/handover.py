@@ -54,14 +54,14 @@ class Handover:
                 roster.mark(member, Cause.LEAVING, now)
             # During a silence others may have begun the items that it is running.
             kept = status.done if was_silent else ranges.union(status.done, status.mapping)
-            if left := ranges.subtract(member.wanted, kept):
+            if left := ranges.subtract(member.ordered.wanted, kept):
                 roster.take(member, left)
                 roster.left_items = ranges.union(roster.left_items, left)
             if not (status.done or status.mapping):  # it does not wait to be told
                 self._release(member, now)
-        for broken in status.broken if member.inherited else ():
+        for broken in status.broken if member.ordered.inherited else ():
             source = roster.members.get(broken.peer)
-            if source and source in self._leavers and broken.serial > member.broken_serial and not broken.round:
+            if source and source in self._leavers and broken.serial > member.heard.broken_serial and not broken.round:
                 self._failed(self._leavers[source], member, now)
 
     def plan(self, now: float) -> None:
@@ -69,16 +69,16 @@ class Handover:
         if not self._leavers:
             return
         roster = self._roster
-        safe = ranges.union(*(member.done for member in roster.live))
+        safe = ranges.union(*(member.heard.done for member in roster.live))
         roster.needs_more_nodes |= not roster.live
         for member, leaver in list(self._leavers.items()):
             self._end_transfers(member, leaver, safe, now)
-            at_risk = ranges.subtract(member.done, safe) if member.holds else []
+            at_risk = ranges.subtract(member.heard.done, safe) if member.holds else []
             if not (at_risk and roster.live):
                 leaver.busy_since, leaver.arrived_at = now, []
             if Cause.GONE in member.causes:
                 del self._leavers[member]
-            elif member.answers and not (at_risk or member.mapping):
+            elif member.answers and not (at_risk or member.heard.mapping):
                 self._release(member, now)
             elif self._is_quicker_to_redo(member, leaver, now):
                 self._release(member, now, f", and {ranges.size(at_risk)} of its items were mapped again")
@@ -90,7 +90,7 @@ class Handover:
         if now - max([leaver.busy_since, *leaver.arrived_at]) > max(MOST_PATIENCE_S, self._roster.redo_s(member)):
             return True
         busy_s = now - min(leaver.arrived_at, default=now)
-        if busy_s < LAST_ITEMS_S or member.mapping or not leaver.transfers:
+        if busy_s < LAST_ITEMS_S or member.heard.mapping or not leaver.transfers:
             return False
         return _worth_s(member, max(leaver.transfers, key=length)) / member.slots < busy_s / len(leaver.arrived_at)
 
@@ -113,45 +113,47 @@ class Handover:
             if ranges.contains(safe, span):
                 leaver.arrived_at.append(now)
                 heir.inherited_s += _worth_s(member, span)
-            elif member.holds and heir.live and member.pieces.get(span) == copy.form:
+            elif member.holds and heir.live and member.heard.pieces.get(span) == copy.form:
                 continue
             self._end(leaver, span)
 
     def _end(self, leaver: _Leaver, span: Span) -> None:
         copy, heir, has_items = leaver.transfers.pop(span)
-        heir.inherited = [each for each in heir.inherited if each is not copy]
+        heir.ordered.inherited = [each for each in heir.ordered.inherited if each is not copy]
         self._roster.touched.add(heir.id)
-        if has_items and not ranges.contains(heir.done, span):  # or it would map them
+        if has_items and not ranges.contains(heir.heard.done, span):  # or it would map them
             self._roster.take(heir, [span])
 
     def _due(self, member: Member, leaver: _Leaver, at_risk: Ranges, now: float) -> list[Span]:
         """Its longest pieces, but not those that it is about to merge, for as long as its merges are quick."""
-        if len(member.pieces) != leaver.piece_count:
-            leaver.piece_count, leaver.merged_at = len(member.pieces), now
+        if len(member.heard.pieces) != leaver.piece_count:
+            leaver.piece_count, leaver.merged_at = len(member.heard.pieces), now
         open_items, spans = ranges.subtract(at_risk, ranges.union(leaver.transfers)), []
-        for span in sorted(member.pieces, key=length, reverse=True) if open_items else ():
+        for span in sorted(member.heard.pieces, key=length, reverse=True) if open_items else ():
             if ranges.intersect([span], open_items):
                 open_items, above = ranges.subtract(open_items, [span]), parent(span, self._count)
-                will_merge = above and ranges.contains(member.done, above) and not member.pieces[span].joinable
+                will_merge = (
+                    above and ranges.contains(member.heard.done, above) and not member.heard.pieces[span].joinable
+                )
                 if not will_merge or now >= leaver.merged_at + LAST_RESULTS_S:
                     spans.append(span)
         return spans
 
     def _begin_transfers(self, member: Member, leaver: _Leaver, spans: list[Span]) -> None:
-        heirs = [heir for heir in self._roster.live if heir.state in ("fetching", "ready")]
+        heirs = [heir for heir in self._roster.live if heir.heard.state == "admitted"]
         if not (spans and heirs):
             return
         others = (other for other in self._roster.members.values() if other is not member and other.answers)
-        claimed = ranges.union(*(ranges.union(other.wanted, other.mapping) for other in others))
+        claimed = ranges.union(*(ranges.union(other.ordered.wanted, other.heard.mapping) for other in others))
         for span in reversed(spans):  # a short piece lies beside unstarted items, and the longer ones beside it
             heir = self._heir_of(span, member, leaver, heirs)
             source = Peer(member.id, member.address, via_driver=member.id in heir.cut_from or len(leaver.failures) > 1)
-            copy = Copy(span, source, member.pieces[span], attempt=1 + leaver.failures[heir])
+            copy = Copy(span, source, member.heard.pieces[span], attempt=1 + leaver.failures[heir])
             leaver.transfers[span] = _Transfer(copy, heir, has_items := not ranges.intersect([span], claimed))
             # The node may be killed at any moment, so the most work goes first.
-            heir.inherited = sorted([*heir.inherited, copy], key=lambda each: -length(each.span))
+            heir.ordered.inherited = sorted([*heir.ordered.inherited, copy], key=lambda each: -length(each.span))
             if has_items:
-                heir.wanted = ranges.union(heir.wanted, [span])
+                heir.ordered.wanted = ranges.union(heir.ordered.wanted, [span])
             self._roster.touched.add(heir.id)
 
     def _heir_of(self, span: Span, member: Member, leaver: _Leaver, heirs: list[Member]) -> Member:
@@ -159,14 +161,18 @@ class Handover:
         next_item = span[0] - 1 if above and children(above)[1] == span else span[1]
 
         def rank(heir: Member) -> tuple[int, ...]:
-            forms = (*heir.pieces.values(), *(copy.form for copy in heir.inherited), member.pieces[span])
+            forms = (
+                *heir.heard.pieces.values(),
+                *(copy.form for copy in heir.ordered.inherited),
+                member.heard.pieces[span],
+            )
             is_full = sum(form.nbytes for form in forms) > MEMORY_SHARE * heir.memory
             trouble = (leaver.failures[heir], member.id in heir.cut_from, heir.is_doubted, heir.role == "slow")
-            is_beside = ranges.contains(heir.wanted, (next_item, next_item + 1))
-            return (*trouble, is_full, not is_beside, len(heir.inherited), len(heir.pieces))
+            is_beside = ranges.contains(heir.ordered.wanted, (next_item, next_item + 1))
+            return (*trouble, is_full, not is_beside, len(heir.ordered.inherited), len(heir.heard.pieces))
 
         return min(heirs, key=rank)
 
 
 def _worth_s(member: Member, piece: Span) -> float:
-    return member.worth_s * length(piece) / max(ranges.size(member.done), 1)
+    return member.worth_s * length(piece) / max(ranges.size(member.heard.done), 1)

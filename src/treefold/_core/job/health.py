@@ -65,8 +65,8 @@ class Health:
             self.paused_s += gap_s
             self._excused_until = now + PATIENCE_S
             for member in self._roster.members.values():
-                member.heard_at = min(member.heard_at + gap_s, now)
-                member.in_force = [(orders, min(at + gap_s, now)) for orders, at in member.in_force]
+                member.heard.at = min(member.heard.at + gap_s, now)
+                member.ordered.in_force = [(orders, min(at + gap_s, now)) for orders, at in member.ordered.in_force]
 
     def joined(self, member: Member, now: float) -> None:
         if sum(now - at < PROBATION_S for at in self._losses.get(member.address, ())) >= 2:
@@ -84,20 +84,21 @@ class Health:
     def heard(self, member: Member, status: Status, now: float) -> None:
         roster, record = self._roster, self._records[member.id]
         self.lags_s[member.id] = status.lag_s
-        if status.padding and member.owes_echo:
-            member.owes_echo, record.has_echoed, record.echoed_at = False, True, now
+        if status.padding and member.ordered.owes_echo:
+            member.ordered.owes_echo, record.has_echoed, record.echoed_at = False, True, now
             roster.touched.add(member.id)
         is_back = Cause.SILENT in member.causes and now - member.quiet_since < PATIENCE_S
-        if is_back and not (record.has_echoed or member.owes_echo):
+        if is_back and not (record.has_echoed or member.ordered.owes_echo):
             self._ask_for_echo(member)  # or each new connection would let a node with such a link back in
-        if is_back and not (member.owes_echo and roster.live):
+        if is_back and not (member.ordered.owes_echo and roster.live):
             for other in member.cut_from:  # its silence explains why they could not reach it
                 roster.members[other].cut_from.discard(member.id)
             member.cut_from.clear()
             record.stuck_since = None
             roster.clear(member, Cause.SILENT, now)
             self._look_at = now
-        if (progress := (status.traffic.model_received, status.work.items, status.state)) != record.progress:
+        progress = status.traffic.model_received, status.work.items, status.state, status.has_inputs
+        if progress != record.progress:
             record.progress, record.stuck_since = progress, None
         is_unstoppable = any(task.stopping_s >= STOP_S for task in status.running)
         roster.mark_while(member, Cause.UNSTOPPABLE, is_unstoppable, now)
@@ -122,12 +123,12 @@ class Health:
             self._ask_for_echo(member)
 
     def _can_be_tested(self, member: Member, now: float) -> bool:
-        return member.live and now - member.heard_at < self._lapse_s and now >= self._excused_until
+        return member.live and now - member.heard.at < self._lapse_s and now >= self._excused_until
 
     def _ask_for_echo(self, member: Member) -> None:
         # One node is always spared, in case the bad link is the driver's.
-        if any(other is not member and not other.owes_echo for other in self._roster.live):
-            member.owes_echo = True
+        if any(other is not member and not other.ordered.owes_echo for other in self._roster.live):
+            member.ordered.owes_echo = True
             self._roster.touched.add(member.id)
 
     def dead_end(self, member: Member, what: str, progress_at: float, now: float) -> None:
@@ -153,8 +154,10 @@ class Health:
 
     def holding_up(self, round_id: int) -> list[Member]:
         """Who is likeliest to be the cause of a round that stands still: those that never joined it."""
-        in_round = [member for member in self._roster.members.values() if member.round]
-        absent = [member for member in in_round if not member.status or member.status.joined_round < round_id]
+        in_round = [member for member in self._roster.members.values() if member.ordered.round]
+        absent = [
+            member for member in in_round if not member.heard.status or member.heard.status.joined_round < round_id
+        ]
         return absent if 0 < len(absent) < len(in_round) else in_round[:1]
 
     def _no_data_s(self, member: Member) -> float:
@@ -171,7 +174,7 @@ class Health:
 
     def _may_be_queued(self, member: Member) -> bool:
         """While every node wants items, one that gets none may only be waiting its turn at the driver."""
-        return member.state == "ready" and len(self._roster.live) > 1 and all(m.unstarted for m in self._roster.live)
+        return member.heard.may_map and len(self._roster.live) > 1 and all(m.unstarted for m in self._roster.live)
 
     # Decisions
 
@@ -189,21 +192,21 @@ class Health:
         Nodes take turns, and a missing echo holds up the next, in case the bad link is the driver's.
         """
         live, last, self._tested = self._roster.live, self._tested, None
-        if last and last.owes_echo and not last.live:
+        if last and last.ordered.owes_echo and not last.live:
             self._test_at = now + NO_DATA_S
-        elif last and last.owes_echo:
+        elif last and last.ordered.owes_echo:
             self._tested = last
         else:
             self._test_at, self._tests = now + NO_DATA_S / len(live), self._tests + 1
             member = live[self._tests % len(live)]
-            if member.state == "ready" and member.role != "slow" and member.work.partial_bytes > len(PADDING):
+            if member.heard.may_map and member.role != "slow" and member.heard.work.partial_bytes > len(PADDING):
                 self._ask_for_echo(member)
                 self._tested = member
 
     def _find_the_silent(self, now: float) -> None:
         """A look costs time for every node, so the next is put off until one of them could be overdue."""
         due_at = {
-            member: member.quiet_since + (ABSENCE_S if member.state == "waiting" else self._lapse_s)
+            member: member.quiet_since + (ABSENCE_S if member.heard.state == "waiting" else self._lapse_s)
             for member in self._roster.members.values()
             if member.answers
         }
@@ -213,11 +216,11 @@ class Health:
             if now - member.quiet_since <= self._excused_s(member):
                 continue
             # A lapse that most nodes share is the driver's, or its link's.
-            if member.status and 2 * len(quiet) <= len(self._roster.live) + (not member.live):
+            if member.heard.status and 2 * len(quiet) <= len(self._roster.live) + (not member.live):
                 self._note_lapse(member)
             if now - member.quiet_since > member.patience_s:
                 member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
-                detail = " when it was sent large packets, though small ones had passed" * member.owes_echo
+                detail = " when it was sent large packets, though small ones had passed" * member.ordered.owes_echo
                 self._lose(member, Cause.SILENT, now, detail)
 
     def _note_lapse(self, member: Member) -> None:
@@ -242,9 +245,9 @@ class Health:
 
     def _watch(self, member: Member, is_reducing: bool, now: float) -> None:
         roster, record = self._roster, self._records[member.id]
-        is_transferring = member.state != "ready" or is_reducing
+        is_transferring = not member.heard.has_inputs or is_reducing
         is_challenged = now - record.challenged_at < (PROBATION_S if is_transferring else FLAP_S)
-        if is_challenged and member.live and not member.owes_echo and now - record.echoed_at > ECHO_S:
+        if is_challenged and member.live and not member.ordered.owes_echo and now - record.echoed_at > ECHO_S:
             self._ask_for_echo(member)
         member.is_flapping = member.is_flapping and now - record.lapses[-1] < FLAP_S
         if not (member.is_flapping and is_transferring):

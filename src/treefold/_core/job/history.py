@@ -45,9 +45,9 @@ class History:
 
     def note(self, member: Member) -> None:
         """What one of the stages knows of a node."""
-        self.longest_item_s = max(self.longest_item_s, member.work.longest_item_s)
-        self.longest_task_s = max(self.longest_task_s, member.work.longest_task_s)
-        if member.state == "ready" or member.work.items:
+        self.longest_item_s = max(self.longest_item_s, member.heard.work.longest_item_s)
+        self.longest_task_s = max(self.longest_task_s, member.heard.work.longest_task_s)
+        if member.heard.has_inputs or member.heard.work.items:
             self.supplied.add(member.id)
 
     def is_behind(self, node: NodeId) -> bool:
@@ -55,10 +55,12 @@ class History:
 
     def note_end(self, member: Member, own_failure: str, now: float) -> None:
         """Each stage would wait for a node that hangs, so it gets its chances after longer and longer pauses."""
-        if member.work.returned:
+        if member.heard.work.returned:
             del self.hung_stages[member.id]
             self.set_aside.pop(member.id, None)
-        elif own_failure and member.status and not member.status.failed_at:  # only the driver knows of a stall
+        elif (
+            own_failure and member.heard.status and not member.heard.status.failed_at
+        ):  # only the driver knows of a stall
             self.hung_stages[member.id] += 1
             if (again := self.hung_stages[member.id] - WAVES) >= 0 and not self.why_set_aside(member.id, now):
                 self.set_aside[member.id] = now + FIRST_PAUSE_S * 2 ** min(again, MOST_DOUBLINGS), own_failure

@@ -32,23 +32,23 @@ class LikelyPeers:
         if now < self._next_look_at:
             return None
         self._next_look_at = now + LOOK_S_PER_NODE * len(live)
-        dense_bytes = max(member.work.dense_bytes for member in live)
+        dense_bytes = max(member.heard.work.dense_bytes for member in live)
         if dense_bytes <= LEAST_TRANSFER_S * link_rate or not all(map(_is_ending, live)):
             return None
         self._next_look_at = float("inf")
         parts = self._likely_round(live, dense_bytes)
         for member in live:
             if part := parts.get(member.id):
-                member.likely_peers = [peer for peer in _connections(part) if peer.id not in member.cut_from]
+                member.ordered.likely_peers = [peer for peer in _connections(part) if peer.id not in member.cut_from]
                 self._roster.touched.add(member.id)
         return DialAhead(_connections(parts[DRIVER])) if parts else None
 
     def _likely_round(self, live: list[Member], dense_bytes: int) -> dict[NodeId, Round]:
         held: dict[Span, tuple[Member, Form]] = {}
         for member in live:
-            usual = Form(member.work.partial_bytes or dense_bytes, dense_bytes=dense_bytes, sparse=True)
+            usual = Form(member.heard.work.partial_bytes or dense_bytes, dense_bytes=dense_bytes, sparse=True)
             held |= {span: (member, usual) for items in member.unfinished for span in spans_of(items, self._count)}
-            held |= {span: (member, form) for span, form in member.pieces.items() if form.signature}
+            held |= {span: (member, form) for span, form in member.heard.pieces.items() if form.signature}
         if not (tiling := tile(held, self._count)):
             return {}
         chunk_bytes = stripe_bytes(dense_bytes)
@@ -64,7 +64,7 @@ class LikelyPeers:
 
 
 def _is_ending(member: Member) -> bool:
-    item_s = member.status.item_s if member.status else 0.0
+    item_s = member.heard.status.item_s if member.heard.status else 0.0
     return not member.unstarted or 0 < ranges.size(member.unstarted) * item_s <= AHEAD_S * member.cores
 
 

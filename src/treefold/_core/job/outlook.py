@@ -25,7 +25,7 @@ class Outlook:
         usual_unit_s = self.usual_unit_s(members)
         loads = [self._load(member, usual_unit_s, now) for member in members]
         # Relays finish together, whatever their depths in the trees make of their first chunks.
-        relays = [load for m, load in zip(members, loads, strict=True) if m.role == "relay" and m.state != "ready"]
+        relays = [load for m, load in zip(members, loads, strict=True) if m.role == "relay" and not m.heard.may_map]
         free_in_s = median(load.free_in_s for load in relays) if relays else 0.0
         for load in relays:
             load.free_in_s = free_in_s
@@ -33,7 +33,7 @@ class Outlook:
         queued = [
             load
             for m, load in zip(members, loads, strict=True)
-            if load.doubt_s and m.state == "ready" and not m.running
+            if load.doubt_s and m.heard.may_map and not m.heard.running
         ]
         wait_s = max((load.free_in_s for load in queued), default=0.0)
         for load in queued:
@@ -46,10 +46,12 @@ class Outlook:
             return 1.0
         if known := [member.pace.unit_s for member in members if member.pace.mapped_s]:
             return median(known)
-        return max([1e-3, *(member.status.item_s for member in members if member.status)]) / self._costs.mean
+        return (
+            max([1e-3, *(member.heard.status.item_s for member in members if member.heard.status)]) / self._costs.mean
+        )
 
     def _load(self, member: Member, usual_unit_s: float, now: float) -> Load:
-        status, costs = member.status, self._costs
+        status, costs = member.heard.status, self._costs
         unit_s = max(member.pace.unit_s or usual_unit_s, LEAST_UNIT_S)
         if costs.is_known and abs(unit_s - usual_unit_s) < ALIKE * usual_unit_s:
             unit_s = usual_unit_s
@@ -61,17 +63,21 @@ class Outlook:
             unit_s = 1.0
         load = Load(member.id, member.cores, unit_s, member.unstarted, reliefs=member.reliefs, rack=member.rack)
         load.items, load.cost = ranges.size(member.unstarted), costs.total(member.unstarted)
-        load.unsent = ranges.subtract(member.wanted, member.offered) if member.offered else member.wanted
+        load.unsent = (
+            ranges.subtract(member.ordered.wanted, member.ordered.offered)
+            if member.ordered.offered
+            else member.ordered.wanted
+        )
         load.pieces = count_pieces(load.unsent, costs.count)
         if load.slots < member.slots:  # when its turns come depends on other jobs' tasks
             load.doubt_s = unit_s * self._costs.mean / min(load.slots, 1)
-        load.can_take = member.state == "ready" and now >= member.steals_from and not member.is_doubted
+        load.can_take = member.heard.may_map and now >= member.steals_from and not member.is_doubted
         # Until it has finished a task, there is no telling when a node whose workers are all busy will be free.
-        load.can_take &= member.has_free_slot or member.longest_task_s > 0
-        if status is None or status.state != "ready":
+        load.can_take &= member.has_free_slot or member.heard.longest_task_s > 0
+        if status is None or not status.may_map:
             load.free_in_s = self._fetching_s(status, now - member.joined_at)
         elif status.running:
-            self._note_running(load, status.running, min(now - member.heard_at, self._beat_s))
+            self._note_running(load, status.running, min(now - member.heard.at, self._beat_s))
         else:
             load.free_in_s = max(status.quiet_s - self._beat_s, 0.0)  # a worker takes a moment to start
         return load
@@ -98,6 +104,8 @@ class Outlook:
 
 def piece_s(members: list[Member], link_rate: float) -> float:
     """What it takes to send one more piece. It will be a short one, and a short span's Windows cover less."""
-    shortest = [member.pieces[min(member.pieces, key=length)].nbytes for member in members if member.pieces]
-    nbytes = median(shortest) if shortest else max(member.work.partial_bytes for member in members)
+    shortest = [
+        member.heard.pieces[min(member.heard.pieces, key=length)].nbytes for member in members if member.heard.pieces
+    ]
+    nbytes = median(shortest) if shortest else max(member.heard.work.partial_bytes for member in members)
     return PIECE_S + nbytes / link_rate

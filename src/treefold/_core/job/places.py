@@ -23,8 +23,8 @@ def place_nodes(roster: Roster, user: str) -> None:
     for at, member in enumerate(sorted(usable, key=attrgetter("order_key"))):
         # Work that fails on all its share has to be tried on the others before it can be blamed.
         place = 0.0 if needs_all else (at - first) % len(usable) / len(usable)
-        has_moved = not member.live and abs(place - member.place) > NEWS_SHARE * member.place
-        has_grown = member.live and abs(nodes - member.nodes) > NEWS_SHARE * nodes
-        if has_moved or has_grown or not member.serial:
-            member.place, member.nodes = place, nodes
+        has_moved = not member.live and abs(place - member.ordered.place) > NEWS_SHARE * member.ordered.place
+        has_grown = member.live and abs(nodes - member.ordered.nodes) > NEWS_SHARE * nodes
+        if has_moved or has_grown or not member.ordered.serial:
+            member.ordered.place, member.ordered.nodes = place, nodes
             roster.touched.add(member.id)

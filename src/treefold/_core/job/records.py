@@ -53,7 +53,7 @@ class Attempt:
     @property
     def is_confirmed(self) -> bool:
         """`fn` has returned on its node since."""
-        return self.member.work.last_mapped > self.failure.serial
+        return self.member.heard.work.last_mapped > self.failure.serial
 
     @property
     def summary(self) -> str:
@@ -92,9 +92,9 @@ class WorkRecord:
 
     def tries_on_its_like(self, member: Member) -> int:
         """Each stall doubles the next wait, so one on a node that has mapped nothing counts for all such nodes."""
-        if member.work.returned:
+        if member.heard.work.returned:
             return self.tries_on(member)
-        return sum(a.member is member or bool(a.stalled_s and not a.member.work.returned) for a in self.attempts)
+        return sum(a.member is member or bool(a.stalled_s and not a.member.heard.work.returned) for a in self.attempts)
 
 
 @dataclass
@@ -130,7 +130,7 @@ class NodeRecord:
         self.failed_trials *= bool(self.recent)
         self.streak = _waves(attempt for attempt in self.recent if attempt.is_first or attempt.is_sound)
         # One that came late may be given only retries, and must not have to fail them all before it is doubted.
-        has_had_its_turn = not member.work.returned and (member.is_idle or _waves(self.recent) >= WAVES)
+        has_had_its_turn = not member.heard.work.returned and (member.is_idle or _waves(self.recent) >= WAVES)
         member.is_failing = self.is_held or (bool(self.recent) and has_had_its_turn)
 
     @property
@@ -139,14 +139,14 @@ class NodeRecord:
         return self.streak >= WAVES or any(attempt.stalled_s for attempt in self.recent)
 
     def proof_of_sickness(self, member: Member) -> Attempt | None:
-        is_beyond_doubt = member.is_failing and (self.streak >= WAVES or not member.work.returned)
+        is_beyond_doubt = member.is_failing and (self.streak >= WAVES or not member.heard.work.returned)
         if is_beyond_doubt and (proof := next((attempt for attempt in self.recent if attempt.is_sound), None)):
             return proof
         return self.against[0] if self.fails_often(member, SICK_SHARE) else None
 
     def fails_often(self, member: Member, share: float) -> bool:
         """At sound work: in several spells, and in that share of its attempts."""
-        is_frequent = len(self.against) >= share * (len(self.against) + member.work.returned)
+        is_frequent = len(self.against) >= share * (len(self.against) + member.heard.work.returned)
         return is_frequent and len({each.spell for each in self.against}) >= WAVES
 
     def trial(self, member: Member, now: float) -> Span | None:
@@ -159,7 +159,7 @@ class NodeRecord:
         return self.trial_item
 
     def is_on_trial(self, member: Member) -> bool:
-        return self.trial_item is not None and ranges.contains(member.mapping, self.trial_item)
+        return self.trial_item is not None and ranges.contains(member.heard.mapping, self.trial_item)
 
 
 def _waves(attempts: Iterable[Attempt]) -> int:

@@ -117,22 +117,22 @@ class Reduction:
 
     def _hand_out(self, parts: dict[NodeId, Round]) -> None:
         for member in self._members.values():
-            if member.round or member.id in parts:
-                member.round = parts.get(member.id)
+            if member.ordered.round or member.id in parts:
+                member.ordered.round = parts.get(member.id)
                 self._roster.touched.add(member.id)
 
     def _pass_over_the_stuck(self, live: list[Member], now: float) -> bool:
         """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
-        overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * max(member.longest_task_s for member in live))
+        overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * max(member.heard.longest_task_s for member in live))
         stuck = {
             member.id
             for member in live
-            if member.longest_running_s >= overdue_s
-            and member.round
+            if member.heard.longest_running_s >= overdue_s
+            and member.ordered.round
             and self._roster.is_up_to_date(member)
-            and not member.pieces.keys() >= set(member.round.merges)
+            and not member.heard.pieces.keys() >= set(member.ordered.round.merges)
         }
-        others = {member.id for member in live if member.live and member.state == "ready"} - stuck
+        others = {member.id for member in live if member.live and member.heard.may_map} - stuck
         if stuck and not others:  # a sick node may have recovered, and to find out costs only a failed merge
             self._roster.recall([m for m in self._roster.set_aside() if m.cause is Cause.SICK and not m.recalls], now)
         if not (stuck and others):
@@ -154,9 +154,9 @@ class Reduction:
         self.is_tiled = True
         self.sending_ahead.stop()
         needed = set() if self.current else set(self.holders.values())
-        intact = all(member.holds for member in self._members.values() if member.round or member.id in needed) and all(
-            span in self._members[node].pieces for span, node in self.holders.items()
-        )
+        intact = all(
+            member.holds for member in self._members.values() if member.ordered.round or member.id in needed
+        ) and all(span in self._members[node].heard.pieces for span, node in self.holders.items())
         if broken and intact:
             self.fruitless_rounds += 1
             self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
@@ -169,14 +169,14 @@ class Reduction:
     def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> CollectRoot:
         self.holders, self._round_broken_at, self._moved_at = holders, None, now
         self.reducing_since = now if self.reducing_since is None else self.reducing_since
-        pieces = {span: self._members[node].pieces[span] for span, node in holders.items()}
+        pieces = {span: self._members[node].heard.pieces[span] for span, node in holders.items()}
         present = {span: form for span, form in pieces.items() if not form.is_absent}
         pieces = present if present and not why_whole(present.values()) else pieces
         joined = join_pieces(pieces, self._count) if why_whole(pieces.values()) else None
         forms = [joined] if joined else list(pieces.values())
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
         made_of = {
-            (span, node, _since(self._members[node])): self._members[node].pieces[span]
+            (span, node, _since(self._members[node])): self._members[node].heard.pieces[span]
             for span, node in holders.items()
         }
         chunk_bytes, period, kept = 0, 1, self._still_right(made_of)
@@ -192,7 +192,7 @@ class Reduction:
             return Peer(source, self._members[source].address, cut)
 
         able = (
-            member.id for member in self._roster.live if member.state == "ready" and member.id not in self._passed_over
+            member.id for member in self._roster.live if member.heard.may_map and member.id not in self._passed_over
         )
         stand_in = next(able, None) if self.why_whole else None
         new_part = functools.partial(Round, self.rounds + 1, chunk_bytes, period, kept, self._flow_patience_s)
@@ -241,4 +241,4 @@ def _root_layout(made_of: dict[_Making, Form]) -> tuple[set[bytes], int]:
 
 
 def _since(member: Member) -> float:
-    return member.status.since if member.status else 0.0
+    return member.heard.status.since if member.heard.status else 0.0

@@ -3,7 +3,7 @@
 from operator import attrgetter
 
 from ..messages import DRIVER, Admit, NodeId, Peer, Status
-from .fanout import choose_sources
+from .fanout import Node, choose_sources
 from .link_watch import LinkWatch
 from .member import Member
 from .roster import Roster
@@ -14,7 +14,7 @@ class Relays:
         self._members, self._touched = roster.members, roster.touched
         self._watch = LinkWatch(admit.chunk_bytes)
         self.outdated = False
-        self._ready: set[NodeId] = set()
+        self._supplied: set[NodeId] = set()
 
     @property
     def link_rate(self) -> float:
@@ -22,8 +22,8 @@ class Relays:
         return self._watch.link_rate
 
     def observe(self, member: Member, status: Status) -> None:
-        first, second = member.sources or (None, None)
-        if first and second and status.state == "fetching":
+        first, second = member.ordered.sources or (None, None)
+        if first and second and status.state == "admitted" and not status.has_inputs:
             self._watch.observe(member.id, status, (first.id, second.id))
 
     def plan(self, live: list[Member], *, changed: bool) -> None:
@@ -32,38 +32,38 @@ class Relays:
             for member in self._members.values():
                 if not member.live:
                     self._watch.forget(member.id)
-        if any(member.state != "ready" for member in live):
-            before, self._ready = self._ready, {member.id for member in live if member.state == "ready"}
-            # The first to be ready relieves the driver of late nodes, and one that has forgotten the job cannot.
-            self.outdated |= not before <= self._ready or bool(self._ready and not before)
+        if any(not member.heard.has_inputs for member in live):
+            before, self._supplied = self._supplied, {member.id for member in live if member.heard.has_inputs}
+            # The first to have them relieves the driver of late nodes, and one that has forgotten the job cannot.
+            self.outdated |= not before <= self._supplied or bool(self._supplied and not before)
             self._find_slow_links(live)
             if self.outdated:
                 self._route(live)
         else:
-            self._ready = set()
+            self._supplied = set()
         self.outdated = False
 
     def _find_slow_links(self, live: list[Member]) -> None:
         for node in sorted(self._watch.culprits(lambda node: self._members[node].rack)):
             member = self._members[node]
-            if member.status and 0 < member.status.cores < member.slots:  # other jobs use its link too
+            if member.heard.status and 0 < member.heard.status.cores < member.slots:  # other jobs use its link too
                 continue
             if member.role != "slow" and sum(other.role == "slow" for other in live) < max(len(live) // 4, 1):
                 member.role, member.crawl_rate, self.outdated = "slow", self._watch.crawl_rate(node), True
 
     def _route(self, live: list[Member]) -> None:
-        if not self._ready and all(member.role != "relay" for member in live):
+        if not self._supplied and all(member.role != "relay" for member in live):
             for member in (member for member in live if member.role == "late"):  # nobody is ahead of it
                 member.role = "relay"
-        in_order = sorted(live, key=attrgetter("order_key"))
+        in_order = [Node(m.id, m.rack, m.role, m.heard.has_inputs) for m in sorted(live, key=attrgetter("order_key"))]
         chosen = choose_sources(in_order, lambda node, source: source in self._members[node].cut_from)
         for member in live:
-            # The driver feeds only the relays. A late node with no earlier source waits until one of them is ready.
-            must_wait = member.role == "late" and not (self._ready or member.cut_from)
+            # The driver feeds only the relays. A late node with no earlier source waits until one of them has all.
+            must_wait = member.role == "late" and not (self._supplied or member.cut_from)
             first, second = (None if must_wait and each == DRIVER else self._peer(each) for each in chosen[member.id])
             sources = (first, second)
-            if member.state != "ready" and sources != member.sources:
-                member.sources = sources
+            if not member.heard.has_inputs and sources != member.ordered.sources:
+                member.ordered.sources = sources
                 self._touched.add(member.id)
 
     def _peer(self, node: NodeId) -> Peer:

@@ -45,7 +45,7 @@ class Roster:
 
     def done(self) -> Ranges:
         """The items that are mapped, and count."""
-        return ranges.union(*(member.done for member in self.holding))
+        return ranges.union(*(member.heard.done for member in self.holding))
 
     def add(self, member: Member) -> None:
         self.members[member.id] = member
@@ -60,12 +60,12 @@ class Roster:
         if member.role == "relay":  # it falls behind, so as a relay it would hold up nodes that are ahead
             member.role = "late"
         if cause is Cause.WAITING:  # others take its place in the trees
-            member.sources = None
+            member.ordered.sources = None
             self.touched.add(member.id)
         if cause is Cause.LEAVING:
             self._leaving.append(member)
         elif TERMS[cause].answers:
-            self.take(member, member.wanted)
+            self.take(member, member.ordered.wanted)
         self.changed, self._live = True, None
         member.note_activity(now)
 
@@ -84,7 +84,7 @@ class Roster:
 
     def is_up_to_date(self, member: Member) -> bool:
         """Whether its last status reflects all that the driver wants of it."""
-        return member.acknowledged == member.serial and member.id not in self.touched
+        return member.heard.acknowledged == member.ordered.serial and member.id not in self.touched
 
     def can_spare(self, member: Member) -> bool:
         return any(other is not member and not other.is_doubted for other in self.live)
@@ -95,12 +95,12 @@ class Roster:
         Nodes that are cut off together go a moment apart, so a lead of one lapse says nothing.
         """
         steadier = (other for other in self.live if not other.is_doubted and other.lapses + 1 < member.lapses)
-        return member.awaits_items and not any(steadier)
+        return member.heard.awaits_items and not any(steadier)
 
     def redo_s(self, member: Member) -> float:
         """How long the others would take to do its work again. A repair is worth it only against a longer wait."""
         slots = sum(other.slots for other in self.live if other is not member)
-        return max(member.worth_s / max(slots, 1), member.work.longest_item_s)
+        return max(member.worth_s / max(slots, 1), member.heard.work.longest_item_s)
 
     def set_aside(self) -> list[Member]:
         """Those that a recall would put to work, at once or when they have the memory."""

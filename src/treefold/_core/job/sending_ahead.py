@@ -61,8 +61,8 @@ class SendingAhead:
 
     def holders(self, live: list[Member]) -> dict[Span, Member]:
         """For each piece, the node whose copy is best used."""
-        held = {span: member for member in sorted(live, key=lambda m: m.role != "slow") for span in member.pieces}
-        return held | {span: to for span, to in self._sent_to.items() if to.live and span in to.pieces}
+        held = {span: member for member in sorted(live, key=lambda m: m.role != "slow") for span in member.heard.pieces}
+        return held | {span: to for span, to in self._sent_to.items() if to.live and span in to.heard.pieces}
 
     def stop(self) -> None:
         for transfer in self._transfers:
@@ -74,21 +74,24 @@ class SendingAhead:
         if now < self._next_look_at or len(live) == 1:
             return
         self._next_look_at = now + LOOK_S_PER_NODE * len(live)
-        dense_bytes = max(member.work.dense_bytes for member in live)
-        if dense_bytes > LEAST_TRANSFER_S * link_rate and any(member.pieces for member in live):
+        dense_bytes = max(member.heard.work.dense_bytes for member in live)
+        if dense_bytes > LEAST_TRANSFER_S * link_rate and any(member.heard.pieces for member in live):
             self._begin_transfers(live, dense_bytes)
 
     def _goes_on(self, transfer: _Transfer) -> bool:
         span, source, target, broken_serial = transfer
-        if span in target.pieces:
+        if span in target.heard.pieces:
             self._gone[target].discard(span)
             self._sent_to[span] = target
-        elif target.broken_serial > broken_serial or not (source.live and target.live) or self._is_lost(transfer):
+        elif target.heard.broken_serial > broken_serial or not (source.live and target.live) or self._is_lost(transfer):
             self._failed.add((source, target))
             self._gone[source].discard(span)
         else:
-            if span in source.pieces and not target.copy:
-                source.add, target.copy = None, Copy(span, Peer(source.id, source.address), source.pieces[span])
+            if span in source.heard.pieces and not target.ordered.copy:
+                source.ordered.add, target.ordered.copy = (
+                    None,
+                    Copy(span, Peer(source.id, source.address), source.heard.pieces[span]),
+                )
                 self._note_change(transfer)
             return True
         self._end(transfer)
@@ -96,10 +99,10 @@ class SendingAhead:
 
     def _is_lost(self, transfer: _Transfer) -> bool:
         start, stop = transfer.span
-        return not tile((span for span in transfer.source.pieces if span[1] <= stop), stop, start)
+        return not tile((span for span in transfer.source.heard.pieces if span[1] <= stop), stop, start)
 
     def _end(self, transfer: _Transfer) -> None:
-        transfer.source.add = transfer.target.copy = None
+        transfer.source.ordered.add = transfer.target.ordered.copy = None
         self._note_change(transfer)
 
     def _note_change(self, transfer: _Transfer) -> None:
@@ -110,13 +113,13 @@ class SendingAhead:
     def _parts_of(self, member: Member, dense_bytes: int) -> list[_Subtree]:
         """They are worked out only when they may have changed, since a look at all nodes has to be cheap."""
         known = self._known.get(member)
-        if known and known.pieces is member.pieces and known.wanted is member.wanted:
+        if known and known.pieces is member.heard.pieces and known.wanted is member.ordered.wanted:
             return known.parts
-        pieces = ((span, form) for span, form in member.pieces.items() if span not in self._gone[member])
+        pieces = ((span, form) for span, form in member.heard.pieces.items() if span not in self._gone[member])
         parts = [_Subtree(span, member, weight(form), form.signature) for span, form in pieces]
         coming = [transfer.span for transfer in self._transfers if transfer.target is member]
         unfinished = (span for items in member.unfinished for span in spans_of(items, self._count))
-        usual_weight = min(member.work.partial_bytes / dense_bytes, 1.0)
+        usual_weight = min(member.heard.work.partial_bytes / dense_bytes, 1.0)
         parts += (_Subtree(span, member, usual_weight, b"") for span in (*unfinished, *coming))
         stack: list[_Subtree] = []
         for part in sorted(parts, key=lambda part: (part.span[0], -part.span[1])):
@@ -127,8 +130,8 @@ class SendingAhead:
                 signature = part.signature if part.signature == left.signature else b""
                 part = _Subtree((left.span[0], part.span[1]), member, min(left.weight + part.weight, 1.0), signature)
             stack.append(part)
-        if member.work.partial_bytes:
-            self._known[member] = _Known(member.pieces, member.wanted, stack)
+        if member.heard.work.partial_bytes:
+            self._known[member] = _Known(member.heard.pieces, member.ordered.wanted, stack)
         return stack
 
     def _load(self, own: list[_Subtree], parts: dict[Span, _Subtree]) -> float:
@@ -170,17 +173,17 @@ class SendingAhead:
 
     def _may_send(self, source: Member, target: Member, dense_bytes: int) -> bool:
         def is_able(member: Member) -> bool:
-            held_bytes = sum(form.nbytes for form in member.pieces.values())
+            held_bytes = sum(form.nbytes for form in member.heard.pieces.values())
             has_room = held_bytes + dense_bytes <= MEMORY_SHARE * member.memory
-            return has_room and member.state == "ready" and member.role != "slow" and not member.is_doubted
+            return has_room and member.heard.may_map and member.role != "slow" and not member.is_doubted
 
         is_cut = target.id in source.cut_from or (source, target) in self._failed
         return is_able(source) and is_able(target) and not is_cut
 
     def _begin(self, span: Span, source: Member, target: Member) -> None:
-        self._transfers.append(transfer := _Transfer(span, source, target, target.broken_serial))
-        self._gone[source] |= {span, *(each for each in source.pieces if ranges.contains([span], each))}
-        source.add = None if span in source.pieces else span
+        self._transfers.append(transfer := _Transfer(span, source, target, target.heard.broken_serial))
+        self._gone[source] |= {span, *(each for each in source.heard.pieces if ranges.contains([span], each))}
+        source.ordered.add = None if span in source.heard.pieces else span
         self._note_change(transfer)
         if not self._goes_on(transfer):
             self._transfers.pop()

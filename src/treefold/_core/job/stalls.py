@@ -40,11 +40,13 @@ class Stalls:
         if now < self._look_at:
             return []
         self._look_at, roster = now + LOOK_S, self._roster
-        long = [(member, task) for member in roster.holding for task in member.running if task.item_s >= IDLE_STALL_S]
+        long = [
+            (member, task) for member in roster.holding for task in member.heard.running if task.item_s >= IDLE_STALL_S
+        ]
         slow_nodes = [member for member in roster.live if _own_work_s(member) >= IDLE_STALL_S]
         if not (long or slow_nodes):
             return []
-        works: list[History | Work] = [self._history, *(member.work for member in roster.members.values())]
+        works: list[History | Work] = [self._history, *(member.heard.work for member in roster.members.values())]
         longest_item_s = max(work.longest_item_s for work in works)
         longest_task_s = max(work.longest_task_s for work in works)
         for member in slow_nodes:
@@ -87,7 +89,7 @@ class Stalls:
 
 
 def _own_work_s(member: Member) -> float:
-    return member.status.own_work_s if member.status else 0.0
+    return member.heard.status.own_work_s if member.heard.status else 0.0
 
 
 def _can_take_over(member: Member) -> bool:

@@ -115,11 +115,11 @@ class Dispatch:
     def prepare_workers(self, jobs: list[NodeJob], now: float) -> None:
         """While large inputs arrive, free cores start the workers that the job will need."""
         for job in jobs:
-            if job.state == "fetching" and not job.has_prepared_workers and job.folding.backlog.unstarted:
+            if job.admitted and not (job.may_map or job.has_prepared_workers) and job.folding.backlog.unstarted:
                 job.has_prepared_workers = True
                 if sum(job.admit.buffer_sizes) < LONG_BROADCAST_BYTES:
                     continue
-                cores = self._free_cores() // sum(other.state == "fetching" for other in jobs)
+                cores = self._free_cores() // sum(other.admitted and not other.may_map for other in jobs)
                 count = min(cores // job.cores, job.folding.slots, ranges.size(job.folding.backlog.unstarted))
                 count -= len(self._workers.idle_for(job)) + len(self._workers.working_for(job))
                 for _ in range(min(count, self._budget.free_bytes() // IMPORTS_BYTES)):
@@ -130,7 +130,7 @@ class Dispatch:
         """A worker that waits for a silent driver's answer gives up its core and memory, if another job wants them."""
         for job in jobs:
             job.awaits_driver = job.awaits_driver and job in silent
-        wanting = (job for job in jobs if job.is_queued or (job.state == "ready" and job.folding.backlog.queue))
+        wanting = (job for job in jobs if job.is_queued or (job.may_map and job.folding.backlog.queue))
         for worker in self._workers.busy.values() if silent and any(job not in silent for job in wanting) else ():
             if worker.is_asking and worker.job and worker.job in silent:
                 worker.job.awaits_driver = True

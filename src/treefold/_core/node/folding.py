@@ -282,9 +282,9 @@ class Folding:
             return replace(task, threads=self.sizing.add_threads(sum(each.form.nbytes for each in step.operands)))
         return replace(task, output_bytes=self.sizing.output_bytes(step.span)) if step.kind == "map" else task
 
-    def stream_items(self, has_inputs: bool, room: Callable[[], int]) -> None:
+    def stream_items(self, may_map: bool, room: Callable[[], int]) -> None:
         mapping = (step.span for step in self.running.values() if step.kind == "map")
-        self.pages.stream(self.backlog.queue, mapping, has_inputs, room)
+        self.pages.stream(self.backlog.queue, mapping, may_map, room)
 
     def most_pooled_bytes(self) -> float:
         """Memory is kept for reuse only as far as results in flight could fill it, and within the job's peak."""

@@ -1,11 +1,10 @@
 """One job as one node knows it."""
 
 from dataclasses import dataclass, field
-from typing import Literal
 
 from .. import ranges
 from ..blocks import DIGEST_BYTES, BlockKey
-from ..messages import Admit, Broken, DriverId, Failure, JobId, Names, Orders, Running, Status, Traffic
+from ..messages import Admit, Broken, DriverId, Failure, JobId, Names, Orders, Running, State, Status, Traffic
 from ..timings import STOP_S
 from ..tree import Span, length
 from .backlog import MOST_UNACKNOWLEDGED
@@ -15,7 +14,6 @@ from .ledger import buffer_bytes, least_bytes
 from .needs import Need
 
 LAST_PLACE = 0.999
-State = Literal["asked", "waiting", "fetching", "ready", "failed", "ended"]
 
 
 @dataclass(eq=False)
@@ -31,6 +29,8 @@ class NodeJob:
     asked_at: float
     progress_at: float
     state: State = "asked"
+    has_inputs: bool = False
+    """It is admitted, and every block is here."""
     need: Need = field(default_factory=Need)
     keys: list[BlockKey] = field(default_factory=list)
     pinned: int = 0
@@ -91,7 +91,16 @@ class NodeJob:
 
     @property
     def admitted(self) -> bool:
-        return self.state in ("fetching", "ready")
+        return self.state == "admitted"
+
+    @property
+    def is_fetching(self) -> bool:
+        return self.admitted and not self.has_inputs
+
+    @property
+    def may_map(self) -> bool:
+        """Whether workers can begin its tasks. They would read a block that has yet to come as zeros."""
+        return self.has_inputs
 
     @property
     def is_queued(self) -> bool:
@@ -123,7 +132,7 @@ class NodeJob:
     @property
     def wanted_cores(self) -> int:
         items = ranges.size(self.folding.backlog.unstarted) + len(self.folding.running)
-        return self.cores * max(items, self.admit.count // self.nodes if self.state == "fetching" else 0)
+        return self.cores * max(items, self.admit.count // self.nodes if self.is_fetching else 0)
 
     @property
     def unnamed_bytes(self) -> int:
@@ -132,11 +141,11 @@ class NodeJob:
     @property
     def promised_bytes(self) -> int:
         """What is kept for the blocks whose names have yet to come."""
-        return self.unnamed_bytes if self.state == "fetching" and not self.has_lost_its_promise else 0
+        return self.unnamed_bytes if self.is_fetching and not self.has_lost_its_promise else 0
 
     @property
     def buffer_bytes(self) -> int:
-        return buffer_bytes(self.admit) if self.state == "fetching" or self.is_relaying else 0
+        return buffer_bytes(self.admit) if self.is_fetching or self.is_relaying else 0
 
     @property
     def working_bytes(self) -> int:
@@ -148,7 +157,7 @@ class NodeJob:
     def is_of_use_here(self) -> bool:
         """Not if it has nothing to run, nor while it keeps failing and only tries again now and then."""
         folding, plan = self.folding, self.folding.backlog.retry_plan
-        if self.state != "ready" or folding.round or folding.is_copying():
+        if not self.may_map or folding.round or folding.is_copying():
             return True
         is_failing = plan.only_retried or (plan.acknowledged and not folding.work.returned)
         spans = (*(step.span for step in folding.running.values()), *folding.backlog.queue)
@@ -217,6 +226,8 @@ class NodeJob:
         folding = self.folding
         return (
             self.outward_state,
+            self.may_map,
+            self.has_inputs,
             len(folding.pieces),
             bool(folding.backlog.unstarted),
             self.broken[-1:],
@@ -224,7 +235,7 @@ class NodeJob:
             folding.backlog.is_closed,
             self.padding,
             self.outward_state == "waiting" and self.orders and self.orders.serial,
-            self.state == "ready" and not folding.running,
+            self.may_map and not folding.running,
         )
 
     def status(self, running: list[Running], most_jobs: int, cores: float, spilling_s: float, now: float) -> Status:
@@ -241,15 +252,15 @@ class NodeJob:
             serial=self.orders.serial if self.orders else 0,
             clock=now,
             state=self.outward_state,
+            may_map=self.may_map,
+            has_inputs=self.has_inputs,
             pieces=[(span, piece.form) for span, piece in folding.pieces.items()],
             unstarted=backlog.unstarted,
             mapping=ranges.subtract(mapping, ranges.union(task.span for task in running if task.stopping_s >= STOP_S)),
             done=folding.done() if self.admitted else [],
             running=running,
             item_s=max(folding.sizing.item_s, so_far_s),
-            quiet_s=now - self.progress_at
-            if self.state == "ready" and (running or backlog.unstarted or backlog.queue)
-            else 0.0,
+            quiet_s=now - self.progress_at if self.may_map and (running or backlog.unstarted or backlog.queue) else 0.0,
             failed=backlog.failed[:MOST_UNACKNOWLEDGED],
             broken=list(self.broken),
             failure=self.failure,

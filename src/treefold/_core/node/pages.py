@@ -37,10 +37,10 @@ class Pages:
     def arrived(self) -> list[ValueId]:
         return [value for value in self._values.values() if value not in self.fetching]
 
-    def stream(self, queue: Ranges, mapping: Iterable[Span], has_inputs: bool, room: Callable[[], int]) -> None:
+    def stream(self, queue: Ranges, mapping: Iterable[Span], may_map: bool, room: Callable[[], int]) -> None:
         """Keep the pages of the next items at hand, and no others. All but the very next need `room`."""
         per_page = self._admit.page_items
-        if not per_page or not (has_inputs or sum(self._admit.buffer_sizes) <= LARGE_INPUTS_BYTES):
+        if not per_page or not (may_map or sum(self._admit.buffer_sizes) <= LARGE_INPUTS_BYTES):
             return
         ahead: dict[int, None] = {}
         for start, stop in queue:

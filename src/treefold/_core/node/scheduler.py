@@ -123,8 +123,9 @@ class Scheduler:
     # Events from transfers
 
     def inputs_ready(self, job_id: JobId, now: float) -> None:
-        if (job := self.jobs.get(job_id)) and job.state == "fetching":
-            job.state, job.progress_at = "ready", now
+        if (job := self.jobs.get(job_id)) and job.is_fetching:
+            job.progress_at = job.progress_at if job.may_map else now
+            job.has_inputs = True
 
     def relaying(self, job_id: JobId, is_relaying: bool) -> None:
         if job := self.jobs.get(job_id):
@@ -322,17 +323,17 @@ class Scheduler:
             self.workers.end_all(lambda worker: worker.driver in lost)
         silent = [j for j in self.jobs.values() if j.driver in lost or now - self._heard_at[j.driver] > ABSENCE_S]
         for job in silent:
-            job.has_lost_its_promise |= job.state == "fetching" and job.unnamed_bytes > 0
+            job.has_lost_its_promise |= job.is_fetching and job.unnamed_bytes > 0
             if job.is_held_back:
                 self.jobs[job.id] = self.jobs.pop(job.id)  # to the end of the queue
         if self.departure:
             self.departure.wind_down(self.jobs.values(), now)
-        idle = [job for job in self.jobs.values() if job.state == "ready" and now - job.wanted_at > YIELD_S]
+        idle = [job for job in self.jobs.values() if job.may_map and now - job.wanted_at > YIELD_S]
         resting, admit = list(dict.fromkeys(silent + idle)), lambda job: self._admit(job, now)
         first = None if self.departure else self._admission.admit_in_turn(list(self.jobs.values()), resting, admit, now)
         # A job that was forgotten and is back waits until its earlier tasks have stopped.
         stopping = {w.task.job for w in self.workers.busy.values() if w.task and w.job and not w.job.admitted}
-        ready = [j for j in self.jobs.values() if j.state == "ready" and j.id not in stopping and j.driver not in lost]
+        ready = [j for j in self.jobs.values() if j.may_map and j.id not in stopping and j.driver not in lost]
         ready = [job for job in ready if not (job.awaits_driver and job in silent)]
         self._gpus.note_jobs(self.jobs.values(), ready, silent)
         may_map = self._dispatch.start_merges(ready, silent, now)
@@ -370,7 +371,7 @@ class Scheduler:
 
     def _keep_up(self, job: NodeJob, now: float) -> None:
         if job.admitted:
-            job.folding.stream_items(job.state == "ready", lambda: self._room_ahead(job))
+            job.folding.stream_items(job.may_map, lambda: self._room_ahead(job))
         elif job.state == "asked" and not job.unnamed_bytes and now - job.asked_at > LONGEST_ASKED_S:
             job.state = "waiting"
         if job.state == "waiting" and job.orders:  # others take its place in the trees, and it is told a new one
@@ -379,7 +380,7 @@ class Scheduler:
         has_work = job.folding.running or backlog.unstarted or backlog.queue or job.blocked_merge()
         if not has_work:
             job.progress_at = now
-        if has_work or job.state == "fetching":
+        if has_work or job.is_fetching:
             job.busy_at = now
         if job.is_of_use_here:
             job.wanted_at = now
@@ -424,7 +425,7 @@ class Scheduler:
     def _admit(self, job: NodeJob, now: float) -> None:
         if not job.admitted:
             self._commands.append(Open(job.driver, job.admit, job.traffic))
-        job.state, job.busy_at, job.has_lost_its_promise = "fetching", now, False
+        job.state, job.busy_at, job.has_lost_its_promise = "admitted", now, False
         self._pin(job)
         self._obey(job)
 
@@ -441,7 +442,7 @@ class Scheduler:
             for worker in self.workers.working_for(job):
                 if worker.task and job.folding.is_unwanted(worker.task):
                     self.workers.end(worker, patience_s=inf)
-            if orders.sources and job.state == "fetching":
+            if orders.sources and job.is_fetching:
                 self._commands.append(FetchBlocks(orders.job, orders.sources))
 
     def _admitted(self, job_id: JobId) -> NodeJob | None:
@@ -452,7 +453,7 @@ class Scheduler:
         if job.admitted:
             self.workers.end_all(lambda worker: worker.job is job, patience_s)
             job.folding.running.clear()
-            job.is_relaying = False
+            job.is_relaying = job.has_inputs = False
             self._commands.append(Close(job.id))
             self.ledger.release(job.id, job.keys[: job.pinned])
 

@@ -43,7 +43,7 @@ class CoreShares:
 
     def __init__(self, cores: int, jobs: list[NodeJob]) -> None:
         self._cores = cores
-        self._wanting = {job for job in jobs if job.state == "fetching" or job.folding.backlog.queue}
+        self._wanting = {job for job in jobs if job.is_fetching or job.folding.backlog.queue}
         top = max((job.admit.priority for job in self._wanting), default=0)
         self._wanting = {job for job in self._wanting if job.admit.priority == top}
         self._jobs_of = Counter(job.user for job in self._wanting)

@@ -1,0 +1,73 @@
+"""What one node has said of a job. Its statuses write it, and planners only read it."""
+
+from dataclasses import dataclass, field
+
+from ..form import Form
+from ..messages import Running, State, Status, Work
+from ..ranges import Ranges
+from ..timings import PATIENCE_S
+from ..tree import Span
+
+
+@dataclass(slots=True)
+class Heard:
+    """`Status` says what most of the fields mean. Here they also have a value before the first has come."""
+
+    at: float
+    status: Status | None = None
+    state: State = "asked"
+    may_map: bool = False
+    has_inputs: bool = False
+    awaits_items: bool = False
+    acknowledged: int = 0
+    """The serial of the last orders that it has seen."""
+    running: list[Running] = field(default_factory=list)
+    mapping: Ranges = field(default_factory=list)
+    done: Ranges = field(default_factory=list)
+    pieces: dict[Span, Form] = field(default_factory=dict)
+    work: Work = field(default_factory=Work)
+    broken_serial: int = 0
+    timings: list[tuple[int, int, float]] = field(default_factory=list)
+    """Those of its last status, without any pause of the node."""
+    pause: tuple[float, float] = (0.0, 0.0)
+    """The length and the end of the last, by its own clock."""
+    ready_at: float | None = None
+    """When it first said that it may map."""
+    progress_clock: float = 0.0
+    """When, by its own clock, it last finished a task or had none to finish."""
+    itemless_s: float = 0.0
+    """The seconds that its slots have been free with no item to begin."""
+
+    @property
+    def longest_running_s(self) -> float:
+        return max((task.age_s for task in self.running), default=0.0)
+
+    @property
+    def longest_task_s(self) -> float:
+        """Of those that it has finished."""
+        return self.work.longest_task_s
+
+    @property
+    def stalled_s(self) -> float:
+        return self.status.clock - self.progress_clock if self.status else 0.0
+
+    def is_hindered(self, overdue_s: float) -> bool:
+        return self.stalled_s >= overdue_s or self.longest_running_s >= overdue_s
+
+    def update(self, status: Status, now: float) -> None:
+        self._note_timings(status, self.status.clock if self.status and self.running else status.clock)
+        self.status, self.at, self.state, self.acknowledged = status, now, status.state, status.serial
+        self.may_map, self.has_inputs, self.awaits_items = status.may_map, status.has_inputs, status.awaits_items
+        self.running, self.mapping, self.done, self.work = status.running, status.mapping, status.done, status.work
+        if status.may_map and self.ready_at is None:
+            self.ready_at = now
+
+    def _note_timings(self, status: Status, since: float) -> None:
+        """A pause would make the next call take the items that it struck for long ones."""
+        if status.clock - since > PATIENCE_S:
+            self.pause = status.clock - since, status.clock
+        pause_s, ended = self.pause
+        least_s = pause_s + max(since - ended, 0.0)  # of a task that began before it
+        self.timings = status.timings
+        if pause_s:
+            self.timings = [(start, stop, s - pause_s * (s > least_s)) for start, stop, s in status.timings]

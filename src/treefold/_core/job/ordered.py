@@ -1,0 +1,29 @@
+"""What the driver wants of one node. Planners write it, and then add the node to `Roster.touched`."""
+
+from dataclasses import dataclass, field
+
+from ..messages import Copy, Orders, Peer, RetryPlan, Round, Sources
+from ..ranges import Ranges
+from ..tree import Span
+
+
+@dataclass(slots=True)
+class Ordered:
+    """`Orders` says what the fields mean."""
+
+    serial: int = 0
+    wanted: Ranges = field(default_factory=list)
+    offered: Ranges = field(default_factory=list)
+    order: list[Span] = field(default_factory=list)
+    sources: Sources | None = None
+    retry_plan: RetryPlan = field(default_factory=RetryPlan)
+    round: Round | None = None
+    copy: Copy | None = None
+    add: Span | None = None
+    inherited: list[Copy] = field(default_factory=list)
+    likely_peers: list[Peer] = field(default_factory=list)
+    place: float = 0.0
+    nodes: int = 1
+    owes_echo: bool = False
+    in_force: list[tuple[Orders, float]] = field(default_factory=list)
+    """The last orders that it has acknowledged and all since, each with when it was sent."""
