@@ -49,7 +49,8 @@ for dtype in range(2):
 print(serial_map_reduce(lambda i: Window(np.array([i % 2 == 0]), (i,), (3,)), operator.add, range(3)))
 print(serial_map_reduce(lambda i: 1 / (i + 1), lambda a, b: a + b, range(1000), initial=0.5))
 print(serial_map_reduce(lambda i: {"image": np.full(9**6, i / 3), "shots": Collect(i)}, add, range(5)))
-print(serial_map_reduce(lambda i: np.full(9**6, i / 3), elementwise(lambda a, b: np.where(a > b, a, b)), range(5)))
+larger = elementwise(lambda a, b: np.where(a > b, a, b))
+print(serial_map_reduce(lambda i: np.full(9**6, i / 3), larger, range(5), check_op=False))
 """
 REFUSED = """
 import operator, runpy, treefold
@@ -95,6 +96,13 @@ def test_the_serial_call_gives_linuxs_bits_and_the_rest_refuses_in_a_sentence(ca
     assert lines[:-6] == on_linux
     (sentence,) = set(lines[-6:])
     assert sentence.startswith("treefold needs Linux") and cause in sentence
+
+
+def test_off_linux_an_op_is_tried_only_if_the_owner_vouches(without_c):
+    call = "import treefold; treefold.serial_map_reduce(float, lambda a, b: a + b * b, range(8))"
+    script = PRELUDE + SYSTEMS["Linux, and this is Windows"] + call
+    assert "check_op=False skips the trial" in run("-c", script, cwd=without_c).stderr.splitlines()[-1]
+    assert "NotAssociative" in run("-c", script, cwd=without_c, TREEFOLD_NO_GUARD="1").stderr.splitlines()[-1]
 
 
 def test_on_linux_nothing_stands_in_for_the_c_module(without_c):

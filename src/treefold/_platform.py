@@ -29,6 +29,8 @@ def _unmet_need() -> str:
 _NEED = _unmet_need()
 IS_SUPPORTED = not _NEED
 REFUSAL = f"treefold needs {_NEED}, so only serial_map_reduce works here"
+NO_GUARD = "TREEFOLD_NO_GUARD"
+"""By setting it to 1, an owner vouches for the code that has to run again where there can be no tracer."""
 
 
 def refuse(*args: object, **kwargs: object) -> NoReturn:

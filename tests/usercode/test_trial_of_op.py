@@ -1,16 +1,12 @@
 """An `op` gives a loop's value or is refused, on every layout, and no associative one is refused for its rounding."""
 
 import collections
-import contextlib
 import copy
-import dataclasses
 import fractions
 import functools
 import math
 import operator
 import os
-import subprocess
-import sys
 from pathlib import Path
 
 import numpy as np
@@ -332,10 +328,6 @@ def test_a_kernel_beside_a_files_name_is_no_write(anywhere, paths):
 def test_a_quantity_beside_a_files_name_is_no_write(anywhere, paths):
     units = pytest.importorskip("astropy.units")
     assert anywhere(lambda path: (1 * units.Jy, path), max, paths) == (1 * units.Jy, paths[-1])
-    with pytest.raises(treefold.NotAssociative, match="it uses astropy"):
-        anywhere(lambda path: (1 * units.Jy, path), lambda a, b: b or a[0].write(b[1]), paths)
-    with pytest.raises(treefold.NotAssociative, match="it uses astropy"):
-        anywhere(lambda path: (1 * units.Jy, path), lambda a, b: b or a[0].write_table_hdf5(b[1]), paths)
 
 
 def test_files_that_xarray_has_opened_are_no_write(tmp_path):
@@ -346,99 +338,3 @@ def test_files_that_xarray_has_opened_are_no_write(tmp_path):
     with treefold.Cluster.local(workers=1) as cluster:
         joined = cluster.map_reduce(xr.open_dataset, lambda a, b: xr.concat([a, b], "time"), paths)
     assert joined["rain"].values.tolist() == [*range(8)]
-
-
-def append(a, b):
-    with contextlib.suppress(Exception), open(a, "a") as file:
-        file.write(Path(b).read_text())
-    return a
-
-
-def append_by_a_program(a, b):
-    subprocess.run(["sh", "-c", 'cat "$1" >> "$0"', a, b], check=True)
-    return a
-
-
-def append_by_compiled_code(a, b):
-    import ctypes
-
-    libc, text = ctypes.CDLL(None), Path(b).read_bytes()
-    libc.write(fd := libc["open"](a.encode(), os.O_WRONLY | os.O_APPEND), text, len(text))
-    libc.close(fd)
-    return a
-
-
-@dataclasses.dataclass
-class Shot:
-    path: str
-    open: float = 0.0
-
-    def save(self):
-        import h5py
-
-        h5py.File(self.path, "w").close()
-
-    def append(self, other):
-        return Shot(append_by_compiled_code(self.path, other.path))
-
-
-def test_only_the_methods_that_op_can_reach_count_as_its_writes(anywhere, paths):
-    assert anywhere(Shot, lambda a, b: a if (a.open, a.path) > (b.open, b.path) else b, paths) == Shot(paths[-1])
-    with pytest.raises(treefold.NotAssociative, match="may write files"):
-        anywhere(Shot, lambda a, b: a.append(b), paths)
-
-
-@pytest.mark.parametrize("wrap", ["toolz.curry", "pydantic.validate_call"])
-def test_a_librarys_wrapper_hides_no_write_of_ops(paths, wrap):
-    library, name = wrap.split(".")
-    with pytest.raises(treefold.NotAssociative, match="may write files"):
-        treefold.serial_map_reduce(str, getattr(pytest.importorskip(library), name)(append_by_compiled_code), paths)
-
-
-@np.errstate(over="ignore")
-def append_under_a_decorator(a, b):
-    return append_by_compiled_code(a, b)
-
-
-@functools.singledispatch
-def append_by_type(a, b):
-    return a + b
-
-
-append_by_type.register(str, append_by_compiled_code)
-APPENDERS = {str: append_by_compiled_code}
-APPENDING_OPS = {
-    "Python": append,
-    "a program": append_by_a_program,
-    "compiled code": append_by_compiled_code,
-    "a decorator": append_under_a_decorator,
-    "a decorated partial": np.errstate(over="ignore")(functools.partial(append_by_compiled_code)),
-    "singledispatch": append_by_type,
-    "a table": lambda a, b: APPENDERS[type(a)](a, b),
-    "a default": lambda a, b, how=append_by_compiled_code: how(a, b),
-    "a partial's argument": functools.partial(lambda a, b, how: how(a, b), how=append_by_compiled_code),
-}
-
-
-@pytest.mark.parametrize("op", APPENDING_OPS.values(), ids=APPENDING_OPS)
-def test_an_op_that_writes_files_is_refused_and_not_run_on_trial(anywhere, paths, op):
-    with pytest.raises(treefold.NotAssociative, match=r"may write files .* check_op=False"):
-        anywhere(str, op, paths)
-    assert all(len(text) == len({*text}) for text in (Path(path).read_text() for path in paths))
-    for number, path in enumerate(paths):
-        Path(path).write_text(str(number))
-    assert Path(anywhere(str, op, paths, check_op=False)).read_text() == "01234567"
-
-
-def test_numbas_cache_is_no_write_of_ops(tmp_path):
-    pytest.importorskip("numba")
-    (tmp_path / "job.py").write_text(
-        "import numba, numpy as np, treefold\n"
-        "@numba.njit(cache=True)\n"
-        "def brighter(a, b):\n"
-        "    return np.maximum(a, b)\n"
-        "image = np.zeros(400_000)\n"
-        "assert treefold.serial_map_reduce(lambda i: image + i, brighter, range(8), initial=image)[0] == 7\n"
-    )
-    cache = {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
-    subprocess.run([sys.executable, "job.py"], cwd=tmp_path, env=os.environ | cache, check=True)

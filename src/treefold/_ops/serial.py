@@ -10,6 +10,7 @@ from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL, empty_result
 from treefold._ops.thread_pools import in_one_thread
 from treefold._python.notes import show_place
+from treefold._tracing import write_guard
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import has_separate_totals
 
@@ -52,6 +53,8 @@ def serial_map_reduce(
         last_step = Folder(fn, op)
         return last_step.finish(last_step.ownership.copy(initial), folder.ownership.with_originals(root))
     except BaseException as error:
+        if isinstance(error, KeyboardInterrupt):
+            write_guard.lift()
         show_place(error)
         raise
 

@@ -11,10 +11,10 @@ import numpy as np
 from treefold._core.tree import Span, children, floor_power_of_two
 from treefold._errors import NotAssociative
 from treefold._libraries.torch import is_tensor
-from treefold._ops.file_writes import refusing_writes
 from treefold._ops.initial import NO_INITIAL, columns_and_leaves, number_type, numeric_parts
 from treefold._ops.variants import at_their_limit, counting, is_narrow, nudged, widened
 from treefold._python.objects import is_larger
+from treefold._tracing.write_guard import Unguarded, without_writes
 from treefold._values.compare import clear_differences, differences, distances, last_place, summarize
 from treefold._values.ownership import Ownership
 
@@ -93,7 +93,7 @@ class Trial:
     def on_values(self, values: list[Operand]) -> None:
         if len(values) < (2 if self._initial else _FEWEST_VALUES):
             return
-        with _only_a_difference_counts(), refusing_writes(self._op, values[0]()):
+        with _only_a_difference_counts(), _without_writes():
             result, narrow = self._loop(values), dict[str, Any]()
             serial, types = _Described(result), _types_in(result)
             del result
@@ -119,7 +119,7 @@ class Trial:
             def grouped() -> Any:
                 return self._apply(self._loop(values[:1]), self._tree(values[1:]))
 
-            with _only_a_difference_counts(), refusing_writes(self._op, values[0]()):
+            with _only_a_difference_counts(), _without_writes():
                 self._compare(_Described(self._loop(values)), lambda: self._loop(values), grouped, values)
 
     def on_a_pair(self, left: Operand, right: Operand, *, are_unlike: bool = False) -> None:
@@ -134,7 +134,7 @@ class Trial:
         def grouped() -> Any:
             return self._apply(values[0](), self._tree(values[1:]))
 
-        with _only_a_difference_counts(), refusing_writes(self._op, values[0]()):
+        with _only_a_difference_counts(), _without_writes():
             serial = _Described(self._loop(values))
             # An `op` that joins tables may treat a repeated one in its own way.
             if serial.is_array or serial.is_shaped_like(_Described(values[0]())):
@@ -259,11 +259,22 @@ class Trial:
         return self._apply(self._tree(values[:split]), self._tree(values[split:]))
 
 
+def _without_writes() -> contextlib.AbstractContextManager[None]:
+    return without_writes("op is to be tried on copies of its values", _would_write, "check_op=False skips the trial. ")
+
+
+def _would_write(path: str) -> NotAssociative:
+    return NotAssociative(
+        f"op writes files (it was about to change {path}), so it cannot be tried on copies of its values. "
+        "If its result does not depend on how the values are grouped, pass check_op=False."
+    )
+
+
 @contextlib.contextmanager
 def _only_a_difference_counts() -> Any:
     try:
         yield
-    except NotAssociative:
+    except (NotAssociative, Unguarded):
         raise
     except Exception as error:
         error.__traceback__ = None  # On Python 3.12 and 3.13 it is part of a cycle, and would keep the operands.
@@ -330,8 +341,9 @@ REMEDY = (
 
 def runs_without_writes(op: Callable[[Any, Any], Any], copies: list[Any]) -> bool:
     """It is stopped before its first. Any error of its own is ignored, since it may look a copy up in vain."""
+    what = "op compares objects, so it is first run on copies of its values"
     try:
-        with refusing_writes(op, copies), contextlib.suppress(Exception):
+        with without_writes(what, _would_write), contextlib.suppress(Exception):
             op(*copies)
     except NotAssociative:
         return False

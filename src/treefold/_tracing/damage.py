@@ -11,9 +11,9 @@ from collections.abc import Sequence
 
 from treefold._tracing.system_calls import bytes_at, flags_of_an_open, path_in, path_of, width_of_a_path
 
-_WRITES: dict[str, tuple[int, int | None]] = dict.fromkeys(("write", "writev", "sendfile"), (0, None))
-_WRITES |= dict.fromkeys(("splice", "copy_file_range"), (2, 3))
-_WRITES |= dict.fromkeys(("pwrite", "pwritev", "pwritev2"), (0, 3))
+WRITES: dict[str, tuple[int, int | None]] = dict.fromkeys(("write", "writev", "sendfile"), (0, None))
+WRITES |= dict.fromkeys(("splice", "copy_file_range"), (2, 3))
+WRITES |= dict.fromkeys(("pwrite", "pwritev", "pwritev2"), (0, 3))
 """Which arguments are the descriptor and the offset."""
 _NO_REPLACING, _KEEP_SIZE = 1, 1
 _HOLDS_NO_DATA = re.compile(r"/__pycache__/|([./_-]lock|/lock\.mdb|-shm)$|^/dev/shm/sem\.", re.IGNORECASE)
@@ -34,7 +34,7 @@ class Damage:
         self._own: set[str] = set()
         self._sizes: dict[str, int] = {}
         """Of the files that it has opened for writing. It may add to them, and change what it has added."""
-        self.refusals: dict[str, bool] = {}
+        self._refusals: dict[str, bool] = {}
         """Whether each is to fail the job. A program tells of its own failures, and a library needs no cache."""
 
     def spare(self, *paths: str) -> None:
@@ -44,9 +44,12 @@ class Damage:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The call will fail too.
             if path := self._victim(thread, call, arguments):
                 is_grave = self._is_ours(thread) and not path.startswith(self._settings) and os.lstat(path).st_size > 0
-                self.refusals[path] = self.refusals.get(path) or is_grave
+                self._refusals[path] = self._refusals.get(path) or is_grave
                 return True
         return False
+
+    def refusals(self) -> list[tuple[str, bool]]:
+        return sorted(self._refusals.items(), key=lambda each: not each[1])[:8]
 
     def _victim(self, thread: int, call: str, arguments: Sequence[int]) -> str:
         width = width_of_a_path(call)
@@ -58,14 +61,13 @@ class Damage:
             path = os.path.realpath(path_in(thread, arguments[:1]) or "/")
             return self._opened(thread, path, os.O_WRONLY) or (path if arguments[1] < self._sizes.get(path, 0) else "")
         elif call.startswith(("unlink", "rmdir")):
-            return path if self._must_stay(thread, path := _entry(thread, arguments[:width])) else ""
+            return path if self._must_stay(thread, path := entry_in(thread, arguments[:width])) else ""
         elif call.startswith("rename"):
-            old, new = _entry(thread, arguments[:width]), _entry(thread, arguments[width : 2 * width])
+            old, new = entry_in(thread, arguments[:width]), entry_in(thread, arguments[width : 2 * width])
             may_replace = not (call == "renameat2" and arguments[4] & _NO_REPLACING)
             return self._renamed(thread, old, new, may_replace=may_replace)
         elif call.startswith(("mkdir", "link", "symlink")):
-            first = {"link": width, "symlink": 1}.get(call.removesuffix("at"), 0)
-            self._note_made(_entry(thread, arguments[first : first + width]))
+            self._note_made(made_by(thread, call, arguments))
         elif self._sizes:
             return self._written(thread, call, arguments)
         return ""
@@ -101,8 +103,7 @@ class Damage:
         return victim
 
     def _written(self, thread: int, call: str, arguments: Sequence[int]) -> str:
-        descriptor = ctypes.c_int(arguments[4 if call == "mmap" else _WRITES.get(call, (0,))[0]]).value
-        path = path_of(thread, descriptor)
+        path = path_of(thread, descriptor := descriptor_in(call, arguments))
         if not (size := self._sizes.get(path)) or path in self._own:
             return ""
         if call == "mmap":  # Processes share memory by /dev/shm.
@@ -112,14 +113,26 @@ class Damage:
         elif call == "fallocate":
             is_harmful = arguments[1] & ~_KEEP_SIZE and arguments[2] < size
         else:
-            is_harmful = call in _WRITES and _place_of_a_write(thread, descriptor, call, arguments) < size
+            is_harmful = call in WRITES and _place_of_a_write(thread, descriptor, call, arguments) < size
         return path if is_harmful else ""
 
 
-def _entry(thread: int, arguments: Sequence[int]) -> str:
+def entry_in(thread: int, arguments: Sequence[int]) -> str:
     """Its last part may be a link."""
     folder, name = os.path.split(path_in(thread, arguments).rstrip("/"))
     return name and os.path.join(os.path.realpath(folder), name)
+
+
+def made_by(thread: int, call: str, arguments: Sequence[int]) -> str:
+    """The new folder or link."""
+    width = width_of_a_path(call)
+    first = {"link": width, "symlink": 1}.get(call.removesuffix("at"), 0)
+    return entry_in(thread, arguments[first : first + width])
+
+
+def descriptor_in(call: str, arguments: Sequence[int]) -> int:
+    """The one that the call writes to."""
+    return ctypes.c_int(arguments[4 if call == "mmap" else WRITES.get(call, (0,))[0]]).value
 
 
 def _place_of_a_write(thread: int, descriptor: int, call: str, arguments: Sequence[int]) -> int:
@@ -127,7 +140,7 @@ def _place_of_a_write(thread: int, descriptor: int, call: str, arguments: Sequen
         _, position, _, flags, *_ = file.read().split()
     if int(flags, 8) & os.O_APPEND:
         return sys.maxsize
-    offset = -1 if (at := _WRITES[call][1]) is None else ctypes.c_long(arguments[at]).value
+    offset = -1 if (at := WRITES[call][1]) is None else ctypes.c_long(arguments[at]).value
     if call in ("splice", "copy_file_range"):  # It is an address.
         offset = int.from_bytes(bytes_at(thread, offset, 8), sys.byteorder) if offset else -1
     return int(position) if offset < 0 else offset

@@ -1,6 +1,6 @@
 """The process that stops a worker and its descendants at their system calls. A worker has at most one.
 
-It *guards* a thread for the length of an import, and then stops it at every call. It *watches* a whole worker for good,
+It *guards* a thread while that runs code again, and then stops it at every call. It *watches* a whole worker for good,
 and then a seccomp filter picks the calls. A seccomp listener would be simpler, but a signal can then make `stat` fail,
 and so change an answer. A worker may be waiting for it to start, so it imports little.
 """
@@ -12,9 +12,12 @@ import fcntl
 import os
 import pickle
 import signal
+import time
+import weakref
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NoReturn, Protocol
 
+from treefold._tracing.any_write import AnyWrite
 from treefold._tracing.damage import Damage
 from treefold._tracing.interruptions import STOP_SIGNALS, Interruptions, shield
 from treefold._tracing.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, ptrace, put_bytes
@@ -28,6 +31,12 @@ _MARK_CALLS, _AT_A_CALL = 1, signal.SIGTRAP | 0x80
 _FOLLOW_ALL, _STOP_FOR_SECCOMP, _KILL_AT_EXIT = 0x1E, 0x80, 1 << 20
 _BIRTHS, _EXECUTED, _FILTERED, _STOPPED, _ANY_CHILD = (1, 2, 3), 4, 7, 128, 0x40000000
 _IDLE_S = 0.5  # Another import often follows.
+_KEPT_S = 10.0  # So does another call, with its trial of `op`. To start a tracer costs more than a tiny job.
+_HELD_S, _TICKS_OF_WORK = 1.0, 3
+
+_Guard = Damage | AnyWrite
+Orders = tuple[Any, ...]
+"""For a guard: a key that stands for it, its class, and that one's arguments."""
 
 
 class Observer(Protocol):
@@ -65,9 +74,14 @@ class Tracer:
         self._machine, self._observers, self._is_watching = MACHINES[os.uname().machine], observers, False
         self._names, self._interruptions = names_of_calls(self._machine), Interruptions()
         self._registers = (ctypes.c_uint64 * self._machine.register_count)()
-        self._threads: dict[int, Damage | None] = {}
+        self._threads: dict[int, _Guard | None] = {}
         """Each with its guard."""
-        self._imports: dict[object, Damage] = {}
+        self._guards: dict[object, _Guard] = {}
+        """Those whose code is under way."""
+        self._orders: weakref.WeakKeyDictionary[_Guard, Orders] = weakref.WeakKeyDictionary()
+        self._held: dict[int, tuple[AnyWrite, float, int]] = {}
+        """Other threads that are about to write. With each: since when, and the guarded thread's CPU time then."""
+        self._kept_until = 0.0
         self._arriving: set[int] = set()
         """Those that are about to ask for something."""
         self._newborn: dict[int, int] = {}
@@ -81,13 +95,15 @@ class Tracer:
         is_idle = False
         while True:
             has_threads = self._serve_stops()
+            self._judge_the_held()
+            is_wanted = self._guards or time.monotonic() < self._kept_until
             try:
                 if thread := int((text := os.read(arrivals, 64)) or 0):
                     os.write(replies, b"%d" % self._admit(thread))
-                elif not (has_threads or (text and self._imports)):  # A 0 says that no import is to follow.
+                elif not (has_threads or (text and is_wanted)):  # A 0 says that no import is to follow.
                     return
             except BlockingIOError:
-                if is_idle and not (has_threads or self._imports):
+                if is_idle and not (has_threads or is_wanted):
                     return
             is_idle = not signal.sigtimedwait({signal.SIGCHLD, signal.SIGIO}, _IDLE_S)
             for thread in [*self._newborn] if is_idle else ():  # Its parent may have been killed.
@@ -95,25 +111,51 @@ class Tracer:
 
     # What a thread may ask for
 
-    def guard(self, thread: int, key: object, free_starts: tuple[str, ...] | None) -> None:
-        """`key` stands for an import. With no `free_starts` the thread is let go."""
-        self._threads[thread] = self._imports.setdefault(key, Damage(thread, free_starts)) if free_starts else None
+    def guard(self, thread: int, orders: Orders | None) -> Orders | None:
+        """With no orders the thread is let go. Gives those that it had, for `resume`."""
+        outer, guard = self._threads[thread], None
+        if orders and not (guard := self._guards.get(orders[0])):
+            key, kind, *arguments = orders
+            guard = self._guards[key] = kind(thread, *arguments)
+            self._orders[guard] = orders
+            if kind is AnyWrite:
+                self._stop_the_others(thread)
+        self._threads[thread] = guard
+        return self._orders[outer] if outer else None
+
+    def resume(self, thread: int, orders: Orders | None) -> None:
+        """A thread that an import has started stays guarded after it."""
+        self.guard(thread, orders if orders and (orders[0] in self._guards or orders[1] is Damage) else None)
+
+    def is_guarded(self, thread: int) -> bool:
+        return bool(self._threads[thread])
 
     def spare(self, thread: int, *paths: str) -> None:
-        if damage := self._threads.get(thread):
-            damage.spare(*paths)
+        if guard := self._threads.get(thread):
+            guard.spare(*paths)
 
-    def end_import(self, thread: int, key: object, staying: Collection[int]) -> list[tuple[str, bool]]:
-        """Gives the first refusals. Those threads stay guarded, and so do the processes that it has started."""
-        if not (damage := self._imports.pop(key, None)):
+    def end_guard(
+        self, thread: int, key: object, staying: Collection[int], outer: Orders | None
+    ) -> list[tuple[str, bool]]:
+        """Gives the first refusals. Those threads stay guarded, and so do the processes that its code has started."""
+        if not (ended := self._guards.pop(key, None)):
             return []
         threads = {*map(int, os.listdir(f"/proc/{thread}/task"))}
         for each, guard in self._threads.items():
-            if guard is damage and (each not in staying if each in threads else _is_of_a_pool(each)):
+            if not guard or (guard is ended and (each not in staying if each in threads else _is_of_a_pool(each))):
                 self._threads[each] = None
                 if each != thread and not self._is_watching:
                     ptrace(_INTERRUPT, each, 0)
-        return sorted(damage.refusals.items(), key=lambda each: not each[1])[:8]
+        if isinstance(ended, AnyWrite):
+            self._kept_until = time.monotonic() + _KEPT_S
+        self.resume(thread, outer)
+        return ended.refusals()
+
+    def lift(self, thread: int) -> None:
+        """Ends the guards against any write that this thread has left."""
+        for guard in self._against_any_write():
+            if guard.thread == thread:
+                self.end_guard(thread, self._orders[guard][0], (), None)
 
     def observe(self, thread: int, observer: Observer) -> None:
         self._observers.append(observer)
@@ -130,6 +172,39 @@ class Tracer:
             if any(self._seize(each) and _has_another_tracer(each) for each in others):
                 return False
         return True
+
+    def _against_any_write(self) -> list[AnyWrite]:
+        return [each for each in self._guards.values() if isinstance(each, AnyWrite)]
+
+    def _stop_the_others(self, thread: int) -> None:
+        """A library may leave a write to a thread that was there before, as zarr and polars do."""
+        for each in {*map(int, os.listdir(f"/proc/{thread}/task"))} - {thread}:
+            if each in self._threads or not self._seize(each):
+                ptrace(_INTERRUPT, each, 0)
+
+    def _guard_beside(self, thread: int) -> AnyWrite | None:
+        """For a thread that has none, and has not set its own aside for a library's import."""
+        guards = self._against_any_write() if self._guards else []
+        return guards[-1] if guards and all(each.thread != thread for each in guards) else None
+
+    def _refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
+        if guard := self._threads[thread] or self._held.pop(thread, [None])[0]:
+            return guard.refuses(thread, call, arguments)
+        if (beside := self._guard_beside(thread)) and beside.changed_by(thread, call, arguments):
+            self._held[thread] = beside, time.monotonic(), _cpu_ticks(beside.thread)
+        return False
+
+    def _judge_the_held(self) -> None:
+        """Another thread's write waits until the guarded code has ended. If that waits for it, it is that code's."""
+        for thread, (guard, since, ticks) in [*self._held.items()]:
+            if guard not in self._guards.values():
+                del self._held[thread]
+            elif time.monotonic() < since + _HELD_S:
+                continue
+            elif (now := _cpu_ticks(guard.thread)) >= ticks + _TICKS_OF_WORK:
+                self._held[thread] = guard, time.monotonic(), now
+                continue
+            self._stopped(thread, _AT_A_CALL << 8 | 0x7F)
 
     def _admit(self, thread: int) -> int:
         if not (code := self._seize(thread)):
@@ -153,18 +228,21 @@ class Tracer:
                     return True
                 if not os.WIFSTOPPED(status):
                     self._forget(thread)
+                    for guard in (each for each in self._against_any_write() if each.thread == thread):
+                        del self._guards[self._orders[guard][0]]
                 elif thread in self._threads:
                     self._stopped(thread, status)
                 else:
                     self._newborn[thread] = status
         return False
 
-    def _born(self, thread: int, damage: Damage | None) -> None:
-        self._threads[thread] = damage
+    def _born(self, thread: int, guard: _Guard | None) -> None:
+        self._threads[thread] = guard
         if status := self._newborn.pop(thread, 0):
             self._stopped(thread, status)
 
-    def _forget(self, thread: int) -> Damage | None:
+    def _forget(self, thread: int) -> _Guard | None:
+        self._held.pop(thread, None)
         self._interruptions.forget(thread)
         self._arriving.discard(thread)
         self._refused.pop(thread, None)
@@ -177,9 +255,9 @@ class Tracer:
         if event in _BIRTHS and (child := _message_of(thread)):
             self._born(child, self._threads[thread])
         elif event == _EXECUTED:  # It has taken the id of its process.
-            damage = self._forget(_message_of(thread))
+            guard = self._forget(_message_of(thread))
             self._forget(thread)
-            self._threads[thread] = damage
+            self._threads[thread] = guard
         registers = self._registers
         vector = (ctypes.c_size_t * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
         if event not in _BIRTHS and not ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1):
@@ -194,10 +272,16 @@ class Tracer:
             if before != bytes(registers):
                 ptrace(_SET_REGISTERS, thread, ctypes.addressof(vector), 1)
         passed_on = 0 if event or number == _AT_A_CALL else number
+        if thread in self._held:
+            return
         if event == _STOPPED and number in STOP_SIGNALS:
             ptrace(_LISTEN, thread, 0)
-        elif self._threads[thread] or any(
-            thread in each for each in (self._arriving, self._refused, self._awaited, self._interruptions.going_on)
+        elif (
+            self._threads[thread]
+            or self._guard_beside(thread)
+            or any(
+                thread in each for each in (self._arriving, self._refused, self._awaited, self._interruptions.going_on)
+            )
         ):
             ptrace(_TO_THE_CALL, thread, passed_on)
         elif self._is_watching:
@@ -235,7 +319,7 @@ class Tracer:
             self._interruptions.woken(thread, signal.SIGCONT if is_a_notice else number, registers)
         elif number == _AT_A_CALL and thread in self._interruptions.going_on:
             self._interruptions.at_the_call(thread, registers)
-        elif is_entering and call and (damage := self._threads[thread]) and damage.refuses(thread, call, arguments):
+        elif is_entering and call and self._refuses(thread, call, arguments):
             # No such descriptor or address exists. A container's filter might kill it for a call that does not.
             self._refused[thread] = [*registers]
             for each in machine.registers[1:3]:
@@ -252,6 +336,12 @@ class Tracer:
 def _message_of(thread: int) -> int:
     ptrace(_GET_MESSAGE, thread, ctypes.addressof(message := ctypes.c_ulong()))
     return message.value
+
+
+def _cpu_ticks(thread: int) -> int:
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/task/{thread}/stat", "rb") as file:
+        return sum(map(int, file.read().rpartition(b")")[2].split()[11:13]))
+    return 0
 
 
 def _is_of_a_pool(thread: int) -> bool:

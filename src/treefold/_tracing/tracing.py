@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._environment import VARIABLES_AT_START
+from treefold._python.contexts import around_users_code
 from treefold._supervision.orphans import unmark
 from treefold._tracing.system_calls import MACHINES, install_filter, names_of_calls
 from treefold._tracing.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
@@ -30,6 +31,7 @@ _COMMAND = (sys.executable, "-I", "-S", "-c", _PROGRAM, os.path.dirname(os.path.
 _machine = MACHINES.get(os.uname().machine)
 _ASKING = next((code for code, call in names_of_calls(_machine).items() if call == "faccessat"), 0) if _machine else 0
 _libc = ctypes.CDLL(None)
+_libc.getenv.restype = ctypes.c_char_p
 _long = ctypes.c_long
 
 
@@ -58,9 +60,13 @@ class _Link:
         with self._lock:
             self._was_asked = True
             if not self._refusal:
-                if (code := self._arrive()) == errno.ECHILD:  # An idle tracer ends.
-                    self.start(_spawn)
-                    code = self._arrive()
+                try:
+                    if (code := self._arrive()) == errno.ECHILD:  # An idle tracer ends.
+                        self.start(_spawn)
+                        code = self._arrive()
+                except BaseException:  # After Ctrl-C, a reply may be left in the pipe.
+                    self._close()
+                    raise
                 if not code and (answer := _send(request)):
                     return answer[0]
                 self._refusal = f"ptrace: {os.strerror(code)}" if code else "the kernel shows the tracer nothing"
@@ -114,9 +120,23 @@ def end_an_idle_tracer() -> None:
     _link.dismiss()
 
 
-def tell_if_traced(*request: Any) -> None:
-    if _machine:
-        _send(request)
+def tell_if_traced(*request: Any) -> Any:
+    return answer[0] if _machine and (answer := _send(request)) else None
+
+
+def is_guarded() -> bool:
+    return bool(tell_if_traced("is_guarded"))
+
+
+@around_users_code
+def in_a_librarys_import() -> Iterator[None]:
+    """It manages its own files, and makes many calls."""
+    orders = tell_if_traced("guard", None)
+    try:
+        yield
+    finally:
+        if orders:
+            ask("resume", orders)
 
 
 def watch_from_birth(make_observer: Callable[[], Observer], kept: int) -> None:
@@ -138,7 +158,7 @@ def watch() -> None:
 
 @contextlib.contextmanager
 def starting_a_traced_program() -> Iterator[None]:
-    before = _variable(_LEAKS)
+    before = variable(_LEAKS)
     os.putenv(_LEAKS, _without_a_leak_check())
     try:
         yield
@@ -148,11 +168,11 @@ def starting_a_traced_program() -> Iterator[None]:
 
 def _without_a_leak_check() -> str:
     """A program that was built with a sanitizer would trace itself as it ends, and fail."""
-    return f"{_variable(_LEAKS)}:detect_leaks=0".lstrip(":")
+    return f"{variable(_LEAKS)}:detect_leaks=0".lstrip(":")
 
 
-def _variable(name: str) -> str:
-    return os.environ.copy().get(name, "")  # To read it by name would count as a use.
+def variable(name: str) -> str:
+    return os.fsdecode(_libc.getenv(name.encode()) or b"")  # To ask `os.environ` would count as a use.
 
 
 def _check_the_machine() -> None:

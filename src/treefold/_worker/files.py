@@ -12,6 +12,7 @@ from typing import Any
 from treefold._libc import flush_c_streams
 from treefold._python.frames import callers
 from treefold._python.references import total_references
+from treefold._tracing import write_guard
 from treefold._worker import import_guard
 from treefold._worker.fed_programs import watch_pipe
 
@@ -41,6 +42,7 @@ def count_holders() -> int:
 
 def install() -> None:
     builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
+    write_guard.flushers.append(flush_all)
 
 
 def flush_all() -> None:

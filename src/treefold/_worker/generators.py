@@ -14,9 +14,9 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.row import CompiledGenerators, GlobalGenerator
-from treefold._ops.file_writes import refusing_writes
 from treefold._pack.snapshot import Snapshot
 from treefold._python.objects import is_immutable
+from treefold._tracing.write_guard import without_writes
 
 GLOBAL = "the global generator of "
 _MERSENNE_TWISTER_BYTES = 625 * 4
@@ -243,7 +243,7 @@ def _is_the_same_for_any_seed(value: Any, compute: Callable[[], Any], drawn: lis
                 stack.enter_context(each.kept())
                 each.seed(secrets.randbits(32))
             try:
-                with refusing_writes(None, None):  # A file may keep the draws, and must not be written again.
+                with without_writes("a cached call is to be repeated", OSError):  # A file may keep the draws.
                     again = compute()
                 if _digest_of(again) != digest:
                     return False

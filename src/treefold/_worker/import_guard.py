@@ -26,11 +26,11 @@ from treefold._file_stamps import times_at
 from treefold._libc import memfd_create
 from treefold._libraries.row import FileGuard
 from treefold._pack.packages import is_library_module, top_of
-from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._supervision.tempfolder import devitos_caches
 from treefold._tracing import tracing
-from treefold._tracing.damage import is_precious
+from treefold._tracing.damage import Damage, is_precious
+from treefold._tracing.tracer import Orders
 from treefold._worker import landlock
 
 _REMEDY = 'Each worker imports it again, so do that in a function, or under `if __name__ == "__main__":`.'
@@ -46,7 +46,7 @@ started: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 _serving: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 """Those of a library's pool or event loop, and so go on to run fn's tasks."""
 _SERVERS = ("concurrent.futures.thread", "multiprocessing.pool", "asyncio.base_events")
-_passing, _traced = threading.local(), threading.local()
+_passing = threading.local()
 _unwritten: dict[str, tuple[str, str, int]] = {}
 """Files that a module which only workers import has meant to write anew: its name, their times, and what it wrote."""
 
@@ -95,7 +95,6 @@ class Guard:
         """What the import has asked to write to, and can only read."""
         self.left_in_place: set[str] = set()
         """What it has asked to remove or rename, in vain."""
-        self.has_tracer = False
         self._unwritable: set[int] = set()
         caches = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
         folders = ("/proc", "/sys", caches, tempfile.gettempdir())
@@ -118,17 +117,18 @@ class Guard:
         self._made.add(path)
         tracing.tell_if_traced("spare", path)
 
-    def trace_this_thread(self, is_on: bool) -> None:
+    def start_tracing(self) -> Orders | None:
+        """Gives the orders that this thread had."""
         try:
-            tracing.ask("guard", self._key, self._free_starts if is_on else None)
-            self.has_tracer = True
+            outer: Orders | None = tracing.ask("guard", (self._key, Damage, self._free_starts))
         except OSError:
-            self.has_tracer = False
+            return None
+        return outer
 
-    def stop_tracing(self) -> None:
+    def stop_tracing(self, outer: Orders | None) -> None:
         staying = [thread.native_id for thread, guard in [*_guards.items()] if guard is self]
         with contextlib.suppress(OSError, JobError):
-            for path, is_grave in tracing.ask("end_import", self._key, staying):
+            for path, is_grave in tracing.ask("end_guard", self._key, staying, outer):
                 self.refuse(path) if is_grave else self.held.append(path)
 
     def refuse(self, path: str) -> None:
@@ -205,46 +205,24 @@ def _full_path(path: Any, dir_fd: int | None = None) -> str:
     return os.path.normpath(os.path.join(os.path.realpath(folder), name))
 
 
-@around_users_code
-def in_a_librarys_import() -> Iterator[None]:
-    """It manages its own files, and makes many calls."""
-    guard, was_on = _guards.get(threading.current_thread()), is_traced()
-    if guard and was_on:
-        guard.trace_this_thread(False)
-        _traced.is_on = False
-    try:
-        yield
-    finally:
-        if guard and was_on:
-            _traced.is_on = True
-            guard.trace_this_thread(True)
-
-
-def is_traced() -> bool:
-    return bool(_guards) and threading.current_thread() in _guards and getattr(_traced, "is_on", True)
-
-
 @contextlib.contextmanager
 def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *, is_callers: bool) -> Iterator[None]:
     _install()
     thread = threading.current_thread()
-    outer, was_traced = _guards.get(thread), is_traced()
+    outer = _guards.get(thread)
     guard = _guards[thread] = outer if outer and outer.is_importing else Guard(nodes_temp_folder)
     before, guard.module, guard.is_callers = (guard.module, guard.is_callers), module, is_callers
     try:
         with contextlib.nullcontext() if guard is outer else _with_private_maps():
-            _traced.is_on = True
-            guard.trace_this_thread(True)
+            orders = guard.start_tracing()
             try:
                 yield
             finally:
                 if guard is outer:
                     guard.module, guard.is_callers = before
+                    tracing.tell_if_traced("resume", orders)
                 else:
-                    _end(guard, outer, flush)
-                _traced.is_on = was_traced or not outer
-                if outer:
-                    outer.trace_this_thread(was_traced)
+                    _end(guard, outer, orders, flush)
     except Exception as error:
         if guard.refusal or not guard.held or guard is outer:
             raise guard.refusal or error from error.__cause__
@@ -256,7 +234,7 @@ def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *,
         raise guard.refusal
 
 
-def _end(guard: Guard, outer: Guard | None, flush: Callable[[], None]) -> None:
+def _end(guard: Guard, outer: Guard | None, orders: Orders | None, flush: Callable[[], None]) -> None:
     guard.is_importing, thread = False, threading.current_thread()
     _guards.update({thread: outer}) if outer else _guards.pop(thread)
     # A pool of a module that only workers have goes on to run fn's tasks.
@@ -264,7 +242,7 @@ def _end(guard: Guard, outer: Guard | None, flush: Callable[[], None]) -> None:
         if _guards.get(each) is guard:
             del _guards[each]
     flush()
-    guard.stop_tracing()
+    guard.stop_tracing(orders)
     guard.afterwards.close()
 
 
@@ -427,7 +405,7 @@ def _rename(guard: Guard, rename: Callable[..., None], src: Any, dst: Any, **fol
 def _start(guard: Guard, start: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
     guard.held.append("any file through a program that it starts")
     with tracing.starting_a_traced_program():
-        if guard.has_tracer and is_traced():  # Landlock would not let it remove even its own files, such as git's lock.
+        if tracing.is_guarded():  # Landlock would not let it remove even its own files, such as git's lock.
             return start(*arguments, **options)
         return landlock.confined(functools.partial(start, *arguments, **options), guard.free_folders)
 

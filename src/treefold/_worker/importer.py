@@ -21,6 +21,7 @@ from treefold._pack.packages import is_user_spec, top_of
 from treefold._pack.settings import LIBRARIES, Settings, apply_settings
 from treefold._python.import_hooks import call_after_import, find_elsewhere
 from treefold._python.mentions import mentions
+from treefold._tracing import tracing
 from treefold._worker import builds, files, generators, import_guard, leftovers, namespaces, second_imports
 from treefold._worker.callers_folders import CallersFolders
 
@@ -83,7 +84,7 @@ def _contained(module: types.ModuleType, is_callers: bool) -> Iterator[None]:
 
 @contextlib.contextmanager
 def _in_a_librarys_import() -> Iterator[None]:
-    with generators.not_counted(), import_guard.in_a_librarys_import():
+    with generators.not_counted(), tracing.in_a_librarys_import():
         yield
 
 
@@ -125,9 +126,7 @@ class _Finder(importlib.abc.MetaPathFinder):
         if parent and parent not in self._files:
             builds.note_submodule(top_of(name))
         may_be_the_users = not parent or parent in self._files or name in LIBRARIES
-        is_watched = top_of(name) not in sys.stdlib_module_names and (
-            import_guard.is_traced() or generators.is_counting()
-        )
+        is_watched = top_of(name) not in sys.stdlib_module_names and (tracing.is_guarded() or generators.is_counting())
         if name not in self._files and (may_be_the_users or is_watched):
             spec = find_elsewhere(name, path, self)
             if spec and not is_user_spec(spec):

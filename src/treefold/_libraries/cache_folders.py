@@ -1,0 +1,21 @@
+"""Where libraries keep what they have compiled or fetched, and can make again."""
+
+import os
+from collections.abc import Iterable, Iterator
+
+VARIABLES = (
+    *("HOME", "XDG_CACHE_HOME", "PYTHONPYCACHEPREFIX", "NUMBA_CACHE_DIR", "JAX_COMPILATION_CACHE_DIR", "MPLCONFIGDIR"),
+    *("TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "CUPY_CACHE_DIR", "CUDA_CACHE_PATH", "HF_HOME"),
+)
+_AT_HOME = (".cache", ".cupy", ".nv", ".triton", ".astropy")
+_IN_TEMP_FOLDERS = ("devito-jitcache-uid", "devito-codepy-uid", "torchinductor_")
+_LOCKS = ("/dev/shm/sem.", "/dev/shm/__KMP_REGISTERED_LIB_")
+
+
+def cache_starts(folders: dict[str, str], temp_folders: Iterable[str]) -> Iterator[str]:
+    """The beginnings of their real paths. `folders` are those that the `VARIABLES` name."""
+    for name, folder in folders.items():
+        caches = [os.path.realpath(f"{folder}/{each}") for each in _AT_HOME] if name == "HOME" else [folder]
+        yield from (f"{each}/" for each in caches)
+    yield from (f"{folder}/{each}" for folder in temp_folders for each in _IN_TEMP_FOLDERS)
+    yield from _LOCKS

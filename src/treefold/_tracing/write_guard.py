@@ -1,0 +1,83 @@
+"""Code that a loop would not run may write nothing but libraries' caches. Without a tracer it is refused."""
+
+import contextlib
+import logging
+import os
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from treefold._environment import VARIABLES_AT_START
+from treefold._errors import JobError
+from treefold._libraries.cache_folders import VARIABLES
+from treefold._platform import IS_SUPPORTED, NO_GUARD
+from treefold._python.contexts import around_users_code
+
+if IS_SUPPORTED:
+    from treefold._tracing import tracing
+    from treefold._tracing.any_write import AnyWrite
+
+flushers: list[Callable[[], None]] = []
+"""They empty the buffers of open files, so that each write reaches the kernel on its own side of the guard."""
+
+
+class Unguarded(JobError):
+    """Code has to run again, and no tracer can keep it from changing files."""
+
+
+def refuse_unless_vouched_for(what: str, why: object, remedy: str = "") -> None:
+    """For code that is about to run without a tracer."""
+    if os.environ.get(NO_GUARD) != "1":
+        raise Unguarded(
+            f"{what}, and nothing here can keep that from changing your files ({why}). {remedy}If it changes "
+            f"none, set {NO_GUARD}=1 for a script that starts its own nodes, or start the nodes with --no-guard."
+        )
+
+
+@around_users_code
+def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str = "") -> Iterator[None]:
+    """A write fails with `EACCES`, and the block ends in `refusal(path)` even if it has caught that.
+
+    Prints and log records go through. `what` and `remedy` are for the message of `Unguarded`.
+    """
+    key, outer = os.urandom(8), None
+    _flush()
+    try:
+        if not IS_SUPPORTED:
+            raise OSError("that takes Linux's ptrace")
+        variables = {name: folder for name in VARIABLES if (folder := tracing.variable(name))}
+        temp_folders = [tempfile.tempdir or "/tmp", os.fsdecode(VARIABLES_AT_START.get(b"TMPDIR") or b"/tmp")]
+        outer = [tracing.ask("guard", (key, AnyWrite, variables, temp_folders, _logs()))]
+    except OSError as error:
+        why = str(error)
+    if not outer:
+        refuse_unless_vouched_for(what, why, remedy)
+        yield
+        return
+    try:
+        yield
+    finally:
+        _flush()
+        for path, _ in tracing.ask("end_guard", key, [], *outer):
+            raise refusal(path) from None
+
+
+def lift() -> None:
+    """In a process that goes on after Ctrl-C, which can come at any point of `without_writes`."""
+    if IS_SUPPORTED:
+        tracing.tell_if_traced("lift")
+
+
+def _flush() -> None:
+    for flush in flushers:
+        flush()
+
+
+def _logs() -> set[str]:
+    handlers: list[Any] = [each() for each in vars(logging)["_handlerList"].copy()]
+    paths = {each.baseFilename for each in handlers if isinstance(each, logging.FileHandler)}
+    for stream in (sys.stdout, sys.stderr, *(each.stream for each in handlers if type(each) is logging.StreamHandler)):
+        with contextlib.suppress(AttributeError, OSError, ValueError):
+            paths.update([f"/proc/{os.getpid()}/fd/{fd}"] if (fd := stream.fileno()) > 2 else [])
+    return paths
