@@ -7,7 +7,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `untraced_import_empties_a_file`, `untraced_import_keeps_its_lock` | Only a tracer sees compiled code and other programs, and the node forbids `ptrace`. | None known. [A trial in a fork](bugs/untraced-import-destroyed-files.md) did more harm than good. |
 | `unknown_buffer_is_lost_with_its_worker` | Nothing shows whether compiled code holds output back for a descriptor. [To assume so](bugs/open-files-failed-healthy-jobs.md) failed healthy jobs. | None left. gfortran's units are now flushed. To run the exit handlers in a fork and see whether they write [was tried](bugs/fortrans-buffers-were-lost.md), and harmed the live worker. |
 | `batch_that_leaves_no_gap_is_lost` | A speculation's loser [closes its files in mid-item](bugs/closing-in-mid-item-lost-output.md), and nothing shows that it holds finished items' rows. | [Rows that leave a gap](bugs/batch-in-a-local-was-lost.md) are now waited for. To wait after any change, or never to run a `__del__` in mid-item, fails healthy jobs whose loser has stalled, which the rows `finalizer` and `after_a_flush` of `test_files_left_open.py` forbid. |
-| `untraced_c_library_reads_a_stale_copy` | Only a tracer sees compiled code, and nothing shows that it has run. | inotify tells of opens, but not of a missing file, and a user has only 128 instances. |
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `output_that_is_read_back_goes_astray` | Writing a file and reading it back is just what work space is for. | None. See [the attempts](bugs/cached-unique-name-meant-otherwise.md). |
@@ -38,12 +37,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `open_work_file_never_resumes` | A work file that stays open cannot be told from [a worker's results](bugs/file-kept-open-was-not-written-again.md). | None. [To spare `tempfile`'s default names](bugs/cleared-temporary-file-dropped-saved-work.md) was tried and taken out. |
 | `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
-| `touched_input_of_a_stale_copy_is_used` | `Looks._is_the_jobs` goes by the times, since other workers make files too. The tracer does not stop at `utimensat`, and a file that is written or gone, or whose folder has moved too, cannot be compared as the task ends. Of a touched file it keeps only a checksum of the first MiB. | [Plain `touch` and `mv` are mended](bugs/touched-stale-file-passed-for-the-jobs.md), [before or after the read](bugs/moved-stale-input-was-used.md). For the rest the tracer would have to stop at more calls, and digest each old file before a rename. |
-| `stale_input_touched_through_a_link_is_used` | `_marks_of` uses `lstat`, and gives nothing for a link or an empty file. The touched or moved name then counts as the task's own. | No cure was tried. Take the marks of the link's target. |
-| `stale_input_staged_by_another_item_is_used` | A `Retimed` lives for one task, and is checked only if that task reads the file. To the next task, the new times show a file of the job's. | No cure was tried. Compare each touched or moved file, read or not, which could refuse a node for a file that nothing uses. |
-| `renamed_folder_refuses_an_equal_copy` | The caller is asked for a file by the name that the program used, which only the node has. | Translate the name through the task's renames and links. Not tried. To skip such files would use a stale one. |
-| `pythons_link_to_a_folder_refuses_an_equal_copy` | The same, for a link that `os.symlink` makes: the caller is asked for a name that only the node has. | No cure was tried. The same translation would serve. |
-| `folder_moved_after_a_read_refuses_an_equal_copy`, `backup_of_an_input_refuses_an_equal_copy` | A program's looks are compared as the task ends. By then the file has left with its folder, or the folder that `--backup` listed lacks the moved name. | No cure was tried. Follow the task's renames, or compare before each. |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, [scripts that change their path](bugs/childs-own-path-was-ignored.md), shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
 | `op_changes_what_it_compares` | An object that `op` changes has to be a copy. It is [refused](bugs/op-changed-its-own-key.md) only as a key of a set or dict that `op` names. | None for a list, an attribute or `is`. An `op` that names the list of all shots, or a model that holds them, need not look one up. |

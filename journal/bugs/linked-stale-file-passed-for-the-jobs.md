@@ -4,4 +4,4 @@
 - **Cause:** Any file with a new ctime was taken for one that the job had written.
 - **Fix:** If the caller has a file of that name, the mtime must be new too, unless this worker has written it. What `os.link`, `os.rename` or `os.utime` is given is compared first. A program's `touch` or `mv` is [another bug](touched-stale-file-passed-for-the-jobs.md).
 - **Cost:** A node sits out if one worker reads what another has put there with `cp -p`, and the caller has another file of that name.
-- **Test:** `tests/usercode/test_other_files.py::test_a_hard_link_or_chmod_does_not_make_a_stale_file_the_jobs`
+- **Test:** `tests/usercode/test_a_jobs_own_files.py::test_nothing_makes_a_stale_file_the_jobs`

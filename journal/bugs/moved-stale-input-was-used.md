@@ -4,4 +4,4 @@
 - **Cause:** [The tracer](touched-stale-file-passed-for-the-jobs.md) forgot a read that came before the rename. It lost the file at the rename that `mv` tries first, which fails. And it took any open for update for a write.
 - **Fix:** An old file that the task reads, and touches or renames in either order, is compared unless it has been [written since](touched-ledger-refused-an-equal-copy.md). It is kept under both names of a rename, and its inode shows which holds. A touched file of over 1 MiB that is then opened for update is still let go, since a write to it might not show.
 - **Cost:** One more digest on each side, only on nodes whose folder is not proved to be the caller's.
-- **Test:** `tests/usercode/test_other_files.py::test_a_program_that_touches_or_renames_a_stale_file_does_not_make_it_the_jobs`
+- **Test:** `tests/usercode/test_a_jobs_own_files.py::test_nothing_makes_a_stale_file_the_jobs`

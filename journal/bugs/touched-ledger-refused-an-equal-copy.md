@@ -4,4 +4,4 @@
 - **Cause:** The file was digested as the task ended, and only the task's own writes excused it.
 - **Fix:** The tracer keeps the file's size, inode, a checksum of its first MiB and, unless it is touched, its mtime. If any has changed, the file is the job's. The mtime alone would not do, since another item's `touch` would then hide a stale file. Another item's write in place, beyond the first MiB of a touched file, still makes the node sit out.
 - **Cost:** On nodes whose folder is not proved to be the caller's, the tracer reads up to 2 MiB at each `touch`, and 1 MiB at each rename, of a file that the task has not made.
-- **Test:** `tests/usercode/test_other_files.py::test_a_true_copy_may_write_a_file_that_a_program_has_touched_or_renamed`
+- **Test:** None. Such a job is [now refused](../copies-of-the-working-folder.md).

@@ -4,4 +4,4 @@
 - **Cause:** The tracer took both calls for changes, after which a file cannot be compared, and its new times made it the job's.
 - **Fix:** The tracer keeps such a file's first name and ctime. If it is older than the job, and the task reads it and does not write it, its digest must be that of the caller's file under one of its two names. `touch -c`, and a renamed file that the task removes, are still not seen.
 - **Cost:** One more digest on each side, only on nodes whose folder is not proved to be the caller's.
-- **Test:** `tests/usercode/test_other_files.py::test_a_program_that_touches_or_renames_a_stale_file_does_not_make_it_the_jobs`
+- **Test:** `tests/usercode/test_a_jobs_own_files.py::test_nothing_makes_a_stale_file_the_jobs`

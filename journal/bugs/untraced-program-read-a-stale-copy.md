@@ -5,4 +5,4 @@
 - **Fix:** Before the job's first fork or program there, the whole folder is compared, and the node sits out if it differs or is too large. A program in another folder, or a library's own, counts only if its command names something in the caller's.
 - **Not done:** Compiled code in the worker itself.
 - **Cost:** Such a node also sits out for a file that the program would not read, such as a log or an earlier call's output. Each worker reads up to 1 GiB for each job.
-- **Test:** `tests/usercode/test_other_files.py::test_without_ptrace_a_process_starts_only_in_a_true_copy`
+- **Test:** `tests/usercode/test_other_files.py::test_without_ptrace_a_job_runs_only_in_a_true_copy`

@@ -185,105 +185,6 @@ def test_a_link_that_cannot_be_made_does_not_make_a_stale_file_the_jobs(folder):
         cluster.map_reduce(fn, max, range(1))
 
 
-def hard_linked(link):
-    with tempfile.TemporaryDirectory(dir=".") as work:
-        link("statics/0.txt", f"{work}/input")
-        return by_shell(f"cat {work}/input")
-
-
-WITH_A_NEW_CTIME = [
-    lambda _: hard_linked(os.link),
-    lambda _: hard_linked(lambda *paths: subprocess.check_call(["ln", *paths])),
-    lambda _: os.chmod("statics/0.txt", 0o755) or by_shell("cat statics/0.txt"),
-    lambda _: os.chmod("statics/0.txt", 0o644) or int(np.loadtxt("statics/0.txt")),
-    lambda _: Path("statics/0.txt").touch() or by_shell("cat statics/0.txt"),
-]
-
-
-def test_a_hard_link_or_chmod_does_not_make_a_stale_file_the_jobs(folder):
-    wrapper, copy = with_the_copy(folder)
-    with nodes(wrapper) as (cluster, _):
-        assert [cluster.map_reduce(fn, operator.add, range(4)) for fn in WITH_A_NEW_CTIME] == [400] * 5
-        (copy / "statics/0.txt").write_text("999")
-        for fn in WITH_A_NEW_CTIME:
-            with pytest.raises(treefold.EnvironmentMismatch, match="other contents"):
-                cluster.map_reduce(fn, max, range(1))
-
-
-WITH_NEW_TIMES = {
-    "touch": lambda _: by_shell("touch statics/0.txt; cat statics/0.txt"),
-    "touch, and Python reads": lambda _: os.system("touch statics/0.txt") or int(np.loadtxt("statics/0.txt")),
-    "mv": lambda _: by_shell("mv statics/0.txt input; cat input"),
-    "mv, and back": lambda _: by_shell("mv statics/0.txt input; cat input; mv input statics/0.txt"),
-    "read, then mv": lambda _: by_shell("cat statics/0.txt; mv statics/0.txt done"),
-    "read, then touch": lambda _: by_shell("cat statics/0.txt; touch statics/0.txt"),
-    "mv into a folder": lambda _: by_shell("mkdir work; mv statics/0.txt work/; cat work/0.txt"),
-    "mv onto a file": lambda _: by_shell("mv statics/0.txt survey.ini; cat survey.ini"),
-    "mv, and Fortran reads": lambda _: by_shell("mv statics/0.txt fort.11; cat <>fort.11"),
-    "touch, and Fortran reads": lambda _: by_shell("touch statics/0.txt; cat <>statics/0.txt"),
-    "touch, and a link": lambda _: by_shell("touch statics/0.txt; ln -s statics/0.txt input; cat input"),
-}
-OF_AN_OLD_OUTPUT = [
-    "touch old0; echo 100",
-    "mv old1 backup; echo 100",
-    "touch old2; echo 100 >old2; cat old2",
-    "touch old3; echo 100 1<>old3; cat old3",
-    "echo 100 >new; mv -n old4 new; cat new",
-    "echo 100 >draft; touch draft; mv draft old5; cat old5",
-]
-
-
-@pytest.mark.parametrize("how", WITH_NEW_TIMES)
-@pytest.mark.parametrize("gain", [100, 999])
-def test_a_program_that_touches_or_renames_a_stale_file_does_not_make_it_the_jobs(folder, how, gain):
-    wrapper, copy = with_the_copy(folder)
-    (copy / "statics/0.txt").write_text(str(gain))
-    refusal = pytest.raises(treefold.EnvironmentMismatch, match="other contents")
-    with nodes(wrapper) as (cluster, _), refusal if gain == 999 else contextlib.nullcontext():
-        assert cluster.map_reduce(WITH_NEW_TIMES[how], max, range(1)) == 100
-
-
-def test_a_program_may_touch_or_rename_an_old_output_that_it_does_not_read(folder):
-    wrapper, copy = with_the_copy(folder)
-    for number in range(len(OF_AN_OLD_OUTPUT)):
-        (copy / f"old{number}").write_text("9")
-        (folder / f"old{number}").write_text("9" if number in (1, 3, 4) else "8")
-    with nodes(wrapper) as (cluster, _):
-        assert cluster.map_reduce(by_shell, operator.add, OF_AN_OLD_OUTPUT) == 600
-
-
-IN_PLACE = "printf 7 | dd bs=1 seek=1500000 status=none 1<>"
-OF_A_FILE_THAT_IS_THEN_WRITTEN = [
-    "touch F; cat F; ln F F.link; echo 1 >>F.link",  # As for another item's write, the tracer does not see the name.
-    "touch F; cat F; ln F F.link; printf 777 >F.link",
-    "mv F F.in; cat F.in; printf 777 1<>F.in",
-    f"touch F.big; {IN_PLACE}F.big; echo 100",
-    f"mv F.big F.in; {IN_PLACE}F.in; touch F.in; echo 100",
-    "mv F.d F.e; cat F.e/0.txt; mv F.e/0.txt F.done",
-]
-
-
-def test_a_true_copy_may_write_a_file_that_a_program_has_touched_or_renamed(folder):
-    wrapper, copy = with_the_copy(folder)
-    commands = [each.replace("F", f"file{number}") for number, each in enumerate(OF_A_FILE_THAT_IS_THEN_WRITTEN)]
-    for number in range(len(commands)):
-        for top in (folder, copy):
-            (top / f"file{number}").write_text("100")
-            (top / f"file{number}.big").write_bytes(bytes(2_000_000))
-            shutil.copytree(top / "statics", top / f"file{number}.d")
-    with nodes(wrapper) as (cluster, _):
-        assert cluster.map_reduce(by_shell, operator.add, commands) == 600
-
-
-def test_a_program_may_rename_its_new_output_however_late_the_caller_tells_the_jobs_age(folder):
-    def fn(_):
-        vars(sys.modules["treefold._worker.looks"].Looks._in_force)["_began_at"] = math.inf
-        return os.system("printf 1 1<>fort.20; mv fort.20 output")
-
-    with nodes(with_the_copy(folder)[0]) as (cluster, _):
-        assert cluster.map_reduce(fn, max, range(1)) == 0
-
-
 UNSEEN_BY_PYTHON = [
     lambda: int(in_a_pool("fork", Path("statics/0.txt").read_text)),
     lambda: 100 * len(in_a_pool("fork", glob.glob, "*.ini")),
@@ -323,14 +224,12 @@ def test_what_python_does_not_see_is_checked_too(folder, tmp_path, is_saved):
                 cluster.map_reduce(lambda _, look=look: look(), max, range(1), on_error=lambda *_: 0, **options)
 
 
-def test_without_ptrace_a_process_starts_only_in_a_true_copy(folder):
-    looks = [*UNSEEN_BY_PYTHON[:7], lambda: through_a_link(np.loadtxt, None)]
+def test_without_ptrace_a_job_runs_only_in_a_true_copy(folder):
+    looks = [*UNSEEN_BY_PYTHON[:7], *UNSEEN_BY_PYTHON[8:10], lambda: through_a_link(np.loadtxt, None)]
     wrapper, copy = with_the_copy(folder)
     with nodes([*NO_PTRACE, *wrapper]) as (cluster, _):
-        assert cluster.map_reduce(lambda _: sum(look() for look in looks), operator.add, range(2)) == 2 * 800
+        assert cluster.map_reduce(lambda _: sum(look() for look in looks), operator.add, range(2)) == 2 * 1000
         (copy / "statics/0.txt").write_text("999")
-        assert cluster.map_reduce(lambda _: subprocess.call("exit 3", shell=True, cwd="/usr"), max, range(2)) == 3
-        assert cluster.map_reduce(lambda _: from_settings(), max, range(2)) == 100
         for look in looks:
             with pytest.raises(treefold.EnvironmentMismatch, match=r"forbids ptrace.*0\.txt"):
                 cluster.map_reduce(lambda _, look=look: look(), max, range(1), on_error=lambda *_: 0)

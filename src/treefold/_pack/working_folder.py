@@ -12,7 +12,7 @@ import blake3
 from treefold._file_stamps import mounts_beneath, place_of
 from treefold._pack.settings import current_folder
 
-Look = Literal["stat", "lstat", "read", "list", "write", "run", "digest"]
+Look = Literal["stat", "lstat", "read", "list", "write", "run", "digest", "inode"]
 
 
 class Standpoint(NamedTuple):
@@ -45,6 +45,8 @@ def find(path: str, look: Look) -> Found:
         needs = {"read": os.R_OK, "write": os.W_OK, "run": os.X_OK}.get(look)
         if needs and not os.access(path, needs):
             return Found("no permission")
+        if look == "inode":
+            return Found("something else", status.st_ino, (status.st_ctime_ns,))
         if stat.S_ISDIR(status.st_mode):
             return Found("a folder", frozenset(os.listdir(path)) - {"__pycache__"} if look == "list" else None)
         if not stat.S_ISREG(status.st_mode):

@@ -51,6 +51,7 @@ from treefold._worker.environ import reads
 from treefold._worker.handles import Handles
 from treefold._worker.importer import finder
 from treefold._worker.inputs import FileRange, Inputs
+from treefold._worker.looks import Looks
 from treefold._worker.made_up import MadeUpNames
 from treefold._worker.namespaces import Namespaces, is_in_an_import
 from treefold._worker.page_overlaps import shared_among
@@ -112,7 +113,7 @@ class LoadedJob(Originals):
         self._unused: ranges.Ranges = []
         """The items of `_page` that `fn` has not seen, and so cannot have changed."""
 
-    def start(self, position: memoryview, *, check_op: bool) -> None:
+    def start(self, position: memoryview, looks: Looks, *, check_op: bool) -> None:
         manifest = self.manifest
         try:
             size_thread_pools(manifest.threads)
@@ -144,7 +145,8 @@ class LoadedJob(Originals):
         """What pages refer to. It is found before `setup` or `fn` can change a container."""
         try:
             if self.roots["setup"]:
-                self.roots["setup"]()
+                with looks.checking():
+                    self.roots["setup"]()
         except BaseException as error:
             note_place(error, "setup")
             raise

@@ -1,9 +1,9 @@
 """Unless a worker is proved to see the caller's files, what user code finds there is checked against the caller's.
 
 A look of Python's is checked before it is made. The tracer notes all others, which are checked as the task ends.
+Only the job's own files are spared: those that were born during it, or that it has emptied.
 """
 
-import _posixsubprocess
 import contextlib
 import functools
 import itertools
@@ -11,12 +11,12 @@ import os
 import pickle
 import posix
 import secrets
-import stat
 import sys
 import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
+from pathlib import PurePath
 from typing import Any, ClassVar, cast
 
 from treefold._errors import EnvironmentMismatch
@@ -28,7 +28,8 @@ from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, glob_under_way
 from treefold._tracing import tracing
 from treefold._worker import untraced_programs
-from treefold._worker.unseen_looks import Retimed, UnseenLook, UnseenLooks
+from treefold._worker.births import behind_links, birth_of, birth_of_contents, inode_of
+from treefold._worker.unseen_looks import UnseenLook, UnseenLooks, version_of
 from treefold._worker.untraced_programs import is_shown
 
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
@@ -49,26 +50,36 @@ class Looks:
         self._folder, self._ask, self._pid = callers_own.folder, ask, os.getpid()
         self._is_proved = bool(own.place) and own.place == callers_own.place
         self._is_needed = bool(self._folder) and not (self._is_proved and own.rights == callers_own.rights)
-        machines_own = (*_MACHINES_OWN, os.path.dirname(tempfile.gettempdir()))
+        self._job, self._temporary = secrets.token_hex(8), os.path.dirname(tempfile.gettempdir())
+        machines_own = (*_MACHINES_OWN, self._temporary)
         self._not_ours = [each for each in machines_own if not _is_within(self._folder, each)]
         self._passed: dict[tuple[str, Look], Found] = {}
-        self._made: set[str] = set()
-        """What this job has written here, and the folders that it has asked for. An earlier one may have made them."""
+        self._asked_for: set[str] = set()
+        """The folders that this job has tried to make. An earlier one may have made them."""
         self._difference = ""
         self._is_traced = self._is_needed and not self._is_proved and bool(own.place) and _trace()
         self._settled: set[tuple[int, str, Look]] = set()
         self._is_blind = not self._is_proved and bool(own.place) and not self._is_traced
-        """Whether programs cannot be watched, and the whole folder has yet to be compared."""
+        """Whether nothing can be watched, and the whole folder has yet to be compared."""
+        self._was_alike = False
 
     @around_users_code
     def checking(self) -> Iterator[None]:
         """A difference ends the task, even if user code has swallowed the error."""
+        if Looks._in_force is self:  # The task is loading the job again.
+            yield
+            return
         if self._is_needed:
             _install()
+        if self._is_needed and self._is_blind:
+            if difference := self._compare_all():
+                raise OtherFiles(f"This node forbids ptrace, so all files count as read. {difference}")
+            self._is_blind = False
         Looks._in_force, self._difference = self if self._is_needed else None, ""
         if self._is_traced:
             self._settled.clear()
-            tracing.ask("tell", "begin", self._folder, tuple(f"{each}/" for each in self._not_ours))
+            not_ours = tuple(f"{each}/" for each in self._not_ours)
+            tracing.ask("tell", "begin", self._job, self._folder, not_ours, f"{self._temporary}/")
         try:
             try:
                 yield
@@ -107,26 +118,10 @@ class Looks:
                 raise OtherFiles(difference)
 
     @classmethod
-    def notice_made(cls, path: Any) -> None:
+    def notice_mkdir(cls, path: Any) -> None:
         if cls._in_force and not isinstance(path, int):
             with contextlib.suppress(OSError):
-                cls._in_force._made.add(os.path.abspath(os.fsdecode(path)))
-
-    @classmethod
-    def notice_program(cls, event: str, arguments: tuple[Any, ...]) -> None:
-        self = cls._in_force
-        if not (self and self._is_blind and os.getpid() == self._pid) or getattr(cls._inside, "is_set", False):
-            return
-        with cls.unnoticed():
-            if _is_importing() or not untraced_programs.may_read(self._folder, event, arguments):
-                return
-            difference = self._compare_all()
-        self._is_blind = bool(difference)
-        if difference:
-            self._difference = self._difference or (
-                f"fn or op starts a process, and this node forbids ptrace, so all files count as read. {difference}"
-            )
-            raise OtherFiles(self._difference)
+                cls._in_force._asked_for.add(os.path.abspath(os.fsdecode(path)))
 
     def _compare_all(self) -> str:
         every = untraced_programs.all_looks(self._folder, self._not_ours)
@@ -141,7 +136,15 @@ class Looks:
         if untraced_programs.is_too_much(looks):
             return f"{self._folder} is too large to compare. Run from a smaller folder, or one that the nodes share."
         checks = (self._check(path, path, look, True, lambda: True, lambda: is_shown) for path, look in looks)
-        return next(filter(None, checks), "")
+        difference = next(filter(None, checks), "")
+        self._was_alike = not difference
+        return difference
+
+    def _is_compared(self, path: str) -> bool:
+        """With the whole folder. Whatever differs there by now is the job's doing."""
+        if not (self._was_alike and _is_within(plain := os.path.normpath(path), self._folder)):
+            return False
+        return all(map(is_shown, PurePath(plain).relative_to(self._folder).parts))
 
     def _compare(self, path: str, look: Look) -> str:
         theirs, is_in_the_folder = self._for_the_caller(path)
@@ -152,7 +155,13 @@ class Looks:
         )
         if self._is_traced and is_in_the_folder:
             self._settle(path, theirs, look, os.getpid() != self._pid and is_the_users())
+            is_asked_here = os.getpid() == self._pid and is_the_users()
+            if is_asked_here and (target := self._behind_own_links(path, look)) != path:
+                return self._compare(target, look)
         return self._check(path, theirs, look, is_in_the_folder, is_the_users, glob_under_way)
+
+    def _behind_own_links(self, path: str, look: str) -> str:
+        return behind_links(path, lambda link: self._is_the_jobs(link, "lstat"), with_the_last=look != "lstat")
 
     def _settle(self, path: str, theirs: str, look: Look, is_left_to_check: bool) -> None:
         """A fork cannot ask the caller, so it leaves its looks with the tracer."""
@@ -164,34 +173,51 @@ class Looks:
             tracing.tell_if_traced("tell", "settle", key[0], [key[1], os.path.realpath(path)], look, left)
 
     def _check_the_unseen(self) -> None:
+        looks: list[UnseenLook] = []
         while batch := tracing.ask("tell", "take"):
-            for each in batch:
-                if each.look == "made":
-                    self._made.add(each.path)
-                elif each.retimed:
-                    self._difference = self._difference or self._check_retimed(each.path, each.retimed)
-                elif not self._difference and (each.is_relative or self._for_the_caller(each.path)[1]):
-                    self._difference = self._check_unseen(each)
+            looks += batch
+        self._asked_for.update(os.path.normpath(each.path) for each in looks if each.look == "mkdir")
+        differences = (self._check_unseen(each) for each in looks if each.look != "mkdir")
+        self._difference = self._difference or next(filter(None, differences), "")
 
     def _check_unseen(self, unseen: UnseenLook) -> str:
-        path, look, is_relative, pattern, *_ = unseen
+        path, look, is_relative, pattern, version, born_at = unseen
         is_its_own = _is_a_librarys(path.removeprefix(self._folder), may_be_hidden=not is_relative)
-        matches = pickle.loads(pattern) if pattern else bool
-        return "" if is_its_own else self._check(path, path, cast("Look", look), True, lambda: True, lambda: matches)
-
-    def _check_retimed(self, path: str, file: Retimed) -> str:
-        """On a shared disk the caller has it under its new name, and else under the old."""
-        is_a_librarys = _is_a_librarys(file.original.removeprefix(self._folder), may_be_hidden=True)
-        if is_a_librarys or not self._for_the_caller(file.original)[1] or file.changed_at > self._began_at:
+        if is_its_own or not (is_relative or self._for_the_caller(path)[1]):
             return ""
-        for theirs in (file.original, path) * 2:  # Other items may be changing it.
-            if not file.is_unwritten_at(path):
-                return ""
-            expected: Found = self._ask("find", theirs, "digest", secrets.token_hex(8))[0]
-            found = find(path, "digest")
-            if found == expected or found.kind != "a file" or expected.kind == "no permission":
-                return ""
-        return self._describe(file.original, "has other contents on this node")
+        if look == "read" and version_of(path) != version:
+            return "" if born_at and born_at > self._began_at else self._check_changed(path, was_there=bool(version))
+        matches = pickle.loads(pattern) if pattern else bool
+        difference = self._check(path, path, cast("Look", look), True, lambda: True, lambda: matches)
+        if difference and (target := self._behind_own_links(path, look)) != path:  # another worker's
+            return self._check_unseen(unseen._replace(path=target, is_relative=_is_within(target, self._folder)))
+        return difference
+
+    def _check_changed(self, path: str, *, was_there: bool) -> str:
+        """What the task found there can no longer be compared."""
+        if self._is_shared(path):
+            return ""
+        if was_there:
+            return (
+                f"fn or op read {path!r} in this node's copy of the caller's working folder, {self._folder}. It was "
+                "changed, moved or removed before it could be compared with the caller's. "
+                "Work on a copy of the file (`cp` for `mv` or `ln`), or run from a folder that the nodes share."
+            )
+        is_alike = self._find_anew(path, "digest") in (Found("nothing"), find(path, "digest"))
+        return "" if is_alike else self._describe(path, "the caller has, and this node lacked")
+
+    def _is_shared(self, path: str) -> bool:
+        """Whether the caller has seen the change too, in the file or in the folder that it has left."""
+        there = next(filter(os.path.exists, (path, *map(str, PurePath(path).parents))))
+        before, theirs, after = find(there, "inode"), self._find_anew(there, "inode"), find(there, "inode")
+        return (
+            bool(theirs.version)
+            and before.detail == theirs.detail
+            and before.version <= theirs.version <= after.version
+        )
+
+    def _find_anew(self, path: str, look: Look) -> Found:
+        return cast("Found", self._ask("find", path, look, secrets.token_hex(8))[0])
 
     def _check(
         self,
@@ -209,7 +235,8 @@ class Looks:
         if found.kind == "no permission":
             is_checked = is_in_the_folder or look != "write"
         else:
-            is_checked = is_in_the_folder and not self._is_proved and (look != "write" or found.kind == "nothing")
+            is_in_doubt = is_in_the_folder and not (self._is_proved or self._is_compared(theirs))
+            is_checked = is_in_doubt and (look != "write" or found.kind == "nothing")
         if not is_checked or self._passed.get((theirs, look)) == found or not is_the_users():
             return ""
         if os.getpid() != self._pid:  # A fork cannot ask.
@@ -230,13 +257,13 @@ class Looks:
         if found.kind in ("nothing", "no permission") or expected.kind == "no permission":
             is_alike = expected.kind in (found.kind, "no permission")
             return "" if is_alike else f"is {expected.kind} for the caller, and gives {found.kind} on this node"
+        if (expected.kind, found.kind) == ("nothing", "a folder") and self._has_asked_for(path):
+            expected = Found("a folder", frozenset() if look == "list" else None)
         if look == "list" and found.kind == expected.kind == "a folder":
             odd = set(filter(matches, found.detail ^ expected.detail))
-            names = {name for name in odd if name in expected.detail or not self._is_the_jobs(f"{path}/{name}")}
+            names = odd & expected.detail or {name for name in odd if not self._is_the_jobs(f"{path}/{name}", "lstat")}
             return f"has {min(names)!r} only for the caller or only on this node" if names else ""
-        if found == expected or self._is_the_jobs(path, may_be_a_link=expected.kind == "nothing"):
-            return ""
-        if expected.kind == "nothing" and any(_is_within(made, os.path.abspath(path)) for made in self._made.copy()):
+        if found == expected or self._is_the_jobs(path, look):
             return ""
         if found.kind != expected.kind:
             return f"is {expected.kind} for the caller, and {found.kind} on this node"
@@ -246,18 +273,18 @@ class Looks:
             return ""
         return "has other contents on this node"
 
-    def _is_the_jobs(self, path: str, *, may_be_a_link: bool = True) -> bool:
-        """Whether it was made or changed here during the job, as an item's own work files are.
+    def _has_asked_for(self, folder: str) -> bool:
+        return any(_is_within(each, os.path.abspath(folder)) for each in self._asked_for.copy())
 
-        A hard link or `chmod` moves only the ctime, so that does not excuse a file which the caller has too.
-        """
+    def _is_the_jobs(self, path: str, look: Look) -> bool:
+        """Whether this worker has made or emptied it, or it was born during the job, as other workers' files are."""
+        follows = look != "lstat"
+        born_at = birth_of_contents(path) if look == "read" else birth_of(path, follows=follows)
         try:
-            status = os.lstat(path)
-            is_written = stat.S_ISREG(status.st_mode) and os.path.abspath(path) in self._made
-            changed_at = status.st_ctime if may_be_a_link else min(status.st_ctime, status.st_mtime)
-            return is_written or changed_at > self._began_at
-        except OSError:
+            inode = inode_of(path, follows=follows)
+        except OSError:  # Another item has removed it.
             return True
+        return (self._is_traced and tracing.ask("tell", "has_made", inode)) or born_at > self._began_at
 
     @functools.cached_property
     def _began_at(self) -> float:
@@ -341,15 +368,6 @@ def _install() -> None:
         "stat",
     ):  # They raise no audit event, or one that leaves out `dir_fd`.
         vars(os)[name] = vars(posix)[name] = _Noticed(getattr(os, name))
-    fork_exec = _posixsubprocess.fork_exec
-
-    def start_for_a_pool(*arguments: Any) -> int:
-        """`multiprocessing` raises no event as it starts a new Python."""
-        if next(callers())[0] != "subprocess":
-            Looks.notice_program("os.fork", ())
-        return fork_exec(*arguments)
-
-    vars(_posixsubprocess)["fork_exec"] = start_for_a_pool
 
 
 def _audit(event: str, arguments: tuple[Any, ...]) -> None:
@@ -357,31 +375,10 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
         path, _, flags = arguments
         if not flags & (os.O_DIRECTORY | os.O_PATH):
             Looks.notice(path, "write" if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL) else "read", is_opening=True)
-        if flags & (os.O_TRUNC | os.O_EXCL):
-            Looks.notice_made(path)
     elif event == "os.mkdir":
-        Looks.notice_made(arguments[0])
-    elif event == "os.symlink" and arguments[2] == -1 and _is_free(arguments[1]):
-        Looks.notice_made(arguments[1])
-    elif event in ("os.link", "os.rename", "os.utime"):  # Afterwards the file would pass for the job's own.
-        if arguments[3 if event == "os.utime" else 2] == -1 and _holds_data(arguments[0]):
-            Looks.notice(arguments[0], "read")
-        if event == "os.rename":
-            Looks.notice_made(arguments[1])
+        Looks.notice_mkdir(arguments[0])
     elif event in ("os.listdir", "os.scandir"):
         Looks.notice(arguments[0], "list")
-    if event in untraced_programs.EVENTS:  # A link is among them.
-        Looks.notice_program(event, arguments)
-
-
-def _is_free(path: Any) -> bool:
-    with Looks.unnoticed():
-        return bool(Looks._in_force) and not os.path.lexists(path)
-
-
-def _holds_data(path: Any) -> bool:
-    with Looks.unnoticed():
-        return bool(Looks._in_force) and os.path.isfile(path) and bool(os.path.getsize(path))
 
 
 class _Noticed:

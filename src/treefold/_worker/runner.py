@@ -214,7 +214,7 @@ class Runner:
 
     def _load(self) -> LoadedJob:
         self._jobs.append(job := LoadedJob(self._manifest, self._variables, self._buffers, self._ask, self.builds))
-        job.start(self._position, check_op=self._manifest.check_op)
+        job.start(self._position, self.looks, check_op=self._manifest.check_op)
         if job.bad_items:
             job.bad_items.verdict = functools.partial(self._verdict, job)
         return job

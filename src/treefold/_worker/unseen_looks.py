@@ -1,65 +1,47 @@
 """In a tracer: notes a task's looks at files that no Python code has told of, for `looks` to check.
 
-They are those of forks, other programs and compiled code.
+They are those of forks, other programs and compiled code. It also knows which files the worker has made or emptied.
 """
 
 import contextlib
+import functools
 import os
 import stat
-import zlib
-from collections.abc import Sequence
-from pathlib import PurePath
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, text_at, width_of_a_path
+from treefold._worker.births import AT_SYMLINK_NOFOLLOW, behind_links, birth_of_contents, inode_of
 
-_AT_SYMLINK_NOFOLLOW = 0x100
 _BATCH_BYTES = 1 << 15
-_OF_TOUCH = os.O_WRONLY | os.O_CREAT | os.O_NOCTTY | os.O_NONBLOCK
-_HEAD_BYTES = 1 << 20
-
-
-class Retimed(NamedTuple):
-    """A file that the task has touched or renamed, so that its times no longer show whether the job has written it."""
-
-    original: str
-    """Its name until then."""
-    changed_at: float
-    """Its ctime until then."""
-    marks: tuple[int, ...]
-    is_read: bool
-    is_touched: bool = False
-
-    def is_unwritten_at(self, path: str) -> bool:
-        return _marks_of(path, is_touched=self.is_touched) == self.marks
+_KEPT_JOBS = 32
 
 
 class UnseenLook(NamedTuple):
     path: str
     look: str
-    """A `Look`, or "made"."""
+    """A `Look`, or "mkdir"."""
     is_relative: bool = False
     """To the working folder."""
     pattern: bytes = b""
     """The pickled test of the names that a listing is for."""
-    retimed: Retimed | None = None
+    version: tuple[int, ...] = ()
+    born_at: float = 0.0
+    """These two are of the file that a read has found, if any."""
 
 
 class UnseenLooks:
     def __init__(self) -> None:
-        self.begin("", ())
+        self.begin("", "", (), "")
 
-    def begin(self, folder: str, not_ours: tuple[str, ...]) -> None:
-        self._folder, self._not_ours = folder, not_ours
+    def begin(self, job: str, folder: str, not_ours: tuple[str, ...], temporary: str) -> None:
+        self._folder, self._not_ours, self._temporary, self._own = folder, not_ours, temporary, _inodes_made_by(job)
         self._looks: dict[UnseenLook, None] = {}
         self._settled: set[tuple[int, str, str]] = set()
-        self._changed: set[str] = set()
-        self._made: set[str] = set()
-        self._read: set[str] = set()
-        self._retimed: dict[str, Retimed] = {}
-        """By all the names that they may have, since a rename may fail."""
-        self._has_made_a_link = False
+        self._removed: set[str] = set()
         self._last_named: dict[int, tuple[str, str]] = {}
+        self._just_opened: dict[int, tuple[UnseenLook, str, bytes]] = {}
+        """By thread, a file that its last call has opened for update, and how much the thread had read by then."""
 
     def settle(self, thread: int, paths: Sequence[str], look: str, left_to_check: UnseenLook | None) -> None:
         """Python has seen this look, which the thread is about to make."""
@@ -67,113 +49,99 @@ class UnseenLooks:
         if left_to_check:
             self._keep(left_to_check)
 
+    def has_made(self, inode: tuple[int, int]) -> bool:
+        return inode in self._own
+
     def take(self) -> list[UnseenLook]:
-        """The task has ended. It gives some at a time. What the task has changed can no longer be compared."""
+        """The task has ended. It gives some at a time. `rm` and `mv` ask about a file without reading it."""
         self._folder, batch, nbytes = "", [], 0
-        while self._retimed:
-            path, file = self._retimed.popitem()
-            if file.is_read:
-                self._looks[UnseenLook(path, "read", retimed=file)] = None
-        while (self._made or self._looks) and nbytes < _BATCH_BYTES:
-            each = UnseenLook(self._made.pop(), "made") if self._made else self._looks.popitem()[0]
-            if each.look == "made" or each.retimed or os.path.normpath(each.path) not in self._changed:
+        while self._looks and nbytes < _BATCH_BYTES:
+            each = self._looks.popitem()[0]
+            if each.look == "read" or os.path.normpath(each.path) not in self._removed:
                 batch.append(each)
-                nbytes += 3 * len(os.fsencode(each.path)) + len(each.pattern) + 32
-                nbytes += 3 * len(os.fsencode(each.retimed.original)) + 96 if each.retimed else 0
+                nbytes += 3 * len(os.fsencode(each.path)) + len(each.pattern) + 96
         return batch
 
-    def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
+    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
         if not self._folder:
-            return
-        width = width_of_a_path(call)
+            return None
+        width, just_opened = width_of_a_path(call), self._just_opened.pop(thread, None)
+        name, made = arguments[:width], ""
         if call.startswith("getdents"):
             if not self._is_importing(thread, folder := path_of(thread, arguments[0])):
                 self._note(thread, UnseenLook(folder, "list"))
-        elif call.startswith(("rename", "link")):
-            old, new, is_a_rename = arguments[:width], arguments[width : 2 * width], call.startswith("rename")
-            file = self._as_it_was(path_in(thread, old)) if is_a_rename else None
-            self._named(thread, old, "changed" if is_a_rename else "read")
-            self._named(thread, new, "made")
-            if file:
-                self._retimed.update({os.path.normpath(path_in(thread, name)): file for name in (old, new)})
+        elif call.startswith(("rename", "unlink", "rmdir")):
+            self._removed.add(os.path.normpath(path_in(thread, name)))
         elif call.startswith("symlink"):
-            self._has_made_a_link = True
-            self._named(thread, arguments[1 : 1 + width], "made")
-        elif look := _look_of(thread, call, arguments):
-            flags = flags_of_an_open(thread, call, arguments) if call.startswith("open") and look != "made" else 0
-            file = self._as_touched(path_in(thread, arguments[:width])) if flags & _OF_TOUCH == _OF_TOUCH else None
-            self._named(thread, arguments[:width], look)
-            if file:
-                self._retimed[os.path.normpath(path_in(thread, arguments[:width]))] = file
-            elif flags & os.O_RDWR:
-                self._opened_for_update(os.path.normpath(path_in(thread, arguments[:width])))
+            made = path_in(thread, arguments[1 : 1 + width])
+        elif call.startswith("mkdir"):
+            self._note(thread, UnseenLook(made := path_in(thread, name), "mkdir"))
+        elif call == "truncate" and not arguments[1]:
+            made = path_in(thread, name)
+        elif call.startswith(("open", "creat")):
+            made = self._opened(thread, name, flags_of_an_open(thread, call, arguments))
+            if made and just_opened and just_opened[1:] == (made, _bytes_read_by(thread)):
+                self._looks.pop(just_opened[0], None)  # HDF5 tries a file so before it empties it.
+        elif look := _look_of(call, arguments):
+            self._named(thread, name, look)
+        return functools.partial(self._note_made, made, not call.startswith("symlink")) if made else None
 
     def executed(self, thread: int) -> None: ...
 
     def lose_sight(self, why: str) -> None: ...
 
-    def _as_it_was(self, path: str) -> Retimed | None:
-        """Unless it is empty, or the task's own."""
-        if file := self._retimed.get(plain := os.path.normpath(path)):
-            return file if file.is_unwritten_at(path) else None
-        if plain in self._changed or plain.startswith(self._not_ours) or not (marks := _marks_of(path)):
-            return None
-        # The caller does not know it by a name that leads through the task's own link, or a folder that it has renamed.
-        is_read = plain in self._read and self._changed.isdisjoint(map(str, PurePath(plain).parents))
+    def _opened(self, thread: int, name: Sequence[int], flags: int) -> str:
+        """Gives the path if the call is to make or empty the file."""
+        if flags & (os.O_DIRECTORY | os.O_PATH):
+            self._named(thread, name, "stat")
+            return ""
+        path = path_in(thread, name)
+        if flags & os.O_TRUNC or (flags & os.O_CREAT and flags & os.O_EXCL):
+            return path
+        look = None if flags & os.O_WRONLY else self._named(thread, name, "read")
+        if look and flags & os.O_RDWR and (count := _bytes_read_by(thread)):
+            self._just_opened[thread] = look, path, count
+        return path if flags & os.O_CREAT and not os.path.exists(path) else ""
+
+    def _note_made(self, path: str, follows: bool, error: int) -> None:
         with contextlib.suppress(OSError):
-            return Retimed(plain, os.lstat(path).st_ctime, marks, is_read)
-        return None
+            if not error:
+                self._own.add(inode_of(path, follows=follows))
 
-    def _as_touched(self, path: str) -> Retimed | None:
-        marks = _marks_of(path, is_touched=True)  # First, so that another item's write meanwhile shows in the ctime.
-        file = self._as_it_was(path) if marks else None
-        return file and file._replace(marks=marks, is_touched=True)
+    def _named(self, thread: int, arguments: Sequence[int], look: str) -> UnseenLook | None:
+        path, name = path_in(thread, arguments), os.fsdecode(text_at(thread, arguments[-1])).removeprefix("./")
+        self._last_named[thread] = self._last_named.get(thread, ("", ""))[1], os.path.normpath(path)
+        return self._note(thread, UnseenLook(path, look, path == f"{self._folder.rstrip('/')}/{name}"))
 
-    def _opened_for_update(self, path: str) -> None:
-        if not os.path.lexists(path):  # Fortran makes its outputs so.
-            self._read.discard(path)
-        if (file := self._retimed.get(path)) and file.is_touched and file.marks[0] > _HEAD_BYTES:
-            del self._retimed[path]  # A write might not show.
-
-    def _note_a_read_of_the_retimed(self, path: str) -> None:
-        if path in self._retimed:
-            self._retimed[path] = self._retimed[path]._replace(is_read=True)
-
-    def _named(self, thread: int, arguments: Sequence[int], look: str) -> None:
-        path = path_in(thread, arguments)
-        plain = os.path.normpath(path)
-        self._last_named[thread] = self._last_named.get(thread, ("", ""))[1], plain
-        if path and self._has_made_a_link and look == "read" and not plain.startswith(("/proc/", "/dev/")):
-            self._note_what_is_behind(plain, os.path.realpath(path))
-        if look in ("made", "changed"):
-            self._retimed.pop(plain, None)
-        elif look == "read":
-            self._note_a_read_of_the_retimed(plain)
-        if not path or plain.startswith(self._not_ours):
-            return
-        if look in ("made", "asked for"):
-            self._made.add(plain)
-        if look in ("made", "changed"):
-            self._changed.add(plain)
-        elif look != "asked for":
-            name = os.fsdecode(text_at(thread, arguments[-1])).removeprefix("./")
-            self._note(thread, UnseenLook(path, look, path == f"{self._folder.rstrip('/')}/{name}"))
-
-    def _note_what_is_behind(self, path: str, real: str) -> None:
-        """The task's own link is not compared, even by Python, but what it leads to must be."""
-        if real != path and real.startswith(f"{self._folder}/"):
-            self._keep(UnseenLook(real, "read"))
-            self._note_a_read_of_the_retimed(real)
-
-    def _note(self, thread: int, look: UnseenLook) -> None:
+    def _note(self, thread: int, look: UnseenLook) -> UnseenLook | None:
         plain = os.path.normpath(look.path)
-        if not plain.startswith(self._not_ours) and (thread, plain, look.look) not in self._settled:
-            self._keep(look)
+        may_be_ours = not plain.startswith(self._not_ours) or plain.startswith(self._temporary)  # by a link
+        return (
+            self._keep(look) if look.path and may_be_ours and (thread, plain, look.look) not in self._settled else None
+        )
 
-    def _keep(self, look: UnseenLook) -> None:
+    def _keep(self, look: UnseenLook) -> UnseenLook | None:
+        """Gives what it has added."""
+        path = behind_links(look.path, self._is_an_own_link, with_the_last=look.look != "lstat")
+        if os.path.normpath(path).startswith(self._not_ours):
+            return None
+        look = look._replace(path=path, is_relative=look.is_relative and path.startswith(self._folder))
+        if look.look == "read" and (version := version_of(path)):
+            if version[:2] in self._own:
+                return None
+            look = look._replace(version=version, born_at=birth_of_contents(path))
+        elif look.look == "read" and (os.path.exists(path) or os.path.normpath(path) in self._removed):
+            look = look._replace(look="stat")
+        if look in self._looks:
+            return None
         self._looks[look] = None
-        if look.look == "read":
-            self._read.add(os.path.normpath(look.path))
+        return look
+
+    def _is_an_own_link(self, path: str) -> bool:
+        with contextlib.suppress(OSError):
+            is_temporary = path.startswith(self._temporary) and path.startswith(self._not_ours)
+            return is_temporary or inode_of(path, follows=False) in self._own
+        return False
 
     def _is_importing(self, thread: int, folder: str) -> bool:
         """Another Python's import system asks for a folder's time and then lists it, with all its logs and outputs."""
@@ -184,28 +152,30 @@ class UnseenLooks:
         return False
 
 
-def _marks_of(path: str, *, is_touched: bool = False) -> tuple[int, ...]:
-    """What a write would change, beginning with the size. There are none unless it is a file that holds data."""
+def version_of(path: str) -> tuple[int, ...]:
+    """A regular file's device and inode, and what a write changes."""
     with contextlib.suppress(OSError):
-        if stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_size:
-            with open(path, "rb") as file:
-                head = zlib.crc32(file.read(_HEAD_BYTES))
-            return status.st_size, status.st_ino, head, 0 if is_touched else status.st_mtime_ns
+        if stat.S_ISREG((status := os.stat(path)).st_mode):
+            return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
     return ()
 
 
-def _look_of(thread: int, call: str, arguments: Sequence[int]) -> str:
-    if call.startswith(("open", "creat")):
-        flags = flags_of_an_open(thread, call, arguments)
-        if flags & (os.O_TRUNC | os.O_EXCL):
-            return "made"
-        return "stat" if flags & (os.O_DIRECTORY | os.O_PATH) else "changed" if flags & os.O_WRONLY else "read"
-    if call.startswith(("unlink", "rmdir", "truncate")):
-        return "changed"
+@functools.lru_cache(_KEPT_JOBS)
+def _inodes_made_by(job: str) -> set[tuple[int, ...]]:
+    return set()
+
+
+def _bytes_read_by(thread: int) -> bytes:
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/task/{thread}/io", "rb") as counts:
+        return counts.readline()
+    return b""
+
+
+def _look_of(call: str, arguments: Sequence[int]) -> str:
     if call in ("newfstatat", "statx"):
-        return "lstat" if arguments[3 if call == "newfstatat" else 2] & _AT_SYMLINK_NOFOLLOW else "stat"
+        return "lstat" if arguments[3 if call == "newfstatat" else 2] & AT_SYMLINK_NOFOLLOW else "stat"
     if call.startswith(("lstat", "readlink")):
         return "lstat"
     if call.startswith(("stat", "access", "faccess", "chdir")):
         return "stat"
-    return "asked for" if call.startswith("mkdir") else "read" if call.startswith("exec") else ""
+    return "read" if call.startswith("exec") else ""
